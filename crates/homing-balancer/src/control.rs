@@ -1,25 +1,25 @@
 //! The control thread: heartbeats, timers, and publishing what the packet threads route by.
 
-use std::cell::LazyCell;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use homing_fleet::{Event, Secrets, Shed, Sightings, Time};
-use homing_udp::{Class, Envelope, Routes, SendBatch, Socket, Ways};
+use homing_udp::{Class, Envelope, SendBatch, Socket, lacks_route};
 
+use crate::Grading;
 use crate::pinning::{self, Pinning};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
 
 /// Inputs to take before the timers get a turn.
 const INPUTS_PER_TURN: usize = 1024;
-/// After this long with no reply refused and no route lost, a balancer that stands aside tries phones again.
-const REFUSAL_LASTS: Duration = Duration::from_secs(300);
-
+const LOOK_AT_ROUTES: Duration = Duration::from_millis(250);
+/// A message that has waited this long shows that the balancer is behind with its work.
+const BACKLOG: Duration = Duration::from_millis(100);
 /// The handle's owner ends a drain, by dropping the handle.
 const UNTIL_DROPPED: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -27,6 +27,7 @@ pub(crate) enum Input {
     Datagram {
         from: SocketAddr,
         bytes: Vec<u8>,
+        came: Time,
     },
     PortClosed(SocketAddr),
     Sightings(Box<Sightings>),
@@ -34,6 +35,7 @@ pub(crate) enum Input {
         secrets: Box<Secrets>,
         seeds: Vec<SocketAddr>,
     },
+    Grading(Grading),
     Drain,
     Stop,
 }
@@ -45,21 +47,25 @@ pub(crate) struct Control {
     tunnel: Arc<Socket>,
     outgoing: SendBatch,
     pinning: Option<Pinning>,
-    routes: Routes,
+    routes_to: Vec<IpAddr>,
+    /// The first of those that had no route at the last look.
+    unrouted: Option<IpAddr>,
     next_look_at_routes: Time,
 }
 
 impl Control {
     pub fn new(
-        core: homing_fleet::Balancer,
+        mut core: homing_fleet::Balancer,
         shared: Arc<Shared>,
         state_file: StateFile,
         pinning: Option<Pinning>,
+        grading: Grading,
     ) -> Self {
         let tunnel = shared.sockets.lock().tunnel.sockets[0].clone();
-        let routes = Routes::new(shared.sockets.lock().public_addr().ip(), REFUSAL_LASTS);
+        core.set_quorum(grading.quorum);
         Self {
-            routes,
+            routes_to: grading.routes_to,
+            unrouted: None,
             next_look_at_routes: Time::ZERO,
             core,
             shared,
@@ -75,9 +81,6 @@ impl Control {
             let next_look = self.pinning.iter().map(Pinning::next_look);
             let due = next_look.fold(self.core.next_timeout(), Ord::min);
             let first = queue.recv_timeout(due - self.shared.now());
-            if let Some((file, is_written)) = self.state_file.take_written() {
-                self.core.confirm_stored(&file, is_written);
-            }
             let lanes = || self.shared.lanes.iter();
             let let_in =
                 |class| lanes().fold(1.0, |least, it| (1.0 - it.tally.shed(class)).min(least));
@@ -89,7 +92,16 @@ impl Control {
             {
                 let now = self.shared.now();
                 match input {
-                    Input::Datagram { from, bytes } => self.core.handle_datagram(now, from, &bytes),
+                    Input::Datagram { from, bytes, came } => {
+                        if now - came >= BACKLOG {
+                            self.core.note_backlog(now);
+                        }
+                        self.core.handle_datagram(now, from, &bytes);
+                    }
+                    Input::Grading(grading) => {
+                        self.core.set_quorum(grading.quorum);
+                        self.routes_to = grading.routes_to;
+                    }
                     Input::PortClosed(address) => self.core.port_closed(now, address),
                     Input::Sightings(sightings) => self.core.absorb(now, *sightings),
                     Input::Reload { secrets, seeds } => {
@@ -103,13 +115,8 @@ impl Control {
                     }
                 }
             }
-            if let Some(xdp) = &self.shared.xdp {
-                for worker in xdp.lock().take_sightings() {
-                    self.core.heard_from(self.shared.now(), worker);
-                }
-            }
             self.review_routes();
-            self.compare_routes();
+
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
@@ -118,34 +125,24 @@ impl Control {
         }
     }
 
-    fn compare_routes(&mut self) {
-        let own = LazyCell::new(|| {
-            let listen = self.shared.sockets.lock().public_addr().ip();
-            homing_host::public_ips(listen).unwrap_or_default()
-        });
-        (self.core).compare_routes(self.shared.now(), |it| self.routes.lacks(it, &own));
-    }
-
     fn review_routes(&mut self) {
-        let (now, was_lost) = (self.shared.now(), self.routes.is_lost());
+        let now = self.shared.now();
         if now < self.next_look_at_routes {
             return;
         }
-        self.next_look_at_routes = now + Routes::LOOK_EVERY;
-        let mut ways = Ways::default();
-        for lane in self.shared.lanes.iter() {
-            ways += std::mem::take(&mut *lane.tally.ways.lock());
-        }
-        self.routes.look(ways);
-        let is_lost = self.routes.is_lost();
-        self.core.set_lost_routes(now, self.routes.lost());
-        match (was_lost, is_lost) {
-            (false, true) => {
-                tracing::error!(
-                    "phones cannot be reached: give this machine a route to them, or restart the balancer if it needs none"
-                )
+        self.next_look_at_routes = now + LOOK_AT_ROUTES;
+        let public = self.shared.sockets.lock().public_addr().ip();
+        let unrouted = self
+            .routes_to
+            .iter()
+            .copied()
+            .find(|it| lacks_route(public, *it));
+        self.core.set_lacks_route(unrouted.is_some());
+        match (std::mem::replace(&mut self.unrouted, unrouted), unrouted) {
+            (None, Some(to)) => {
+                tracing::error!(%to, "phones cannot be reached: this machine has no route to an address in `balancer.routes_to`")
             }
-            (true, false) => tracing::info!("the way to phones no longer counts as lost"),
+            (Some(_), None) => tracing::info!("the routes to phones are back"),
             _ => {}
         }
     }

@@ -4,8 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::Discard;
-use homing_udp::{Class, Sent, Shedding, Ways};
-use parking_lot::Mutex;
+use homing_udp::{Class, Sent, Shedding};
 
 use crate::shared::Shared;
 
@@ -48,6 +47,7 @@ impl Counters {
                 "to_phone_bytes",
                 sum(&|tally| &tally.to_phone.bytes) + kernel.to_phone_bytes,
             ),
+            ("doubts", sum(&|tally| &tally.doubts)),
             ("stand_in_resets", sum(&|tally| &tally.resets)),
         ];
         if xdp.is_some() {
@@ -124,8 +124,7 @@ fn most_shed<'a>(tallies: impl Iterator<Item = &'a Tally> + Clone) -> [(&'static
 pub(crate) struct Tally {
     pub to_fleet: Direction,
     pub to_phone: Direction,
-    /// Where replies have gone since the routes were last looked at.
-    pub ways: Mutex<Ways>,
+    pub doubts: Counter,
     pub resets: Counter,
     pub stale: Counter,
     pub control_queue_full: Counter,

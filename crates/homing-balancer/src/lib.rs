@@ -19,8 +19,8 @@ mod steering;
 mod stride;
 
 use std::io;
-use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::net::{IpAddr, SocketAddr};
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,9 +28,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use homing_fleet::{
-    AddressError, BackendRange, BalancerConfig, Forwarder, Report, Secrets, State, Time,
-};
+use homing_fleet::{AddressError, BackendRange, BalancerConfig, Forwarder, Report, Secrets, Time};
 use homing_xdp::Xdp;
 
 use crate::control::{Control, Input};
@@ -57,6 +55,7 @@ pub struct Config {
     pub secrets: Secrets,
     /// The tunnel addresses of some balancers.
     pub seeds: Vec<SocketAddr>,
+    pub grading: Grading,
     pub range: BackendRange,
     pub rotate_every: Duration,
     pub state_dir: PathBuf,
@@ -69,6 +68,15 @@ pub struct Config {
     pub shared_address: bool,
     /// An interface to forward on in the kernel.
     pub xdp: Option<String>,
+}
+
+/// What the operator states, for a balancer to grade itself by.
+#[derive(Clone, Debug, Default)]
+pub struct Grading {
+    /// Over half of the balancers that may run at once.
+    pub quorum: Option<NonZeroU16>,
+    /// It is unfit while the kernel has no route to one of these from the public address.
+    pub routes_to: Vec<IpAddr>,
 }
 
 /// Why a balancer could not start.
@@ -155,7 +163,7 @@ impl Balancer {
                 PacketThread::new(index, shared, Forwarder::new(view, seed), inputs).run()
             })?;
         }
-        let control = Control::new(core, shared, state_file, pinning);
+        let control = Control::new(core, shared, state_file, pinning, config.grading);
         balancer.spawn("control".into(), move || control.run(&queue))?;
         Ok(balancer)
     }
@@ -168,9 +176,9 @@ impl Balancer {
         self.shared.sockets.lock().tunnel_addr()
     }
 
-    /// Whether the router should send it traffic.
+    /// Whether it passes its health check, as it does while degraded.
     pub fn is_ready(&self) -> bool {
-        self.report().state == State::Ready && self.is_alive()
+        self.report().state.is_fit() && self.is_alive()
     }
 
     /// Whether every thread is running. If not, the process should exit.
@@ -206,6 +214,10 @@ impl Balancer {
             secrets: Box::new(secrets),
             seeds,
         });
+    }
+
+    pub fn set_grading(&self, grading: Grading) {
+        self.tell(Input::Grading(grading));
     }
 
     /// Its state and epoch, as its heartbeats give them.

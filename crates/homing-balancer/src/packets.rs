@@ -56,6 +56,8 @@ pub(crate) struct PacketThread {
     pinned: bool,
     public: Outlet,
     tunnel: Outlet,
+    /// They leave by the tunnel, and do not count as forwarded.
+    probes: SendBatch,
     forwarder: Forwarder,
     control: SyncSender<Input>,
     crowd: Crowd,
@@ -93,6 +95,7 @@ impl PacketThread {
             shared,
             public: Outlet::new(public, TO_PHONES),
             tunnel: Outlet::new(tunnel, TO_FLEET),
+            probes: SendBatch::new(),
             forwarder,
             control,
             crowd: Crowd::default(),
@@ -242,7 +245,7 @@ impl PacketThread {
                     self.public.push_to_phone(client, public, ecn, reset);
                 }
                 Action::Drop(reason) => tally.dropped(reason).add(1),
-                Action::Control | Action::Held => {}
+                Action::Control | Action::Held | Action::Doubted { .. } | Action::Probe { .. } => {}
             }
         }
         self.flush(tally);
@@ -276,6 +279,16 @@ impl PacketThread {
                     buffer,
                 ) {
                     Action::ToFleet { to } => self.tunnel.batch.commit(Envelope::to(to), len),
+                    Action::Doubted { to } => {
+                        self.tunnel.batch.commit(Envelope::to(to), len);
+                        tally.doubts.add(1);
+                        self.public.push_to_phone(
+                            datagram.from,
+                            datagram.to,
+                            0,
+                            self.forwarder.doubt(),
+                        );
+                    }
                     Action::ToPhone {
                         client,
                         public,
@@ -291,7 +304,7 @@ impl PacketThread {
                         );
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
-                    Action::Control | Action::Held => {}
+                    Action::Control | Action::Held | Action::Probe { .. } => {}
                 }
             }
         }
@@ -327,17 +340,24 @@ impl PacketThread {
                         .tunnel
                         .batch()
                         .push(Envelope::to(to), &[datagram.bytes]),
+                    Action::Probe { to } => {
+                        if self.probes.is_full() {
+                            self.tunnel.socket.send(&mut self.probes);
+                        }
+                        self.probes.push(Envelope::to(to), &[datagram.bytes]);
+                    }
                     Action::Control => {
                         let input = Input::Datagram {
                             from: datagram.from,
                             bytes: datagram.bytes.to_vec(),
+                            came: now,
                         };
                         if self.control.try_send(input).is_err() {
                             tally.control_queue_full.add(1);
                         }
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
-                    Action::Held => {}
+                    Action::Held | Action::Doubted { .. } => {}
                 }
             }
         }
@@ -347,11 +367,8 @@ impl PacketThread {
 
     fn flush(&mut self, tally: &Tally) {
         tally.to_fleet.add(self.tunnel.flush());
-        let replies = self.public.flush();
-        tally.to_phone.add(replies);
-        if replies.datagrams + replies.failed > 0 {
-            *tally.ways.lock() += replies.ways;
-        }
+        self.tunnel.socket.send(&mut self.probes);
+        tally.to_phone.add(self.public.flush());
     }
 
     fn report_closed_ports(&mut self, now: Time, tally: &Tally) {

@@ -1,25 +1,22 @@
 //! The state file, written on a thread of its own so that a slow disk delays no heartbeat.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::{fs, iter};
 
 use homing_host::{read_state, replace_file};
-use parking_lot::Mutex;
+
 use tempfile::NamedTempFile;
 
 use crate::Error;
 
 const NAME: &str = "balancer.state";
 
-/// The contents of a write, and whether it succeeded.
-type Written = (Vec<u8>, bool);
-
 pub(crate) struct StateFile {
     versions: Sender<Vec<u8>>,
-    written: Arc<Mutex<Option<Written>>>,
+
     writer: JoinHandle<()>,
 }
 
@@ -43,8 +40,6 @@ impl StateFile {
         let stored = read_state(&path);
 
         let (versions, queue) = mpsc::channel::<Vec<u8>>();
-        let written = Arc::new(Mutex::new(None));
-        let outcomes = Arc::clone(&written);
         let writer = thread::Builder::new().name("state".into()).spawn(move || {
             let mut has_failed = false;
             while let Some(newest) = queue
@@ -57,29 +52,17 @@ impl StateFile {
                     tracing::warn!(path = %path.display(), %error, "cannot write the state file");
                 }
                 has_failed = outcome.is_err();
-                *outcomes.lock() = Some((newest, !has_failed));
+
                 // Another balancer may have removed it already.
                 let _ = outdated.take().map(fs::remove_file);
             }
         })?;
-        Ok((
-            Self {
-                versions,
-                written,
-                writer,
-            },
-            stored,
-        ))
+        Ok((Self { versions, writer }, stored))
     }
 
     pub fn write(&self, contents: Vec<u8>) {
         // Every node can do without its state, so losing the writer stops nothing.
         let _ = self.versions.send(contents);
-    }
-
-    /// The latest write that has ended since the last call.
-    pub fn take_written(&self) -> Option<Written> {
-        self.written.lock().take()
     }
 
     /// Waits for the last write.

@@ -176,10 +176,10 @@ fn a_crashed_workers_phone_is_reset() {
         phone
             .send_to(&packet(&id, 100, &mut rng), fleet.balancer.public_addr())
             .unwrap();
-        receive(&phone)
+        // Doubts may come first.
+        receive(&phone).filter(|_| fleet.balancer.counters().get("stand_in_resets") > Some(0))
     });
     assert!((21..100).contains(&reset.len()));
-    assert!(fleet.balancer.counters().get("stand_in_resets") > Some(0));
 }
 
 #[test]

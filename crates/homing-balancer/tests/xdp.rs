@@ -66,8 +66,9 @@ impl Rig {
             )
         });
         soon("both workers", || {
-            (balancer.is_ready() && balancer.report().role == Role::Balancer { workers: 2 })
-                .then_some(())
+            (balancer.is_ready()
+                && matches!(balancer.report().role, Role::Balancer { workers: 2, .. }))
+            .then_some(())
         });
         Self {
             balancer,
@@ -94,7 +95,7 @@ impl Rig {
     }
 
     fn hears(&self, workers: u32) -> bool {
-        self.balancer.report().role == Role::Balancer { workers }
+        matches!(self.balancer.report().role, Role::Balancer { workers: heard, .. } if heard == workers)
     }
 
     /// A phone's first packets wait for its next hop, and may be lost.

@@ -1,5 +1,6 @@
 //! `homing init`: the files of a new fleet.
 
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -31,6 +32,9 @@ pub struct InitArgs {
     /// A balancer's address inside the fleet, or a DNS name for several (repeatable)
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:4434")]
     pub balancer: Vec<HostPort>,
+    /// How many balancers may run at once. Over half of them become `fleet.quorum`.
+    #[arg(long, value_name = "N")]
+    pub balancers: Option<NonZeroU16>,
     /// The network that holds every backend. The narrower, the rarer a forged ID.
     #[arg(long, value_name = "CIDR", default_value = "127.0.0.1/32")]
     pub backend_network: IpNet,
@@ -55,8 +59,13 @@ pub fn run(args: &InitArgs) -> Result<String> {
     args.write()?;
     let settings = args.dir.join("homing.toml");
     Ok(format!(
-        "Wrote {}, with the fleet's secret and certificates beside it.",
-        settings.display()
+        "Wrote {}, with the fleet's secret and certificates beside it.{}",
+        settings.display(),
+        match args.balancers {
+            Some(_) => "",
+            None =>
+                "\nSet `fleet.quorum` there, since --balancers did not say how many may run at once.",
+        }
     ))
 }
 
@@ -140,6 +149,10 @@ impl InitArgs {
             include_str!("homing.toml.in"),
             balancers = toml::Value::from(balancers),
             backend_network = self.backend_network,
+            quorum = self.balancers.map_or("# quorum = 1".into(), |it| format!(
+                "quorum = {}",
+                homing_fleet::quorum_of(it.get().into())
+            )),
         )
     }
 }

@@ -59,8 +59,6 @@ enum Command {
     Keys(operator::keys::KeysArgs),
     /// Ask a node to hand over its traffic and exit
     Drain(operator::drain::DrainArgs),
-    /// Tell the balancers that the nodes they do not hear are gone. Never run it during a partition.
-    ForgetAbsent(operator::forget::ForgetArgs),
     /// Look inside a connection ID
     #[command(subcommand)]
     Id(operator::id::IdCommand),
@@ -85,7 +83,6 @@ fn run_command() -> ExitCode {
         Command::Status(args) => block_on(operator::status::run(args)),
         Command::Keys(args) => block_on(operator::keys::run(args)).and_then(print),
         Command::Drain(args) => block_on(operator::drain::run(args)).and_then(print),
-        Command::ForgetAbsent(args) => block_on(operator::forget::run(args)).and_then(print),
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),
         Command::Token(args) => token::run(&args).and_then(print),
         Command::Photos(args) => block_on(photos::run(args)),

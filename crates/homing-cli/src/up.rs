@@ -177,6 +177,12 @@ impl UpArgs {
         let mut overrides = vec![
             Override::new("log", "format", "text"),
             Override::new("balancer", "shared", true),
+            // A folder may have been made for another number of balancers.
+            Override::new(
+                "fleet",
+                "quorum",
+                u32::from(homing_fleet::quorum_of(self.balancers.into()).get()),
+            ),
         ];
         if let Some(service) = &self.forward {
             overrides.push(Override::new("forward", "to", service.to_string()));
@@ -199,6 +205,7 @@ impl UpArgs {
         let ports = FIRST_BALANCER_PORT..FIRST_BALANCER_PORT + self.balancers;
         InitArgs {
             dir: dir.to_owned(),
+            balancers: NonZeroU16::new(self.balancers),
             balancer: ports.map(|port| SocketAddr::new(ip, port).into()).collect(),
             backend_network: ip.into(),
             name: vec![SERVER_NAME.into(), "127.0.0.1".into(), "::1".into()],

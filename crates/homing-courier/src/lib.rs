@@ -18,7 +18,6 @@ mod token;
 #[cfg(feature = "client")]
 pub use client::*;
 #[cfg(feature = "server")]
-pub use homing::fleet::Presence;
 pub use name::{InvalidName, Name};
 pub use protocol::{
     ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Refusal, UpdateAnswer,

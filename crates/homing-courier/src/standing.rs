@@ -8,26 +8,13 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use homing::Server;
+use homing::fleet::Takers;
 use homing_store::{Condition, Outlook, REVIEW_EVERY};
 
 /// The period is ten seconds. A session must outlive a cut of eight (P3).
 const PERIOD: u32 = (10_000 / REVIEW_EVERY.as_millis()) as u32;
 
 type IsLeftOut = Box<dyn Fn() -> bool + Send + Sync>;
-
-#[derive(Clone, Copy)]
-struct Takers {
-    ready: u32,
-    impaired: u32,
-}
-
-/// How many of the other backends' workers are ready, and how many are impaired.
-fn others(server: &Server) -> Option<Takers> {
-    Some(Takers {
-        ready: 1,
-        impaired: server.is_any_impaired().into(),
-    })
-}
 
 /// The one writer of a server's switches for trouble. [`crate::PhotoStore::watch`] makes it.
 #[derive(Clone)]
@@ -51,7 +38,7 @@ impl Standing {
 
     /// Whether the balancers answer, and hear no other backend that is not impaired.
     pub fn is_none_well(&self) -> bool {
-        let others = self.server.upgrade().and_then(|it| others(&it));
+        let others = self.server.upgrade().and_then(|it| it.others());
         others.is_some_and(|it| it.ready == 0)
     }
 
@@ -59,7 +46,7 @@ impl Standing {
         let (mut comparison, mut switches) = (Comparison::default(), (false, false));
         move |store| {
             let server = self.server.upgrade()?;
-            let others = others(&server);
+            let others = server.others();
             let left_out_of = match comparison.look(store, others) {
                 true => Some("the photo store"),
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
@@ -124,6 +111,7 @@ mod tests {
                 let others = own.map(|_| Takers {
                     ready: backends as u32 - 1 - failing,
                     impaired: failing,
+                    workers: backends as u32 - 1,
                 });
                 let is_left_out = comparison.look(own.unwrap_or(Failing), others);
                 if own.is_some() && (look % 4 == 0 || random.bool()) {

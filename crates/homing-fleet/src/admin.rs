@@ -10,10 +10,6 @@ use crate::keys::Keys;
 use crate::message::{Body, Message, Stamp};
 use crate::{Fingerprint, Report, Secrets, Wait};
 
-/// Workers take a lower count of the fleet only after two beats. Until this long after
-/// [`Request::ForgetAbsent`], they would give the old one back if every balancer restarted.
-pub const FORGETTING: std::time::Duration = std::time::Duration::from_secs(3);
-
 /// Each is safe to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -25,8 +21,6 @@ pub enum Request {
     Rotate { from: u32 },
     /// Of any node. Asking one worker drains its whole backend.
     Drain,
-    /// Of a balancer: the nodes that it does not hear are not running.
-    ForgetAbsent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +39,6 @@ pub enum Response {
     Draining,
     /// A worker was asked what only a balancer can answer.
     NotABalancer,
-    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,15 +50,15 @@ pub struct Status {
     pub rotation_waits: Option<Wait>,
 }
 
-/// One node, as a balancer last heard it. A lost balancer that it has only heard of is `suspect`,
-/// and has an empty report with the state `Stopped`.
+/// A balancer or a backend, as a balancer last heard it. A backend's report sums its workers', and
+/// where they differ the laggard shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: SocketAddr,
     pub report: Report,
     /// The report's age.
     pub silent_millis: u32,
-    /// It has missed heartbeats, or its port was reported closed.
+    /// It is not heard, or one of its workers is not.
     pub suspect: bool,
 }
 
@@ -115,7 +108,8 @@ impl Exchange {
             echo: self.echo,
             body: Body::Request(self.request),
         };
-        message.seal(&self.keys, 0).collect()
+        let keys = std::iter::once(self.keys.current).chain(self.keys.other);
+        keys.map(|key| message.seal(&key, 0)).collect()
     }
 
     pub fn receive(&mut self, datagram: &[u8]) -> Progress {
@@ -155,9 +149,7 @@ pub fn decode_id(
     epoch: u32,
     id: &[u8],
 ) -> Option<DecodedId> {
-    let decoded = Keys::new(secrets.clone(), false, epoch)
-        .ids
-        .decode(id, range)?;
+    let decoded = Keys::new(secrets.clone(), epoch).ids.decode(id, range)?;
     Some(DecodedId {
         worker: range.expand(decoded.id.owner.worker),
         incarnation: decoded.id.owner.incarnation,
@@ -165,6 +157,6 @@ pub fn decode_id(
         epoch: decoded.attempt.epoch(decoded.label, epoch)?,
         secret: secrets
             .fingerprints()
-            .nth(decoded.attempt.second_secret.into())?,
+            .nth((decoded.attempt.second_secret != secrets.uses_new).into())?,
     })
 }

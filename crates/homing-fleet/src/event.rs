@@ -16,7 +16,8 @@ pub enum Event {
     DamagedState(StoredError),
     /// An operator asks for a drain. Call `drain`: on a backend, for each of its workers.
     DrainRequested,
-    /// This worker was declared dead, so it has ended the sessions that it had, and goes on in a new incarnation.
+    /// This worker's port was reported closed while it was silent, which counts as its death,
+    /// so it has ended the sessions that it had, and goes on in a new incarnation.
     Condemned,
     /// This balancer now resets the sessions of one incarnation of a worker.
     Died {
@@ -30,35 +31,31 @@ pub enum Event {
     BalancerMissing(SocketAddr),
     /// A balancer that was missing answers again.
     BalancerBack(SocketAddr),
-    /// An operator has said that the nodes which this balancer does not hear are gone.
-    AbsentForgotten,
-    /// Phones hold IDs of this later epoch, so the rest of the fleet runs on without this balancer.
-    CutOff {
-        epoch: u32,
-    },
-    /// A running worker's address is not in this balancer's range, so its phones' packets are lost here.
+    /// A quorum has not reached this worker for 12 s. This balancer resets its sessions while that lasts.
+    Silent(SocketAddr),
+    /// This worker was out of touch for so long that reset tokens may be out, so it replaces its IDs.
+    Returned,
+    /// This balancer's range leaves out a running worker, so it cannot route that worker's IDs.
     OutsideRange(SocketAddr),
-    /// The fleet has said that this node's only secret is retired. The node takes no traffic.
-    OwnSecretRetired(Fingerprint),
-    /// Another node holds nothing but a retired secret, and has been told so.
-    RetiredSecretSeen {
-        node: SocketAddr,
-        secret: Fingerprint,
-    },
+    /// This backend takes no sessions, since that balancer could not route them.
+    Unroutable(SocketAddr),
+    /// This balancer hears this many, itself included, so two sides of a cut could each have a quorum.
+    QuorumTooLow(u16),
 }
 
 impl Event {
     /// Whether an operator should look into it.
     pub fn is_warning(&self) -> bool {
-        !matches!(
-            self,
-            Self::State(_)
-                | Self::Epoch(_)
-                | Self::SecretInUse(_)
-                | Self::DrainRequested
-                | Self::Died { .. }
-                | Self::BalancerBack(_)
-        )
+        *self == Self::State(State::Unfit)
+            || !matches!(
+                self,
+                Self::State(_)
+                    | Self::Epoch(_)
+                    | Self::SecretInUse(_)
+                    | Self::DrainRequested
+                    | Self::Died { .. }
+                    | Self::BalancerBack(_)
+            )
     }
 }
 
@@ -69,8 +66,7 @@ pub enum Cause {
     /// Another process has its address.
     Replaced,
     PortClosed,
-    Silence,
-    /// Another balancer reached the verdict.
+    /// Another balancer had the proof.
     Reported,
 }
 
@@ -94,7 +90,7 @@ impl fmt::Display for Event {
                     Cause::Goodbye => "it said goodbye",
                     Cause::Replaced => "it has restarted",
                     Cause::PortClosed => "its port is closed",
-                    Cause::Silence => "no balancer hears it",
+
                     Cause::Reported => "another balancer found it dead",
                 };
                 write!(f, "worker {worker} ({incarnation:08x}) is gone: {cause}")
@@ -102,22 +98,23 @@ impl fmt::Display for Event {
             Self::RotationWaits(wait) => write!(f, "the key rotation waits: {wait}"),
             Self::BalancerMissing(address) => write!(f, "balancer {address} is missing"),
             Self::BalancerBack(address) => write!(f, "balancer {address} is back"),
-            Self::AbsentForgotten => f.write_str("an operator said that the absent nodes are gone"),
-            Self::CutOff { epoch } => write!(
+            Self::Silent(worker) => write!(
                 f,
-                "cut off from the rest of the fleet, which has moved on to key epoch {epoch}"
+                "worker {worker} is silent: a quorum has not reached it for 12 s, so its phones are reset"
             ),
+            Self::Returned => f.write_str("back after a long silence; replacing its sessions' IDs"),
             Self::OutsideRange(worker) => write!(
                 f,
                 "cannot route to worker {worker}; widen `fleet.backend_network` and `fleet.backend_ports` to hold it, and restart this balancer"
             ),
-            Self::OwnSecretRetired(secret) => write!(
+            Self::Unroutable(balancer) => write!(
                 f,
-                "the fleet has retired secret {secret}; install its present secret file and send SIGHUP"
+                "taking no sessions, since balancer {balancer} cannot route to this backend; widen its `fleet.backend_network` and `fleet.backend_ports`"
             ),
-            Self::RetiredSecretSeen { node, secret } => {
-                write!(f, "{node} holds only the retired fleet secret {secret}")
-            }
+            Self::QuorumTooLow(heard) => write!(
+                f,
+                "hearing {heard} balancers; raise `fleet.quorum` to over half of those that may run at once"
+            ),
         }
     }
 }

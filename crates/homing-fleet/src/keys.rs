@@ -1,18 +1,16 @@
 //! The keys that a node holds in one epoch.
 
 use homing_quic::ResetToken;
-use homing_route::tunnel::{Header, TunnelKey, TunnelKeys};
+use homing_route::tunnel::{TunnelKey, TunnelKeys};
 use homing_route::{Attempt, ID_LEN, IdKey, KeyTable};
 use siphasher::sip128::SipHasher24;
 
 use crate::Secrets;
 use crate::secret::Secret;
 
-/// Derived afresh whenever the epoch, the secrets or the secret in use changes.
+/// Derived afresh whenever the epoch or the secrets change.
 pub(crate) struct Keys {
     pub secrets: Secrets,
-    /// Whether the new secret seals and mints. The other is still accepted.
-    pub uses_new: bool,
     pub ids: KeyTable,
     pub tunnel: TunnelKeys,
     pub placement: [u8; 16],
@@ -21,13 +19,12 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    pub fn new(secrets: Secrets, uses_new: bool, epoch: u32) -> Self {
+    pub fn new(secrets: Secrets, epoch: u32) -> Self {
         let (first, second) = match &secrets.new {
-            Some(new) if uses_new => (new, Some(&secrets.old)),
+            Some(new) if secrets.uses_new => (new, Some(&secrets.old)),
             new => (&secrets.old, new.as_ref()),
         };
         Self {
-            uses_new: uses_new && secrets.new.is_some(),
             ids: KeyTable::new(epoch, |use_second, epoch| {
                 let secret = if use_second { second? } else { first };
                 Some(secret.id_key_bytes(epoch))
@@ -47,22 +44,7 @@ impl Keys {
     }
 
     pub fn in_use(&self) -> &Secret {
-        if self.uses_new {
-            self.secrets.newest()
-        } else {
-            &self.secrets.old
-        }
-    }
-
-    /// Whether a datagram of the tunnel is sealed under the newest secret.
-    #[cold]
-    pub fn is_under_newest(&self, datagram: &[u8]) -> bool {
-        let newest = self.tunnel.other.filter(|_| !self.uses_new);
-        let keys = TunnelKeys {
-            current: newest.unwrap_or(self.tunnel.current),
-            other: None,
-        };
-        Header::open(&keys, datagram).is_ok()
+        self.secrets.in_use()
     }
 
     /// The token of an ID that `attempt` opened.

@@ -6,7 +6,6 @@
 
 #![forbid(unsafe_code)]
 
-mod acquaintances;
 pub mod admin;
 pub mod balancer;
 mod epoch;
@@ -14,11 +13,11 @@ mod event;
 mod keys;
 mod message;
 mod node;
-mod note;
+
 mod probe;
 pub mod replacement;
 mod report;
-mod roll;
+
 mod secret;
 mod shed;
 mod stored;
@@ -30,15 +29,20 @@ pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Sightings, View}
 pub use event::{Cause, Event};
 pub use homing_quic::Time;
 pub use homing_route::BackendRange;
-pub use note::{Keepers, Neighbours, Note};
-pub use report::{Report, Role, SecretUse, State, Wait};
+
+pub use report::{Report, Role, SecretUse, State, Takers, Wait};
 pub use secret::{Fingerprint, SecretError, Secrets};
 pub use shed::Shed;
 pub use stored::StoredError;
-pub use worker::{Presence, Transmit, Worker, WorkerConfig, can_send_from};
+pub use worker::{Transmit, Worker, WorkerConfig, can_send_from};
 
 /// The largest datagram that a node sends inside the fleet.
 pub const MAX_DATAGRAM: usize = homing_route::tunnel::HEADER_LEN + homing_quic::MAX_DATAGRAM;
+
+/// The least `fleet.quorum` for a fleet in which this many balancers may run at once.
+pub fn quorum_of(balancers: u32) -> std::num::NonZeroU16 {
+    std::num::NonZeroU16::MIN.saturating_add((balancers / 2).try_into().unwrap_or(u16::MAX))
+}
 
 /// Why a node cannot start at the address that it was given.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

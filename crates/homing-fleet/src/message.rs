@@ -1,28 +1,21 @@
 //! Messages between nodes: postcard, under a tunnel header whose MAC covers all of it.
 //!
-//! New variants go at the end of an enum, and older nodes drop them. New fields go in [`Extras`],
-//! which follows the message, and which release 0.1 ignores. Any other change needs a new
-//! [`VERSION`].
+//! A reader ignores what follows a message, so a new field, such as a backend's weight or zone, goes
+//! after the last one of its body. A new variant goes at the end of its enum, and older nodes drop
+//! it. Any other change needs a new [`VERSION`].
 
-use std::net::{IpAddr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr};
 
-use homing_route::tunnel::{HEADER_LEN, Header, TunnelKeys};
+use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey};
 use serde::{Deserialize, Serialize};
-use siphasher::sip::SipHasher13;
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
-use crate::note::Keeping;
-use crate::roll::Told;
-use crate::{Fingerprint, Neighbours, Note, Report, State};
+use crate::{Fingerprint, Report, SecretUse, State, Takers};
 
-const VERSION: u8 = 1;
-
-/// The most entries in a message's list, which keeps it within 1,280 bytes even over IPv6.
-pub(crate) const PAGE: usize = 36;
-
-/// The most incarnations of other workers that a worker is told to leave alone.
-pub(crate) const MAX_NAMESAKES: usize = 16;
+const VERSION: u8 = 2;
+/// The most entries in a message's list, which keeps it within 1,400 bytes even over IPv6.
+pub(crate) const PAGE: usize = 32;
 
 /// A reading of one process's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +27,7 @@ pub(crate) struct Stamp {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
-    /// Under the MAC, unlike the datagram's source. An operator's tool has none.
+    /// Where to answer. It is under the MAC, unlike the datagram's source. An operator's tool has none.
     pub from: Option<SocketAddr>,
     pub stamp: Stamp,
     /// Rises with each message of a run.
@@ -50,214 +43,120 @@ pub(crate) enum Body {
     Challenge {
         from_balancer: bool,
     },
-    Beat(Box<Beat>),
+    Backend(BackendBeat),
+    /// To another balancer, or in answer to a backend.
+    Balancer(BalancerBeat),
     /// Asks another balancer what it knows of some workers.
-    Inquiry(Vec<Suspect>),
-    /// What the sender knows of some workers, in answer to an inquiry or after a verdict of its own.
-    Testimony(Vec<Finding>),
+    Inquiry(Vec<Life>),
+    /// The answer to an inquiry, or the news of a death.
+    Testimony(Vec<(Life, Finding)>),
     Request(Request),
     Response(Response),
-    /// The secret that this message is sealed under has been retired.
-    Retired,
-    /// Workers in doubt, each with the milliseconds that its process has left to be heard again.
-    Speaking(Vec<(SocketAddr, u32)>),
+}
+
+/// What every heartbeat says of the fleet as a whole.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub epoch_number: u32,
+    pub epoch: EpochNews,
+    /// The secrets that lost workers' phones may hold IDs from, and for how many seconds more.
+    pub secret_holds: Vec<(Fingerprint, u32)>,
+    /// Some balancers that the sender hears.
+    pub balancers: Vec<SocketAddr>,
+}
+
+/// A backend's heartbeat. One with more than a [`PAGE`] of workers sends several.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BackendBeat {
+    pub news: News,
+    pub secrets: SecretUse,
+    /// The backend's address as its IDs hold it.
+    pub named: Ipv4Addr,
+    pub worker_count: u16,
+    pub workers: Vec<WorkerNews>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WorkerNews {
+    pub port: u16,
+    pub incarnation: u32,
+    pub progress: Progress,
+    pub state: State,
+    /// Whatever else its state has to say.
+    pub is_impaired: bool,
+    pub busy: bool,
+    pub sessions: u32,
+    pub oldest_epoch: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Running,
+    /// It runs, but nothing has come to its port since it last asked for an answer.
+    Deaf,
+    /// Its thread has not run lately.
+    Stuck,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Beat {
+pub(crate) struct BalancerBeat {
+    pub news: News,
     pub report: Report,
-    pub news: EpochNews,
-    /// The sender has served before: in this run, or by its state file. Only release 0.1 reads this.
-    pub veteran: bool,
-    /// Some balancers that the sender hears.
-    pub balancers: Vec<SocketAddr>,
-    /// The receiver should beat back at once.
-    pub urgent: bool,
-    /// An incarnation of the receiver that has been declared dead.
-    pub condemned: Option<u32>,
-    #[serde(skip)]
-    pub extras: Extras,
-    /// `None` from releases up to 0.2.
-    #[serde(skip)]
-    pub tail: Option<Tail>,
+    /// Some public addresses that it can send from.
+    pub publics: Vec<SocketAddr>,
+    /// Its machine has no route to phones, so replies should leave by another.
+    pub lacks_route: bool,
+    /// Only to a backend.
+    pub answer: Option<Answer>,
 }
 
-/// The last part of a heartbeat.
+/// What a balancer says to one backend.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Tail {
-    pub roll: Option<Told>,
-    /// From a balancer: it hears too little of the fleet to know what the rest has decided.
-    pub out_of_touch: bool,
-    /// From a worker: its address as its IDs hold it.
-    pub named: Option<SocketAddrV4>,
-    /// From a worker: the incarnations that it left after long silences, and that sessions still use.
-    pub formers: Vec<u32>,
-    /// From a balancer: another, which may be forwarding, is not known to hold its new secret.
-    pub awaits_a_peer: bool,
-    /// The secrets that lost workers' phones may hold IDs from, and for how many seconds more.
-    pub secret_holds: Vec<(Fingerprint, u32)>,
-    /// From a worker: no count of the fleet is known to include it.
-    pub is_uncounted: bool,
-    /// From a worker: it is impaired, whatever else its state has to say.
-    pub is_impaired: bool,
-    /// From a balancer: it has no way to some worker that it knows to live.
-    pub misses_a_worker: bool,
-    /// From a worker: it hears a ready balancer that misses none.
-    pub hears_a_sound_balancer: bool,
-    /// From a balancer: the workers whose reports it has, heard or not.
-    pub known: Known,
-    /// From a balancer: no phone can hold an ID of a worker that died before it started.
-    pub is_veteran: bool,
-    /// From a balancer: how many others are draining, or have drained and not yet been seen to stay away.
-    pub restarting: u32,
-    /// Some incarnations that balancers have heard.
-    pub acquaintances: Vec<u32>,
-    /// From a balancer: incarnations of other workers, whose IDs name the receiver by another range.
-    pub namesakes: Vec<u32>,
-    /// From a balancer: it has lost its route to phones, or lacks all that others have lost.
-    pub cannot_reply: bool,
-    /// From a worker: a note that it wants on the balancer's disk.
-    pub awaited: Option<Note>,
-    /// From a balancer, in its answer to that.
-    pub keeping: Option<Keeping>,
-    /// From a balancer: backends that its outlook leaves out may be serving phones beyond a cut.
-    pub may_undercount: bool,
-    /// From a balancer to another: some addresses that it has lost its route to.
-    pub lost_routes: Vec<IpAddr>,
+pub(crate) struct Answer {
+    /// Its range holds every worker of that heartbeat.
+    pub can_route: bool,
+    /// The incarnations of that heartbeat that are proved dead.
+    pub dead: Vec<u32>,
+    /// The other backends' workers.
+    pub others: Takers,
 }
 
-/// Tells whether two balancers know the same workers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Known {
-    count: u32,
-    digest: u32,
-}
-
-impl Known {
-    pub fn add(&mut self, worker: SocketAddrV4) {
-        let bits = u64::from(worker.ip().to_bits()) << 16 | u64::from(worker.port());
-        let hash = SipHasher13::new().hash(&bits.to_be_bytes());
-        (self.count, self.digest) = (self.count + 1, self.digest ^ hash as u32);
-    }
-
-    /// It surely has a worker that `other` lacks.
-    pub fn exceeds(self, other: Self) -> bool {
-        self != other && self.count >= other.count
-    }
-}
-
-/// The fields that heartbeats have gained since release 0.1. Its heartbeats read as the default.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Extras {
-    /// From a worker, its application's note.
-    pub note: Option<Note>,
-    /// From a ready balancer to a worker, the rest of the fleet.
-    pub outlook: Option<Outlook>,
-    /// From a balancer: what it is turning away for want of CPU.
-    pub shedding: crate::Shed,
-    /// From a balancer to a worker, some public addresses that it can send from.
-    pub publics: Option<Vec<SocketAddr>>,
-}
-
-/// What a balancer tells a worker of the other workers that it hears.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Outlook {
-    pub neighbours: Neighbours,
-    pub ready_workers: u32,
-    pub impaired_workers: u32,
-}
-
+/// One incarnation of one worker.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Suspect {
+pub(crate) struct Life {
     pub worker: SocketAddr,
     pub incarnation: u32,
-    /// The asker cannot wait for the worker's next heartbeat, so the witness should ask for one.
-    pub urgent: bool,
 }
 
+/// Times are in milliseconds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Finding {
-    Heard {
-        worker: SocketAddr,
-        millis_ago: u32,
+    Dead,
+    Unproved {
+        /// Since the witness knew it to be in reach, if it ever did.
+        reached: Option<u32>,
+        /// How long its process has left to be heard again, before a closed port proves anything.
+        may_speak: u32,
+        /// The witness has counted a whole silence.
+        is_silent: bool,
     },
-    Dead {
-        worker: SocketAddr,
-        incarnation: u32,
-    },
-}
-
-impl Body {
-    fn reports(&mut self) -> Vec<&mut Report> {
-        match self {
-            Self::Beat(beat) => vec![&mut beat.report],
-            Self::Response(Response::Status(status)) => vec![&mut status.report],
-            Self::Response(Response::Nodes { nodes, .. }) => {
-                nodes.iter_mut().map(|node| &mut node.report).collect()
-            }
-            _ => Vec::new(),
-        }
-    }
 }
 
 impl Message {
     /// `payload` is what follows an authentic control header.
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        let (mut message, rest): (Self, _) =
-            postcard::take_from_bytes(payload.strip_prefix(&[VERSION])?).ok()?;
-        let ((impaired, mut extras), rest): ((Vec<usize>, Extras), _) =
-            postcard::take_from_bytes(rest).unwrap_or_default();
-        // Older releases end the trailer sooner, so each later part is read by itself.
-        let (greatest, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        if let Some(Outlook { neighbours, .. }) = &mut extras.outlook {
-            (
-                neighbours.greatest,
-                neighbours.greatest_silent,
-                neighbours.greatest_ever,
-            ) = greatest;
-        }
-        let mut reports = message.body.reports();
-        for index in impaired {
-            reports.get_mut(index)?.state = State::Impaired;
-        }
-        if let Body::Beat(beat) = &mut message.body {
-            beat.extras = extras;
-            // Fields that an older sender lacks read as zeros, which are empty, false or absent.
-            beat.tail = postcard::from_bytes(&[rest, &[0; 16]].concat()).unwrap_or_default();
-        }
-        Some(message)
+        postcard::from_bytes(payload.strip_prefix(&[VERSION])?).ok()
     }
 
-    /// One datagram under each of `keys`.
-    ///
-    /// Release 0.1 would drop a message with [`State::Impaired`] in it. That state therefore travels
-    /// as [`State::Full`], which 0.1 places sessions on in the same way, and the trailer says where.
-    pub fn seal(mut self, keys: &TunnelKeys, epoch: u32) -> impl Iterator<Item = Vec<u8>> + use<> {
-        let mut impaired = Vec::new();
-        for (index, report) in self.body.reports().into_iter().enumerate() {
-            if report.state == State::Impaired {
-                report.state = State::Full;
-                impaired.push(index);
-            }
-        }
-        let (extras, tail) = match &mut self.body {
-            Body::Beat(beat) => (std::mem::take(&mut beat.extras), beat.tail.take()),
-            _ => (Extras::default(), None),
-        };
-        let neighbours = extras.outlook.as_ref().map(|it| &it.neighbours);
-        let greatest = neighbours.map_or((&None, &None, &None), |it| {
-            (&it.greatest, &it.greatest_silent, &it.greatest_ever)
-        });
-        let mut datagram = Vec::with_capacity(256);
+    pub fn seal(&self, key: &TunnelKey, epoch: u32) -> Vec<u8> {
+        let mut datagram = Vec::with_capacity(320);
         datagram.resize(HEADER_LEN, 0);
         datagram.push(VERSION);
-        let datagram = postcard::to_extend(&(self, impaired, &extras, greatest, tail), datagram)
-            .expect("plain data always encodes");
-        let keys = std::iter::once(keys.current).chain(keys.other);
-        keys.map(move |key| {
-            let mut datagram = datagram.clone();
-            Header::control(epoch).seal_in_place(&key, &mut datagram);
-            datagram
-        })
+        let mut datagram = postcard::to_extend(self, datagram).expect("plain data always encodes");
+        Header::control(epoch).seal_in_place(key, &mut datagram);
+        datagram
     }
 }
+
+#[cfg(test)]
+mod tests;

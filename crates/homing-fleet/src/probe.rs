@@ -1,14 +1,15 @@
-//! A test of the way that sessions' packets would take to a worker, and back.
+//! A test of the way that sessions' packets would take to a node, and back. It needs only the packet
+//! path of each node on its way, and no state there.
 //!
-//! The balancers that still reach a worker may be unable to say so, when their messages are lost or
-//! the link to the balancer that asks is broken. A probe needs only the packet path of each node
-//! on its way, and no state there.
+//! A balancer probes a worker whose heartbeat is late, directly and through other balancers. A worker
+//! probes a balancer to time the queues between them.
 
 use std::net::SocketAddr;
 
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 use serde::{Deserialize, Serialize};
 
+use crate::Shed;
 use crate::keys::Keys;
 use crate::message::Stamp;
 
@@ -40,8 +41,8 @@ impl Probe {
     }
 
     pub fn seal(&self, keys: &Keys) -> Vec<u8> {
-        let mut datagram =
-            postcard::to_extend(self, vec![0; HEADER_LEN]).expect("plain data always encodes");
+        let mut datagram = postcard::to_extend(&(self, Shed::Nothing), vec![0; HEADER_LEN])
+            .expect("plain data always encodes");
         seal_in_place(keys, &mut datagram);
         datagram
     }
@@ -51,13 +52,25 @@ impl Probe {
         postcard::from_bytes(payload).ok()
     }
 
+    /// What the balancer that turned a worker's probe round is shedding.
+    pub fn shed(datagram: &[u8]) -> Shed {
+        let last = datagram.last_chunk::<1>();
+        last.and_then(|it| postcard::from_bytes(it).ok())
+            .unwrap_or_default()
+    }
+
     pub fn is_home(&self) -> bool {
         usize::from(self.passed) + 3 == 2 * self.path.len()
     }
 
-    /// Takes an authentic probe. `own` is a worker's address: only the worker that a probe names
-    /// turns it round, so a copy sent to another node vouches for nobody.
-    pub fn pass_on(keys: &Keys, own: Option<SocketAddr>, datagram: &mut [u8]) -> Option<Hop> {
+    /// Takes an authentic probe. Only the node that it names turns it round, so a copy sent to another
+    /// vouches for nobody. A balancer then writes what it is shedding in the last byte.
+    pub fn pass_on(
+        keys: &Keys,
+        own: SocketAddr,
+        shed: Option<Shed>,
+        datagram: &mut [u8],
+    ) -> Option<Hop> {
         let probe = Self::parse(&datagram[HEADER_LEN..])?;
         if probe.is_home() {
             return Some(Hop::Home);
@@ -66,8 +79,13 @@ impl Probe {
             probe.path.len().checked_sub(1)?,
             usize::from(probe.passed) + 1,
         );
-        if reached == turn && own != Some(probe.path[turn]) {
-            return None;
+        if reached == turn {
+            if own != probe.path[turn] {
+                return None;
+            }
+            if let Some(shed) = shed {
+                *datagram.last_mut()? = shed as u8;
+            }
         }
         let next = turn.checked_sub(turn.abs_diff(reached + 1))?;
         datagram[HEADER_LEN] = probe.passed.checked_add(1)?;

@@ -1,7 +1,5 @@
-//! Replacing the fleet secret: which secrets lost workers' phones may hold, when the old one can be
-//! retired, and which files a running node can take.
-//!
-//! A balancer keeps a secret while any worker may need it, and a replacement only goes forward.
+//! Replacing the fleet secret in three stages: every node holds the new one, every node uses it, and
+//! every node drops the old one. The secret file gives the stage, so nodes decide nothing.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,8 +10,8 @@ use homing_quic::Time;
 
 use crate::admin::{NodeStatus, Status};
 use crate::epoch::whole_secs;
-use crate::timing::MEMORY;
-use crate::{Fingerprint, Role, SecretUse, Secrets, State, Wait};
+use crate::timing::{MEMORY, PHONE_MEMORY};
+use crate::{Fingerprint, Report, Role, SecretUse, Secrets, State};
 
 /// Until when each secret must be kept, so that a lost worker's phones can be reset. Holds travel in
 /// heartbeats and merge by maximum, as those of epochs do.
@@ -46,8 +44,7 @@ impl SecretHolds {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DroppedSecret {
     #[error(
-        "the secret file retires {0}, which is still in use: send SIGHUP again in 200 s, \
-         after restarting with this file any backend that has missed the new secret"
+        "the secret file drops {0}, which is still in use: install the file that uses the new secret, and wait until this node has no need of the old"
     )]
     TooEarly(Fingerprint),
     #[error(
@@ -57,7 +54,7 @@ pub enum DroppedSecret {
     Backwards(Fingerprint),
     #[error(
         "the secret file lacks {0}, which is in use: replace it with `homing keys new-secret`, \
-         or restart this node if that is the wrong secret"
+         or restart this node if it has missed a replacement"
     )]
     Unrelated(Fingerprint),
 }
@@ -66,86 +63,89 @@ impl Secrets {
     /// Whether a running node that reports `held` can take this file, and end no session.
     pub fn can_replace(&self, held: SecretUse) -> Result<(), DroppedSecret> {
         let lacks = |secret| self.find(secret).is_none();
-        let retires = |secret| self.retired.iter().any(|it| it.fingerprint == secret);
-        // Workers may move to the new secret at any moment, on the word that this node holds it.
-        let newest = held.newest();
-        if lacks(newest) && !retires(newest) {
-            return Err(if lacks(held.old) {
-                DroppedSecret::Unrelated(held.in_use())
-            } else {
-                DroppedSecret::Backwards(newest)
-            });
+        if lacks(held.newest()) && !lacks(held.old) {
+            return Err(DroppedSecret::Backwards(held.newest()));
         }
         let dropped = held.needed().find(|secret| lacks(*secret));
-        dropped.map_or(Ok(()), |secret| Err(DroppedSecret::TooEarly(secret)))
+        match dropped {
+            None => Ok(()),
+            Some(secret) if lacks(held.newest()) => Err(DroppedSecret::Unrelated(secret)),
+            Some(secret) => Err(DroppedSecret::TooEarly(secret)),
+        }
     }
 }
 
-/// How far the fleet has got in moving to a secret, by one balancer's account.
+/// How far the fleet has got with the stage in the operator's file, by one balancer's account.
 #[derive(Clone, Debug)]
 pub struct Replacement {
     pub lack_newest: Vec<SocketAddr>,
+    /// The nodes that use another secret than the file says.
+    pub use_another: Vec<SocketAddr>,
     pub need_old: Vec<SocketAddr>,
-    /// No worker is among `need_old`.
-    only_balancers_need_old: bool,
-    /// Some worker holds the new secret, and mints under the old.
-    a_worker_waits: bool,
+    uses_new: bool,
     witness: Status,
 }
 
 impl Replacement {
-    /// `witness` and `nodes` are a balancer's answers, and `secrets` is the operator's file.
+    /// `witness` and `nodes` are a balancer's answers, and `secrets` is the operator's file. A silent
+    /// node counts for as long as its phones may last.
     pub fn new(secrets: &Secrets, witness: Status, nodes: &[NodeStatus]) -> Self {
-        let newest = secrets.newest().fingerprint;
-        let running = nodes.iter().filter(|it| it.report.state != State::Stopped);
-        let lacking = running
-            .clone()
-            .filter(|it| !it.report.secrets.holds(newest));
-        let needing =
-            running.filter(|it| it.report.secrets.old != newest && it.report.secrets.needs_old);
-        // Every balancer repeats its workers' needs, so naming it as well would say nothing.
-        let (workers, balancers): (Vec<&NodeStatus>, _) =
-            needing.partition(|it| matches!(it.report.role, Role::Worker { .. }));
-        let only_balancers_need_old = workers.is_empty();
-        let a_worker_waits = workers.iter().any(|it| !it.report.secrets.uses_new);
-        let needing = if workers.is_empty() {
-            balancers
-        } else {
-            workers
+        let (newest, in_use) = (secrets.newest().fingerprint, secrets.in_use().fingerprint);
+        let which = |is_named: &dyn Fn(Report) -> bool| -> Vec<_> {
+            let may_run = |it: &&NodeStatus| {
+                it.report.state != State::Stopped
+                    && Duration::from_millis(it.silent_millis.into()) < PHONE_MEMORY
+            };
+            let named = nodes
+                .iter()
+                .filter(may_run)
+                .filter(|it| is_named(it.report));
+            named.map(|it| it.address).collect()
         };
+        let needs_old = |it: Report| it.secrets.needed().any(|it| it != newest);
+        // Every balancer repeats its workers' needs, so naming it as well would say nothing.
+        let workers = which(&|it| needs_old(it) && matches!(it.role, Role::Worker { .. }));
         Self {
-            lack_newest: lacking.map(|it| it.address).collect(),
-            need_old: needing.iter().map(|it| it.address).collect(),
-            only_balancers_need_old,
-            a_worker_waits,
+            lack_newest: which(&|it| !it.secrets.holds(newest)),
+            use_another: which(&|it| it.secrets.in_use() != in_use),
+            need_old: if workers.is_empty() {
+                which(&needs_old)
+            } else {
+                workers
+            },
+            uses_new: secrets.uses_new,
             witness,
         }
     }
 
-    /// Why the old secret cannot be retired yet.
+    /// Why the next stage cannot begin yet.
     pub fn waits(&self) -> Option<String> {
-        let (state, witness) = (self.witness.report.state, self.witness.address);
-        let (lacking, needing) = (Addresses(&self.lack_newest), Addresses(&self.need_old));
-        Some(if state != State::Ready {
-            format!("the only balancer that answers is {state}")
+        let Status {
+            address, report, ..
+        } = self.witness;
+        const SILENT: &str = "A node that is gone counts for 200 s";
+        Some(if report.state != State::Ready {
+            format!(
+                "the best balancer that answers, {address}, is {}",
+                report.state
+            )
         } else if !self.lack_newest.is_empty() {
             format!(
-                "the new one has not reached {lacking}: install it there, or run `homing forget-absent` for a node that is gone for good"
+                "the new secret has not reached {}: install the file there. {SILENT}",
+                Addresses(&self.lack_newest)
             )
-        } else if self.a_worker_waits {
+        } else if !self.uses_new {
+            return None;
+        } else if !self.use_another.is_empty() {
             format!(
-                "it is still in use on {needing}: backends wait up to 10 minutes for a silent balancer, \
-                 so if this lasts, see which one `homing status` calls missing"
+                "the old secret is still in use on {}: install the file there. {SILENT}",
+                Addresses(&self.use_another)
             )
-        } else if !self.only_balancers_need_old {
-            format!("it is still in use on {needing}")
         } else if !self.need_old.is_empty() {
             format!(
-                "it is still in use on {needing}: balancers keep it for up to 200 s after a backend \
-                 that used it was lost, so that its phones can be told"
+                "the old secret is still in use on {}, for phones that have yet to take new IDs. Those of a lost backend count for 200 s",
+                Addresses(&self.need_old)
             )
-        } else if self.witness.rotation_waits == Some(Wait::OutOfTouch) {
-            format!("{witness}, the balancer that answered, is not in step with most of the fleet")
         } else {
             return None;
         })

@@ -2,10 +2,12 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Fingerprint;
+use crate::keys::Keys;
+use crate::{Fingerprint, Secrets};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -22,30 +24,29 @@ pub struct Report {
 }
 
 impl Report {
-    /// Stands for the report of a balancer that has given none.
-    pub(crate) const UNHEARD: Self = Self {
-        role: Role::Balancer { workers: 0 },
-        state: State::Stopped,
-        epoch: 0,
-        oldest_epoch: None,
-        sessions: 0,
-        busy: false,
-        secrets: SecretUse {
-            old: Fingerprint([0; 4]),
-            new: None,
-            uses_new: false,
-            needs_old: false,
-            needs_new: false,
-        },
-    };
+    /// A report with no sessions in it.
+    pub(crate) fn new(keys: &Keys, role: Role, state: State) -> Self {
+        let report = Self {
+            role,
+            state,
+            epoch: keys.epoch(),
+            oldest_epoch: None,
+            sessions: 0,
+            busy: false,
+            secrets: SecretUse::of(&keys.secrets),
+        };
+        report.needing([keys.in_use().fingerprint])
+    }
+
+    /// Whether it is of a balancer that hears a quorum.
+    pub fn has_quorum(&self) -> bool {
+        matches!(self.role, Role::Balancer { balancers, quorum: Some(quorum), .. } if balancers >= quorum.get())
+    }
 
     /// Adds to the secrets that it needs. A node that takes no traffic needs none.
     pub(crate) fn needing(mut self, secrets: impl IntoIterator<Item = Fingerprint>) -> Self {
-        if !matches!(self.state, State::Starting | State::LacksSecret) {
-            for secret in secrets {
-                self.secrets.needs_old |= secret == self.secrets.old;
-                self.secrets.needs_new |= Some(secret) == self.secrets.new;
-            }
+        if !matches!(self.state, State::Starting | State::Unfit) {
+            secrets.into_iter().for_each(|it| self.secrets.need(it));
         }
         self
     }
@@ -56,6 +57,10 @@ pub enum Role {
     Balancer {
         /// How many workers it hears.
         workers: u32,
+        /// How many balancers it hears, itself included.
+        balancers: u16,
+        /// Its `fleet.quorum`.
+        quorum: Option<NonZeroU16>,
     },
     Worker {
         incarnation: u32,
@@ -73,10 +78,10 @@ pub enum State {
     Ready,
     /// A worker at its limit of sessions.
     Full,
-    /// A balancer that hears no other node, or that the rest of the fleet runs on without.
-    Isolated,
-    /// It takes no traffic for lack of a fleet secret that others use, or its newest has been retired.
-    LacksSecret,
+    /// A balancer that can route, and hears less than a quorum. It may be on the smaller side of a cut.
+    Degraded,
+    /// A balancer that reaches no backend, has no route to phones, or cannot route a backend's IDs.
+    Unfit,
     Draining,
     /// Drained. The process may exit once it has sent what is queued.
     Stopped,
@@ -91,17 +96,28 @@ impl State {
         !matches!(self, Self::Starting | Self::Draining | Self::Stopped)
     }
 
-    /// No newcomer is told of such a balancer, since it might never learn that it had drained.
     pub(crate) fn is_leaving(self) -> bool {
         matches!(self, Self::Draining | Self::Stopped)
     }
 
     /// Whether a worker in this state keeps its sessions and is not about to stop.
     pub(crate) fn is_serving(self) -> bool {
-        matches!(
-            self,
-            Self::Ready | Self::Full | Self::Impaired | Self::LacksSecret
-        )
+        matches!(self, Self::Ready | Self::Full | Self::Impaired)
+    }
+
+    /// A router sends traffic to the balancers of the highest grade present, and none to one that has none.
+    pub const fn grade(self) -> Option<u8> {
+        match self {
+            Self::Ready => Some(3),
+            Self::Degraded => Some(2),
+            Self::Unfit => Some(1),
+            _ => None,
+        }
+    }
+
+    /// Whether a balancer in this state passes its health check.
+    pub const fn is_fit(self) -> bool {
+        matches!(self, Self::Ready | Self::Degraded)
     }
 
     pub const fn name(self) -> &'static str {
@@ -109,8 +125,8 @@ impl State {
             Self::Starting => "starting",
             Self::Ready => "ready",
             Self::Full => "full",
-            Self::Isolated => "isolated",
-            Self::LacksSecret => "lacks-secret",
+            Self::Degraded => "degraded",
+            Self::Unfit => "unfit",
             Self::Draining => "draining",
             Self::Stopped => "stopped",
             Self::Impaired => "impaired",
@@ -121,6 +137,31 @@ impl State {
 impl fmt::Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(self.name())
+    }
+}
+
+/// Counts of the workers that a balancer reaches, and that are neither starting nor draining.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takers {
+    pub workers: u32,
+    /// Those that are neither full nor impaired.
+    pub ready: u32,
+    pub impaired: u32,
+}
+
+impl Takers {
+    pub(crate) fn count(&mut self, state: State, is_impaired: bool) {
+        self.workers += u32::from(state.is_serving());
+        self.ready += u32::from(state == State::Ready);
+        self.impaired += u32::from(state.is_serving() && is_impaired);
+    }
+
+    pub(crate) fn without(self, some: Self) -> Self {
+        Self {
+            workers: self.workers.saturating_sub(some.workers),
+            ready: self.ready.saturating_sub(some.ready),
+            impaired: self.impaired.saturating_sub(some.impaired),
+        }
     }
 }
 
@@ -139,6 +180,21 @@ pub struct SecretUse {
 }
 
 impl SecretUse {
+    pub(crate) fn of(secrets: &Secrets) -> Self {
+        Self {
+            old: secrets.old.fingerprint,
+            new: secrets.new.as_ref().map(|new| new.fingerprint),
+            uses_new: secrets.uses_new,
+            needs_old: false,
+            needs_new: false,
+        }
+    }
+
+    pub(crate) fn need(&mut self, secret: Fingerprint) {
+        self.needs_old |= secret == self.old;
+        self.needs_new |= Some(secret) == self.new;
+    }
+
     pub fn holds(&self, fingerprint: Fingerprint) -> bool {
         self.old == fingerprint || self.new == Some(fingerprint)
     }
@@ -161,10 +217,10 @@ impl SecretUse {
 /// Why a rotation cannot happen yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Wait {
-    #[error(
-        "this balancer is not in step with most of the fleet; if the absent nodes are gone for good, run `homing forget-absent`"
-    )]
-    OutOfTouch,
+    #[error("this balancer does not hear a quorum of balancers; check `fleet.quorum`")]
+    NoQuorum,
+    #[error("this balancer has not caught up with the fleet")]
+    Behind,
     #[error("it would drop the key of epoch {epoch}, which sessions reported by {node} still use")]
     InUse { epoch: u32, node: SocketAddr },
     #[error(

@@ -3,48 +3,23 @@
 use std::fmt;
 
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk, Salt};
-use hex::FromHex;
+
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 const MAGIC: &str = "homing-secret";
 const VERSION: &str = "1";
 
-/// A retired secret's line starts as a comment, so that release 0.1 reads the file too.
-const RETIRED: &str = "# retired ";
-const MAX_RETIRED: usize = 4;
+/// Starts the line that names the newer of two secrets as the one in use.
+const USE: &str = "use ";
 
 /// The secret that every key follows from; while it is being replaced, the old one and the new.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Secrets {
     pub(crate) old: Secret,
     pub(crate) new: Option<Secret>,
-    /// The last few secrets that were retired, the latest first.
-    pub(crate) retired: Vec<Retired>,
-}
-
-/// What remains of a retired secret: enough to recognise a node that still holds it and to tell
-/// that node so, and nothing that opens an ID or a ticket.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Retired {
-    pub fingerprint: Fingerprint,
-    pub tunnel_key: [u8; 16],
-}
-
-impl Retired {
-    fn parse(line: &str) -> Option<Self> {
-        let (fingerprint, key) = line.trim().strip_prefix(RETIRED)?.split_once(' ')?;
-        Some(Self {
-            fingerprint: Fingerprint(FromHex::from_hex(fingerprint).ok()?),
-            tunnel_key: FromHex::from_hex(key).ok()?,
-        })
-    }
-}
-
-impl fmt::Debug for Retired {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Retired({})", self.fingerprint)
-    }
+    /// The new secret seals and mints. Both open, whichever is in use.
+    pub(crate) uses_new: bool,
 }
 
 impl Secrets {
@@ -53,11 +28,12 @@ impl Secrets {
         Self {
             old: Secret::new(&Zeroizing::new(random)),
             new: None,
-            retired: Vec::new(),
+            uses_new: false,
         }
     }
 
     /// Reads a secret file: a version line, then one or two secrets in hex, the older first.
+    /// The older is in use, unless a last line says `use` and the newer one's fingerprint.
     pub fn parse(file: &[u8]) -> Result<Self, SecretError> {
         let text = str::from_utf8(file).map_err(|_| SecretError::NotText)?;
         let mut lines = (1..)
@@ -72,8 +48,16 @@ impl Secrets {
             }
             _ => return Err(SecretError::Header { line }),
         }
-        let mut secrets = Vec::new();
+        let (mut secrets, mut uses_new) = (Vec::<Secret>::new(), false);
         for (line, digits) in lines {
+            if let Some(name) = digits.strip_prefix(USE) {
+                let new = secrets.get(1).map(|it| it.fingerprint.to_string());
+                uses_new = new.is_some_and(|it| it.eq_ignore_ascii_case(name.trim()));
+                if !uses_new {
+                    return Err(SecretError::Use { line });
+                }
+                continue;
+            }
             let mut bytes = Zeroizing::new([0; 32]);
             hex::decode_to_slice(digits, &mut *bytes).map_err(|_| SecretError::Hex { line })?;
             secrets.push(Secret::new(&bytes));
@@ -83,11 +67,7 @@ impl Secrets {
             [old] | [old, _] => Ok(Self {
                 old: old.clone(),
                 new: secrets.get(1).cloned(),
-                retired: text
-                    .lines()
-                    .filter_map(Retired::parse)
-                    .take(MAX_RETIRED)
-                    .collect(),
+                uses_new,
             }),
             _ => Err(SecretError::Count(secrets.len())),
         }
@@ -97,40 +77,34 @@ impl Secrets {
     pub fn to_file(&self) -> String {
         let line =
             |secret: &Secret| format!("{} # {}\n", hex::encode(**secret.bytes), secret.fingerprint);
-        let retired = |it: &Retired| {
-            format!(
-                "{RETIRED}{} {}\n",
-                it.fingerprint,
-                hex::encode(it.tunnel_key)
-            )
-        };
-        let lines = self
-            .iter()
-            .map(line)
-            .chain(self.retired.iter().map(retired));
+        let in_use = (self.uses_new).then(|| format!("{USE}{}\n", self.in_use().fingerprint));
+        let lines = self.iter().map(line).chain(in_use);
         format!("{MAGIC} {VERSION}\n") + &lines.collect::<String>()
     }
 
-    /// The first step of a replacement. `None` if one is under way already.
+    /// The first stage of a replacement. `None` if one is under way already.
     pub fn with_new(&self, random: [u8; 32]) -> Option<Self> {
         self.new.is_none().then(|| Self {
             old: self.old.clone(),
             new: Some(Secret::new(&Zeroizing::new(random))),
-            retired: self.retired.clone(),
+            uses_new: false,
         })
     }
 
-    /// The last step of a replacement, once no node needs the old secret. `None` if there is none.
+    /// The second stage, once every node holds the new secret. `None` unless this is the first.
+    pub fn using_new(&self) -> Option<Self> {
+        (self.new.is_some() && !self.uses_new).then(|| Self {
+            uses_new: true,
+            ..self.clone()
+        })
+    }
+
+    /// The last stage, once no node needs the old secret. `None` unless this is the second.
     pub fn without_old(&self) -> Option<Self> {
-        let latest = Retired {
-            fingerprint: self.old.fingerprint,
-            tunnel_key: self.old.derive("tunnel", &[]),
-        };
-        let retired = std::iter::once(latest).chain(self.retired.iter().copied());
         Some(Self {
-            old: self.new.clone()?,
+            old: self.new.clone().filter(|_| self.uses_new)?,
             new: None,
-            retired: retired.take(MAX_RETIRED).collect(),
+            uses_new: false,
         })
     }
 
@@ -145,6 +119,14 @@ impl Secrets {
 
     pub(crate) fn newest(&self) -> &Secret {
         self.new.as_ref().unwrap_or(&self.old)
+    }
+
+    pub(crate) fn in_use(&self) -> &Secret {
+        if self.uses_new {
+            self.newest()
+        } else {
+            &self.old
+        }
     }
 
     pub(crate) fn find(&self, fingerprint: Fingerprint) -> Option<&Secret> {
@@ -175,6 +157,8 @@ pub enum SecretError {
     Version { line: usize },
     #[error("line {line}: a secret is 64 hexadecimal digits")]
     Hex { line: usize },
+    #[error("line {line}: `use` follows two secrets, and gives the fingerprint of the second")]
+    Use { line: usize },
     #[error("a secret file holds one or two secrets, and this one holds {0}")]
     Count(usize),
     #[error("the secret file holds the same secret twice")]

@@ -1,5 +1,6 @@
 //! What a balancer that is short of CPU tells its workers.
 
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ impl Shed {
         }
     }
 
-    /// Heartbeats pass the queue of phones' packets, which shedding keeps short anyway. So the
+    /// A worker's probes pass the queue of phones' packets, which shedding keeps short anyway. So the
     /// balancer counts as having this one, which makes a worker busy or full.
     pub(crate) fn queue(self) -> Duration {
         Duration::from_millis(match self {
@@ -33,5 +34,19 @@ impl Shed {
             Self::Large => 16,
             Self::Small => 30,
         })
+    }
+}
+
+/// Set by a balancer's control part, and read by its packet threads.
+#[derive(Default)]
+pub(crate) struct SharedShed(AtomicU8);
+
+impl SharedShed {
+    pub fn set(&self, shed: Shed) {
+        self.0.store(shed as u8, Relaxed);
+    }
+
+    pub fn get(&self) -> Shed {
+        [Shed::Nothing, Shed::Large, Shed::Small][usize::from(self.0.load(Relaxed))]
     }
 }

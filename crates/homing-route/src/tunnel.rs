@@ -30,17 +30,21 @@ pub enum Kind {
     Relayed = 2,
     /// A message between nodes. The MAC covers all of it.
     Control = 3,
-    /// A balancer's test of the way to a worker, passed from node to node. The MAC covers all of it.
+    /// A test of the way to a node, passed from node to node. The MAC covers all of it.
     Probe = 4,
+    /// As `ToBackend`, but the balancer has answered it with a doubt, so it earns its source no
+    /// amplification credit. It differs by one bit, which a worker's sieve ignores.
+    Doubted = 32,
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::ToBackend,
         Self::ToPhone,
         Self::Relayed,
         Self::Control,
         Self::Probe,
+        Self::Doubted,
     ];
 }
 
@@ -202,6 +206,7 @@ impl Header<Endpoint> {
             (VERSION, 2) => Kind::Relayed,
             (VERSION, 3) => Kind::Control,
             (VERSION, 4) => Kind::Probe,
+            (VERSION, 32) => Kind::Doubted,
             _ => return None,
         };
         Some(Self {

@@ -15,7 +15,7 @@ mod socket;
 mod sys;
 
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
-pub use routes::{Routes, Ways};
+pub use routes::lacks_route;
 pub use send::{Envelope, Room, SendBatch, Sent};
 pub use shedding::Shedding;
 pub use sieve::{Class, Framing, Sender, Sieve};

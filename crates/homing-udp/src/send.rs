@@ -7,9 +7,9 @@ use std::{io, ptr};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
-use crate::routes::NoRoute;
+use crate::Socket;
+use crate::routes::is_no_route;
 use crate::sys::{self, Control, Name, check, in_addr};
-use crate::{Socket, Ways};
 
 /// What every kernel with GSO accepts in one run.
 const MAX_RUN_DATAGRAMS: usize = 64;
@@ -51,7 +51,8 @@ pub struct Sent {
     pub bytes: u64,
     /// Datagrams that the kernel refused: too large, no route, or no room.
     pub failed: u64,
-    pub ways: Ways,
+    /// The latest destination that had no route.
+    pub unrouted: Option<IpAddr>,
 }
 
 impl AddAssign for Sent {
@@ -59,7 +60,7 @@ impl AddAssign for Sent {
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
         self.failed += other.failed;
-        self.ways += other.ways;
+        self.unrouted = other.unrouted.or(self.unrouted);
     }
 }
 
@@ -279,9 +280,6 @@ impl SendBatch {
                         sent.datagrams += run.count as u64;
                         sent.bytes += run.total_len as u64;
                     }
-                    if let Some(run) = runs[done..done + count].last() {
-                        sent.ways.note(run.envelope, true);
-                    }
                     done += count;
                 }
                 Err(error) if retried < retries_for(&error) => {
@@ -295,8 +293,8 @@ impl SendBatch {
                         }
                         run => {
                             sent.failed += run.count as u64;
-                            if NoRoute::of(&error).is_some() {
-                                sent.ways.note(run.envelope, false);
+                            if is_no_route(&error) {
+                                sent.unrouted = Some(run.envelope.to.ip());
                             }
                         }
                     }

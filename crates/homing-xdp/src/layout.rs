@@ -5,10 +5,6 @@ use homing_route::{ATTEMPTS, BackendRange, Endpoint};
 
 pub const MAX_WORKERS: u32 = 1 << 16;
 pub const MAX_PUBLIC_IPS: usize = 8;
-pub const MAX_SIGHTINGS: u32 = 1 << 14;
-
-/// The [`Endpoint`] that a reply came from: the words of its address, then its port.
-pub type Sighting = [u64; 3];
 
 /// Everything that packets are routed by. There are two copies, so that one can be written while
 /// the other is in use.

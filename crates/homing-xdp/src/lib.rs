@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 
-use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray, Queue};
+use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
 use aya::programs::XdpMode;
 use aya::{Ebpf, Pod};
 use homing_fleet::View;
@@ -22,10 +22,7 @@ use homing_route::{ATTEMPTS, Endpoint, LABELS};
 use crate::ciphers::{Ciphers, ID_KEYS};
 pub use crate::error::{Cause, Error};
 pub use crate::layout::Counters;
-use crate::layout::{
-    MAX_PUBLIC_IPS, MAX_SIGHTINGS, MAX_WORKERS, NextHop, Settings, Sighting, id_key_index,
-    worker_key,
-};
+use crate::layout::{MAX_PUBLIC_IPS, MAX_WORKERS, NextHop, Settings, id_key_index, worker_key};
 
 static PROGRAM: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program"));
 
@@ -50,7 +47,7 @@ pub struct Xdp {
     workers: HashMap<MapData, u64, NextHop>,
     /// The keys in `workers`.
     direct: HashSet<u64>,
-    sightings: Queue<MapData, Sighting>,
+
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
     program: Ebpf,
@@ -84,7 +81,7 @@ impl Xdp {
                 mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
                 direct: HashSet::new(),
-                sightings: take_map(&mut program, "SIGHTINGS")?,
+
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
                 program,
@@ -111,15 +108,6 @@ impl Xdp {
     /// Routes by `view` from now on.
     pub fn update(&mut self, view: &View) -> Result<(), Error> {
         self.write_maps(view).map_err(|cause| self.error(cause))
-    }
-
-    /// Where replies have come from since the last call. A busy worker appears about once in 134 ms.
-    pub fn take_sightings(&mut self) -> impl Iterator<Item = SocketAddr> {
-        let queued = (0..MAX_SIGHTINGS).map_while(|_| self.sightings.pop(0).ok());
-        queued.map(|[low, high, port]| {
-            let (ip, port) = ([low, high], port as u16);
-            Endpoint { ip, port }.into()
-        })
     }
 
     pub fn counters(&self) -> Counters {

@@ -35,6 +35,10 @@ pub fn config(
         secrets: secrets(),
         seeds: Vec::new(),
         range,
+        grading: homing_balancer::Grading {
+            quorum: Some(std::num::NonZeroU16::MIN),
+            routes_to: Vec::new(),
+        },
         rotate_every: Duration::from_secs(86_400),
         state_dir: state_dir.into(),
         new_fleet_file: None,

@@ -101,7 +101,6 @@ pub fn core(address: SocketAddr, range: BackendRange, balancers: &[SocketAddr]) 
     .with_cert_resolver(no_certificate);
     let server = homing_quic::ServerConfig::new(Arc::new(tls));
     let config = WorkerConfig {
-        backend: fastrand::u32(..),
         ..WorkerConfig::new(address, range, balancers.to_vec())
     };
     let seed = std::array::from_fn(|_| fastrand::u8(..));

@@ -49,6 +49,7 @@ pub struct Fleet {
     pub backend_ports: PortRange,
     #[serde(default = "one_day", deserialize_with = "values::at_least_a_second")]
     pub rotate_every: Duration,
+    pub quorum: Option<NonZeroU16>,
 }
 
 fn default_secret() -> PathBuf {
@@ -84,6 +85,7 @@ pub struct Balancer {
     pub pin: Option<bool>,
     pub xdp: Option<String>,
     pub shared: bool,
+    pub routes_to: Vec<std::net::IpAddr>,
     #[serde(deserialize_with = "values::some_duration")]
     pub drain: Option<Duration>,
 }
@@ -97,6 +99,7 @@ impl Default for Balancer {
             pin: None,
             xdp: None,
             shared: false,
+            routes_to: Vec::new(),
             drain: None,
         }
     }

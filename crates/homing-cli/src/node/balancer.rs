@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use homing_balancer::Balancer;
+use homing_balancer::{Balancer, Grading};
 use homing_fleet::{Report, Secrets};
 
 use super::metrics::Metrics;
@@ -47,6 +47,7 @@ impl Service for Balancer {
             pin: config.balancer.pin,
             secrets,
             seeds,
+            grading: grading(config),
             range: config.range()?,
             rotate_every: config.fleet.rotate_every,
             state_dir: config.state_dir(Self::ROLE)?,
@@ -82,6 +83,11 @@ impl Service for Balancer {
         metrics.counters("forwarded_packets", "Packets passed on", "to", packets);
         metrics.counters("forwarded_bytes", "Bytes passed on", "to", bytes);
         metrics.counter("resets", "Stateless resets sent", count("stand_in_resets"));
+        metrics.counter(
+            "doubts",
+            "Packets answered with a doubt of their backend",
+            count("doubts"),
+        );
         let outcomes = [
             ("to_backend", count("xdp_to_backend_packets")),
             ("to_phone", count("xdp_to_phone_packets")),
@@ -100,7 +106,28 @@ impl Service for Balancer {
             let percent = (share * 100.0).ceil() as i64;
             metrics.gauge(&format!("shed_{kind}_percent"), help, percent);
         }
-        if let homing_fleet::Role::Balancer { workers } = self.report().role {
+        let report = self.report();
+        metrics.gauge(
+            "grade",
+            "3 if ready, 2 if degraded, 1 if unfit, and otherwise 0",
+            report.state.grade().unwrap_or(0),
+        );
+        if let homing_fleet::Role::Balancer {
+            workers,
+            balancers,
+            quorum,
+        } = report.role
+        {
+            metrics.gauge(
+                "balancers_heard",
+                "Balancers that this one hears, itself included",
+                balancers,
+            );
+            metrics.gauge(
+                "quorum",
+                "fleet.quorum, or 0 while it is unset",
+                quorum.map_or(0, u16::from),
+            );
             metrics.gauge(
                 "workers_heard",
                 "Backend workers that this balancer hears",
@@ -109,7 +136,8 @@ impl Service for Balancer {
         }
     }
 
-    fn reconfigure(&self, _: &Config) -> Result<()> {
+    fn reconfigure(&self, config: &Config) -> Result<()> {
+        self.set_grading(grading(config));
         Ok(())
     }
 
@@ -147,5 +175,17 @@ impl Service for Balancer {
 
     async fn stop(&self) -> Result<()> {
         Ok(())
+    }
+}
+
+fn grading(config: &Config) -> Grading {
+    if config.fleet.quorum.is_none() {
+        tracing::warn!(
+            "`fleet.quorum` is not set, so no key is rotated, and stock clients of a silent backend get no reset"
+        );
+    }
+    Grading {
+        quorum: config.fleet.quorum,
+        routes_to: config.balancer.routes_to.clone(),
     }
 }

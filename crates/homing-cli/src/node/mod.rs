@@ -235,10 +235,15 @@ impl<S: Service> admin::Observed for Node<S> {
     }
 
     fn readiness(&self) -> Verdict {
-        if self.service.is_ready() {
-            return Ok(State::Ready.name());
-        }
         let reports = self.service.reports();
+        if self.service.is_ready() {
+            // A router reads a balancer's grade from this word.
+            let degraded = reports
+                .iter()
+                .map(|it| it.state)
+                .find(|it| *it == State::Degraded);
+            return Ok(degraded.unwrap_or(State::Ready).name());
+        }
         if is_draining(&reports) {
             return Err(State::Draining.name());
         }

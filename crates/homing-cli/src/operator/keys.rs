@@ -31,6 +31,8 @@ pub enum KeysCommand {
     Rotate,
     /// Begin replacing the fleet secret: add a new one to its file
     NewSecret,
+    /// Go on replacing it: make the new one the one in use. Exits with 1 while a node lacks it.
+    UseSecret,
     /// Finish replacing it: remove the old one from the file. Exits with 1 while a node needs it.
     RetireSecret,
 }
@@ -50,24 +52,39 @@ pub async fn run(args: KeysArgs) -> Result<String> {
         KeysCommand::NewSecret => {
             let secrets = config.secrets()?.with_new(crate::host::random());
             let secrets = secrets.context(
-                "the file holds two secrets already: `homing keys retire-secret` comes next",
+                "the file holds two secrets already: `homing keys status` says what comes next",
             )?;
             let written = write(&config, &secrets)?;
+            Ok(format!(
+                "{written}\n{NEXT_STEP}, then run `homing keys use-secret`."
+            ))
+        }
+        KeysCommand::UseSecret => {
+            let next = config.secrets()?.using_new();
+            let next = next.context("the file holds no secret that is yet to be used: `homing keys new-secret` comes first, and `homing keys retire-secret` last")?;
+            let written = advance(&config, &next, "the new secret is not used yet").await?;
             Ok(format!(
                 "{written}\n{NEXT_STEP}, then run `homing keys retire-secret`."
             ))
         }
         KeysCommand::RetireSecret => {
-            let remaining = config.secrets()?.without_old();
-            let remaining = remaining
-                .context("the file holds one secret: `homing keys new-secret` comes first")?;
-            let status = KeyStatus::gather(&Link::open(&config).await?).await?;
-            if let Some(reason) = status.retirement_waits {
-                bail!(NotYet(format!("the old secret stays for now: {reason}")));
-            }
-            Ok(format!("{}\n{NEXT_STEP}.", write(&config, &remaining)?))
+            let next = config.secrets()?.without_old();
+            let next = next.context("the file uses no new secret: `homing keys new-secret` comes first, and then `homing keys use-secret`")?;
+            let written = advance(&config, &next, "the old secret stays for now").await?;
+            Ok(format!("{written}\n{NEXT_STEP}."))
         }
     }
+}
+
+/// Writes the file of the next stage, if every node has reached the present one.
+async fn advance(config: &Config, next: &Secrets, refusal: &str) -> Result<String> {
+    let link = Link::open(config).await?;
+    if let Some(reason) =
+        Replacement::new(&link.secrets, link.balancer, &link.nodes().await?).waits()
+    {
+        bail!(NotYet(format!("{refusal}: {reason}")));
+    }
+    write(config, next)
 }
 
 async fn rotate(link: &Link) -> Result<String> {
@@ -137,6 +154,9 @@ struct KeyStatus {
     secrets: Vec<String>,
     lack_newest_secret: Vec<SocketAddr>,
     need_old_secret: Vec<SocketAddr>,
+    /// The command that begins the next stage of a replacement, and why it would refuse now.
+    next_stage: Option<&'static str>,
+    next_stage_waits: Option<String>,
     retirement_waits: Option<String>,
     balancer_state: &'static str,
 }
@@ -148,7 +168,11 @@ impl KeyStatus {
         let behind = (nodes.iter())
             .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);
         let replacement = Replacement::new(&link.secrets, link.balancer, &nodes);
-        let is_replacing = link.secrets.fingerprints().count() > 1;
+        let (is_first, is_second) = (
+            link.secrets.using_new().is_some(),
+            link.secrets.without_old().is_some(),
+        );
+        let waits = replacement.waits().filter(|_| is_first || is_second);
         Ok(Self {
             epoch: report.epoch,
             epoch_age_s: link.balancer.epoch_age_secs,
@@ -156,7 +180,10 @@ impl KeyStatus {
             behind: behind.map(|node| node.address).collect(),
             rotation_waits: link.balancer.rotation_waits.map(|wait| wait.to_string()),
             secrets: fingerprints(&link.secrets),
-            retirement_waits: replacement.waits().filter(|_| is_replacing),
+            next_stage: (is_first.then_some("use-secret")).or(is_second.then_some("retire-secret")),
+            retirement_waits: (waits.clone())
+                .or(is_first.then(|| "the new secret is not in use yet".into())),
+            next_stage_waits: waits,
             lack_newest_secret: replacement.lack_newest,
             need_old_secret: replacement.need_old,
             balancer_state: report.state.name(),
@@ -183,16 +210,18 @@ impl KeyStatus {
             "secret         {}",
             self.secrets.join(", being replaced by ")
         ));
-        match (self.secrets.len(), &self.retirement_waits) {
-            (1, _) if self.lack_newest_secret.is_empty() => {}
-            (1, _) => lines.push(format!(
+        match (self.next_stage, &self.next_stage_waits) {
+            (None, _) if self.lack_newest_secret.is_empty() => {}
+            (None, _) => lines.push(format!(
                 "not held by    {}",
                 Addresses(&self.lack_newest_secret)
             )),
-            (_, Some(reason)) => lines.push(format!("old secret     must stay: {reason}")),
-            (_, None) => {
-                lines.push("old secret     can go: run `homing keys retire-secret`".into())
-            }
+            (Some(command), Some(reason)) => lines.push(format!(
+                "next stage     `homing keys {command}` would wait: {reason}"
+            )),
+            (Some(command), None) => lines.push(format!(
+                "next stage     can begin: run `homing keys {command}`"
+            )),
         }
         lines.join("\n")
     }

@@ -35,7 +35,12 @@ impl Link {
         let (mut best, mut faults) = (None, String::new());
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Response::Status(status)) => best = Some(status),
+                Ok(Response::Status(status)) => {
+                    best = best
+                        .into_iter()
+                        .chain([status])
+                        .max_by_key(|it: &Status| it.report.state.grade())
+                }
                 Ok(other) => faults += &format!("\n  unexpected answer {other:?}"),
                 Err(error) => faults += &format!("\n  {error:#}"),
             }

@@ -1,12 +1,11 @@
 //! `homing status`: each node's state, load and epoch.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use homing_fleet::admin::{NodeStatus, Request, Status};
-use homing_fleet::{Role, State, Wait};
+use homing_fleet::Role;
+use homing_fleet::admin::{NodeStatus, Request};
 use serde::Serialize;
 
 use super::NotYet;
@@ -49,11 +48,11 @@ struct Process {
     silent_ms: u32,
 }
 
-/// Fails, after printing, if a balancer is missing or the fleet has no majority.
+/// Fails, after printing, if a balancer is missing or less than the stated quorum is heard.
 pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
-    let mut nodes = processes(&link.nodes().await?);
+    let mut nodes = Vec::from_iter(link.nodes().await?.iter().map(Process::new));
     let (seeds, unresolved) = config.look_up_seeds().await?;
     nodes.extend(absent_seeds(&link, seeds, &nodes).await);
     nodes.sort_by_key(|process| (process.role, process.address));
@@ -73,21 +72,24 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     ensure!(
         missing.is_empty(),
         NotYet(format!(
-            "missing balancers: {}; if they are gone for good, run `homing forget-absent`",
+            "missing balancers: {}; one that is gone for good is listed for ten minutes, and while it is in `fleet.balancers`",
             missing.join(", ")
         ))
     );
-    let Status {
-        report,
-        rotation_waits,
+    if let Role::Balancer {
+        balancers,
+        quorum: Some(quorum),
         ..
-    } = link.balancer;
-    ensure!(
-        report.state != State::Ready
-            || status.nodes.len() == 1
-            || rotation_waits != Some(Wait::OutOfTouch),
-        NotYet(format!("{}: {}", status.seen_by, Wait::OutOfTouch))
-    );
+    } = link.balancer.report.role
+    {
+        ensure!(
+            balancers >= quorum.get(),
+            NotYet(format!(
+                "{} hears {balancers} of the {quorum} balancers that `fleet.quorum` asks for",
+                status.seen_by
+            ))
+        );
+    }
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
@@ -108,24 +110,6 @@ async fn absent_seeds(link: &Link, mut seeds: Vec<SocketAddr>, known: &[Process]
     absent.map(|(it, _)| Process::unheard(it)).collect()
 }
 
-fn processes(nodes: &[NodeStatus]) -> Vec<Process> {
-    let mut groups: BTreeMap<_, Vec<&NodeStatus>> = BTreeMap::new();
-    for node in nodes {
-        let (role, id) = match node.report.role {
-            Role::Balancer { .. } => (node::Role::Balancer, node.address.port().into()),
-            Role::Worker { backend, .. } => (node::Role::Backend, backend),
-        };
-        groups
-            .entry((role, node.address.ip(), id))
-            .or_default()
-            .push(node);
-    }
-    groups
-        .iter()
-        .map(|((role, ..), parts)| Process::new(*role, parts))
-        .collect()
-}
-
 impl Process {
     /// A balancer of which only the address is known.
     fn unheard(address: SocketAddr) -> Self {
@@ -141,42 +125,25 @@ impl Process {
         }
     }
 
-    /// `parts` is in order of address, and not empty.
-    fn new(role: node::Role, parts: &[&NodeStatus]) -> Self {
-        let first = parts[0];
-        if role == node::Role::Balancer && first.suspect && first.report.state == State::Stopped {
-            return Self::unheard(first.address);
-        }
-        let reports = || parts.iter().map(|part| part.report);
-        let state = reports()
-            .map(|report| report.state)
-            .find(|&state| state != State::Ready);
-        let state = state.unwrap_or(State::Ready);
-        let silent = state != State::Stopped && parts.iter().any(|part| part.suspect);
-        let secrets = reports()
-            .map(|report| report.secrets)
-            .find(|secrets| !secrets.uses_new);
+    fn new(node: &NodeStatus) -> Self {
+        let report = node.report;
+        let (role, workers, silent) = match report.role {
+            Role::Balancer { workers, .. } => (node::Role::Balancer, workers, MISSING),
+            Role::Worker { workers, .. } => (node::Role::Backend, workers.into(), "silent"),
+        };
         Self {
             role,
-            address: first.address,
-            state: match role {
-                _ if !silent => state.name(),
-                node::Role::Balancer => MISSING,
-                node::Role::Backend => "silent",
+            address: node.address,
+            state: if node.suspect {
+                silent
+            } else {
+                report.state.name()
             },
-            sessions: reports().map(|report| u64::from(report.sessions)).sum(),
-            workers: match first.report.role {
-                Role::Balancer { workers } => workers,
-                Role::Worker { workers, .. } => workers.into(),
-            },
-            epoch: reports()
-                .map(|report| report.epoch)
-                .fold(u32::MAX, u32::min),
-            secret: secrets.unwrap_or(first.report.secrets).in_use().to_string(),
-            silent_ms: parts
-                .iter()
-                .map(|part| part.silent_millis)
-                .fold(0, u32::max),
+            sessions: report.sessions.into(),
+            workers,
+            epoch: report.epoch,
+            secret: report.secrets.in_use().to_string(),
+            silent_ms: node.silent_millis,
         }
     }
 }

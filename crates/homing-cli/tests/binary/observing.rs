@@ -78,7 +78,7 @@ async fn a_balancer_with_a_retired_secret_takes_no_traffic_and_is_counted() {
     let [present, mut stale] = fleet.nodes(Role::Balancer).try_into().ok().unwrap();
     let old = fleet.dir().join("old.secret");
     fs::copy(fleet.dir().join("fleet.secret"), &old).unwrap();
-    for step in ["new-secret", "retire-secret"] {
+    for step in ["new-secret", "use-secret", "retire-secret"] {
         until(step, async || {
             fleet.homing(&["keys", step]).await.status.success()
         })
@@ -90,14 +90,11 @@ async fn a_balancer_with_a_retired_secret_takes_no_traffic_and_is_counted() {
         .argv
         .push(format!("--set=fleet.secret={}", old.display()));
     fleet.spawn(&stale);
-    for line in [
-        "the fleet has retired secret",
-        "holds only the retired fleet secret",
-    ] {
-        until(line, async || fleet.log().contains(line)).await;
-    }
-    let counter = "homing_dropped_packets_total{reason=\"retired_secret\"";
-    assert!(present.metric(counter).await > 0.0);
+    let counter = "homing_dropped_packets_total{reason=\"wrong_mac\"";
+    until("its heartbeats", async || {
+        present.metric(counter).await > 5.0
+    })
+    .await;
     assert!(present.is_ready().await && !stale.is_ready().await);
 }
 

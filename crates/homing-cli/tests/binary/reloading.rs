@@ -171,14 +171,25 @@ async fn the_fleet_secret_is_replaced_in_order_and_no_session_drops() {
     assert_eq!(keys("retire-secret").await, Some(2));
     assert_eq!(keys("new-secret").await, Some(0));
     assert_eq!(keys("new-secret").await, Some(2));
+    assert_eq!(keys("retire-secret").await, Some(2));
     assert_eq!(
-        keys("retire-secret").await,
+        keys("use-secret").await,
         Some(1),
         "no node holds the new secret yet"
     );
-    let refusal = fleet.homing(&["keys", "retire-secret"]).await;
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("forget-absent"));
+    let refusal = fleet.homing(&["keys", "use-secret"]).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("has not reached"));
 
+    fleet.reload("reloaded").await;
+    until("every node to hold it", async || {
+        keys("use-secret").await == Some(0)
+    })
+    .await;
+    assert_eq!(
+        keys("retire-secret").await,
+        Some(1),
+        "no node uses the new secret yet"
+    );
     fleet.reload("reloaded").await;
     until("the old secret to fall out of use", async || {
         echo(&session, 1000).await;

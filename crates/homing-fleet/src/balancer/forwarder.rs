@@ -3,32 +3,39 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use homing_quic::{Time, stateless_reset};
+use homing_quic::{Time, doubt_token, stateless_reset};
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use homing_route::{Decision, Decoded, Owner, Unroutable};
+use homing_route::{Decision, Owner, Unroutable};
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::View;
 use super::guard::Guard;
 use super::held::{self, Held};
-use super::retired;
+
 use super::view::Reach;
 use super::way_out::{MAX_RELAYED, Public};
-use crate::Fingerprint;
+
 use crate::keys::Keys;
 use crate::probe::{Hop, Probe};
-use crate::secret::Retired;
+use crate::worker::MAX_RESET_LEN;
 
-/// Of each kind, between two calls of `take_sightings`.
+/// Between two calls of `take_sightings`.
 const MAX_SIGHTINGS: usize = 1 << 15;
-const MAX_RETIRED_SIGHTINGS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Send the whole buffer from the balancer's address in the fleet.
     ToFleet {
+        to: SocketAddr,
+    },
+    /// As `ToFleet`, and also send [`Forwarder::doubt`] back to the phone. Only `phone_packet` gives it.
+    Doubted {
+        to: SocketAddr,
+    },
+    /// As `ToFleet`, but it is a probe and no phone's packet.
+    Probe {
         to: SocketAddr,
     },
     /// Send `buffer[HEADER_LEN..][..len]` from the public address.
@@ -56,22 +63,16 @@ pub enum Discard {
     DeadOwner,
     /// Part of a flood at one ID.
     Flood,
-    /// A worker's empty packet, whose only job was to be seen.
-    SignOfLife,
-    /// A heartbeat from a node that holds only a retired secret.
-    RetiredSecret,
 }
 
 impl Discard {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 6] = [
         Self::Malformed,
         Self::InvalidId,
         Self::WrongMac,
         Self::NoBackend,
         Self::DeadOwner,
         Self::Flood,
-        Self::SignOfLife,
-        Self::RetiredSecret,
     ];
 
     /// A label for metrics.
@@ -83,8 +84,6 @@ impl Discard {
             Self::NoBackend => "no_backend",
             Self::DeadOwner => "dead_owner",
             Self::Flood => "flood",
-            Self::SignOfLife => "sign_of_life",
-            Self::RetiredSecret => "retired_secret",
         }
     }
 }
@@ -93,40 +92,26 @@ impl Discard {
 #[derive(Clone, Debug, Default)]
 pub struct Sightings {
     pub(super) epoch: u32,
-    /// The workers that have sent tunnel packets, and the latest epoch in any of those.
-    pub(super) heard: FxHashSet<SocketAddr>,
-    pub(super) heard_epoch: u32,
-    /// The secrets that their signs of life were sealed under.
-    pub(super) secrets: FxHashSet<Fingerprint>,
-    /// Owners that were neither heard nor known dead, and the latest epoch of their IDs.
-    pub(super) strangers: FxHashMap<Owner, u32>,
-    /// Nodes that hold only a retired secret.
-    pub(super) retired: FxHashMap<SocketAddr, Retired>,
+    /// Owners that were neither in reach nor known dead.
+    pub(super) strangers: FxHashSet<Owner>,
     pub(super) publics: FxHashSet<Public>,
 }
 
 impl Sightings {
     #[cold]
-    fn note_secret(&mut self, keys: &Keys, sign_of_life: &[u8]) {
-        let secret = if keys.is_under_newest(sign_of_life) {
-            keys.secrets.newest()
-        } else {
-            &keys.secrets.old
-        };
-        self.secrets.insert(secret.fingerprint);
-    }
-
-    #[cold]
-    fn note_stranger(&mut self, id: &Decoded, own_epoch: u32) {
+    fn note_stranger(&mut self, owner: Owner) {
         if self.strangers.len() < MAX_SIGHTINGS {
-            let latest = self.strangers.entry(id.id.owner).or_default();
-            *latest = id
-                .attempt
-                .epoch(id.label, own_epoch)
-                .unwrap_or(0)
-                .max(*latest);
+            self.strangers.insert(owner);
         }
     }
+}
+
+/// Where a phone's packet has come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Phone,
+    Relay,
+    Held,
 }
 
 /// One packet thread's share of a balancer. Losing it changes no routing.
@@ -137,6 +122,8 @@ pub struct Forwarder {
     /// The keys of a lost epoch that this thread has found, until the view's own keys change.
     found: Option<Box<Keys>>,
     sightings: Sightings,
+    /// The last doubt, and its length.
+    doubt: ([u8; MAX_RESET_LEN], usize),
     rng: ChaCha12Rng,
 }
 
@@ -150,6 +137,7 @@ impl Forwarder {
             guard: Guard::new(&mut rng),
             held: Held::default(),
             sightings: Sightings::default(),
+            doubt: ([0; MAX_RESET_LEN], 0),
             rng,
         }
     }
@@ -170,8 +158,8 @@ impl Forwarder {
     pub fn release(&mut self, now: Time) -> Vec<(Action, Vec<u8>)> {
         let settled = self.held.release(now, &self.view);
         let decide = |mut it: held::Packet| {
-            let action = self.forward(now, it.header, false, &mut it.buffer);
-            // Nothing may follow this packet, so its reset goes twice. P6 allows three.
+            let action = self.forward(now, it.header, Source::Held, &mut it.buffer);
+            // Nothing may follow this packet, so its reset goes twice. With a doubt, that is the three that P6 allows.
             let copies = match action {
                 Action::ToPhone { .. } => 2,
                 _ => usize::from(!it.came_back),
@@ -191,7 +179,7 @@ impl Forwarder {
             long_header: false,
         } = self.view.route(packet)
             && let Some(header) = self.held.open_quote(now, &self.view.keys.tunnel, quote)
-            && header.kind == Kind::ToBackend
+            && matches!(header.kind, Kind::ToBackend | Kind::Doubted)
         {
             let packet = held::Packet {
                 came: now,
@@ -208,18 +196,16 @@ impl Forwarder {
     pub fn take_sightings(&mut self) -> Option<Sightings> {
         let Sightings {
             epoch,
-            heard,
             strangers,
-            retired,
             publics,
-            ..
         } = &self.sightings;
-        let news = *epoch > self.view.epoch()
-            || !(heard.is_empty()
-                && strangers.is_empty()
-                && retired.is_empty()
-                && publics.is_empty());
+        let news = *epoch > self.view.epoch() || !(strangers.is_empty() && publics.is_empty());
         news.then(|| std::mem::take(&mut self.sightings))
+    }
+
+    /// The datagram for the phone, after [`Action::Doubted`].
+    pub fn doubt(&self) -> &[u8] {
+        &self.doubt.0[..self.doubt.1]
     }
 
     /// `buffer` is `HEADER_LEN` spare bytes, then a datagram that came to the public address.
@@ -241,21 +227,26 @@ impl Forwarder {
             client,
             public,
         };
-        self.forward(now, header, false, buffer)
+        self.forward(now, header, Source::Phone, buffer)
     }
 
     /// `buffer` is a datagram that came to the balancer's address in the fleet.
     pub fn fleet_packet(&mut self, now: Time, from: SocketAddr, buffer: &mut [u8]) -> Action {
         let (header, len) = match Header::open(&self.view.keys.tunnel, buffer) {
             Ok((header, payload)) => (header, payload.len()),
-            Err(OpenError::WrongMac) => return Action::Drop(self.refuse(from, buffer)),
+            Err(OpenError::WrongMac) => return Action::Drop(Discard::WrongMac),
             Err(OpenError::Malformed) => return Action::Drop(Discard::Malformed),
         };
         self.sightings.epoch = self.sightings.epoch.max(header.epoch);
         match header.kind {
             Kind::Control => Action::Control,
-            Kind::Probe => match Probe::pass_on(&self.view.keys, None, buffer) {
-                Some(Hop::To(to)) => Action::ToFleet { to },
+            Kind::Probe => match Probe::pass_on(
+                &self.view.keys,
+                self.view.address,
+                Some(self.view.shedding.get()),
+                buffer,
+            ) {
+                Some(Hop::To(to)) => Action::Probe { to },
                 Some(Hop::Home) => Action::Control,
                 None => Action::Drop(Discard::Malformed),
             },
@@ -272,19 +263,11 @@ impl Forwarder {
                         epoch,
                         ..header
                     },
-                    true,
+                    Source::Relay,
                     buffer,
                 )
             }
-            Kind::ToPhone => {
-                self.sightings.heard_epoch = self.sightings.heard_epoch.max(header.epoch);
-                if self.sightings.heard.len() < MAX_SIGHTINGS {
-                    self.sightings.heard.insert(from);
-                }
-                if len == 0 {
-                    self.sightings.note_secret(&self.view.keys, buffer);
-                    return Action::Drop(Discard::SignOfLife);
-                }
+            Kind::ToPhone if len > 0 => {
                 match self.view.elsewhere.get(&header.public) {
                     // Out-of-date views must not pass a reply round for ever.
                     Some(&to) if !self.view.elsewhere.values().any(|it| *it == from) => {
@@ -293,7 +276,7 @@ impl Forwarder {
                     _ => to_phone(&header, header.ecn, len),
                 }
             }
-            Kind::ToBackend => Action::Drop(Discard::Malformed),
+            Kind::ToBackend | Kind::Doubted | Kind::ToPhone => Action::Drop(Discard::Malformed),
         }
     }
 
@@ -324,25 +307,15 @@ impl Forwarder {
         Some((routed, is_first && !is_sure))
     }
 
-    #[cold]
-    fn refuse(&mut self, from: SocketAddr, datagram: &[u8]) -> Discard {
-        let Some(retired) = retired::recognise(&self.view.keys.secrets, datagram) else {
-            return Discard::WrongMac;
-        };
-        if self.sightings.retired.len() < MAX_RETIRED_SIGHTINGS {
-            self.sightings.retired.insert(from, retired);
-        }
-        Discard::RetiredSecret
-    }
-
     #[inline]
     fn forward(
         &mut self,
         now: Time,
         mut header: Header,
-        relayed: bool,
+        source: Source,
         buffer: &mut [u8],
     ) -> Action {
+        let relayed = source == Source::Relay;
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
         let (mut routed, mut may_be_junk) = (self.view.route(packet), false);
         if matches!(routed, Decision::Drop(Unroutable::InvalidId)) {
@@ -384,7 +357,9 @@ impl Forwarder {
                     });
             }
             Decision::Owner {
-                decoded, wire_id, ..
+                decoded,
+                wire_id,
+                long_header,
             } => {
                 let worker = decoded.id.owner.worker;
                 match view.reach.get(&worker) {
@@ -395,7 +370,7 @@ impl Forwarder {
                     Some(_) => view.range.expand(worker),
                     None => {
                         if !may_be_junk {
-                            self.sightings.note_stranger(&decoded, view.epoch());
+                            self.sightings.note_stranger(decoded.id.owner);
                         }
                         let packet = || held::Packet {
                             came: now,
@@ -407,6 +382,21 @@ impl Forwarder {
                         let waits = !relayed && view.closed.contains(&worker);
                         if waits && self.held.hold(*wire_id, packet()) {
                             return Action::Held;
+                        }
+                        if source == Source::Phone && !long_header && view.doubted.contains(&worker)
+                        {
+                            let token =
+                                doubt_token(&view.keys.reset_token(decoded.attempt, wire_id));
+                            let mut noise = [0; 32];
+                            self.rng.fill_bytes(&mut noise);
+                            if let Some(len) = stateless_reset(
+                                buffer.len() - HEADER_LEN,
+                                &token,
+                                &noise,
+                                &mut self.doubt.0,
+                            ) {
+                                (self.doubt.1, header.kind) = (len, Kind::Doubted);
+                            }
                         }
                         view.range.expand(worker)
                     }
@@ -421,8 +411,11 @@ impl Forwarder {
                 (_, None) => return Action::Drop(Discard::NoBackend),
             },
         };
-        header.seal_in_place(view.tunnel_key_for(&to), buffer);
-        Action::ToFleet { to }
+        header.seal_in_place(&view.keys.tunnel.current, buffer);
+        match header.kind {
+            Kind::Doubted => Action::Doubted { to },
+            _ => Action::ToFleet { to },
+        }
     }
 }
 

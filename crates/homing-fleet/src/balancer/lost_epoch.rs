@@ -24,7 +24,8 @@ use crate::timing::FRESH;
 const EPOCHS_SEARCHED: u32 = 4096;
 
 /// Junk must not keep a balancer busy.
-const SEARCHES_PER_TICK: u32 = 200;
+const SEARCHES_PER_RATION: u32 = 200;
+const RATION_GAP: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// These are left for IDs that come again after they were turned away, as a phone's does.
 const KEPT_FOR_REPEATS: u32 = 100;
@@ -71,7 +72,7 @@ impl Search {
             held,
             by_label: Default::default(),
             met: OnceLock::new(),
-            left: SEARCHES_PER_TICK.into(),
+            left: SEARCHES_PER_RATION.into(),
             made: made.into(),
         })
     }
@@ -111,10 +112,7 @@ impl Search {
             return None;
         };
         let is_sure = made.saturating_mul(range.size()) <= BEYOND_CHANCE;
-        Some((
-            Keys::new(held.secrets.clone(), held.uses_new, epoch),
-            is_sure,
-        ))
+        Some((Keys::new(held.secrets.clone(), epoch), is_sure))
     }
 
     /// Where `id` is remembered, and by what tag. Outsiders can predict neither.
@@ -129,12 +127,10 @@ impl Search {
 }
 
 impl Balancer {
-    /// Runs every tick.
     pub(super) fn ration_searches(&mut self, now: Time) {
+        self.next_ration = now + RATION_GAP;
         let ahead = now - self.started < self.config.phone_memory;
-        // One that has just started cannot tell a silent balancer from one that it has lost.
-        let behind = self.peers.lost_for(now).is_some()
-            || ahead && !self.peers.are_all_accounted_for(now, |it| it.is_heard(now));
+        let behind = (self.peers.iter()).any(|(_, it)| !it.is_heard(now) && !it.is_closed);
         let scope = (ahead || behind).then_some(Scope { ahead, behind });
         if scope != self.search.as_ref().map(|it| it.scope) {
             let made = self.search.as_ref().map_or(0, |it| it.made.load(Relaxed));
@@ -142,27 +138,29 @@ impl Balancer {
             self.changed = true;
         }
         if let Some(search) = &self.search {
-            search.left.store(SEARCHES_PER_TICK, Relaxed);
+            search.left.store(SEARCHES_PER_RATION, Relaxed);
         }
     }
 
-    /// The search that goes with the present keys.
-    pub(super) fn present_search(&mut self) -> Option<Arc<Search>> {
-        let search = self.search.as_mut()?;
-        if !Arc::ptr_eq(&search.held, &self.node.keys) {
-            let made = search.made.load(Relaxed);
-            *search = Search::new(self.node.keys.clone(), search.scope, made);
+    /// Call before a view is made, which needs the search that goes with the present keys.
+    pub(super) fn renew_search(&mut self) {
+        if let Some(search) = &mut self.search
+            && !Arc::ptr_eq(&search.held, &self.node.keys)
+        {
+            *search = Search::new(
+                self.node.keys.clone(),
+                search.scope,
+                search.made.load(Relaxed),
+            );
         }
-        Some(search.clone())
     }
 
     /// The oldest epoch that a node has lately said is in use, if that no longer routes. Sessions
     /// that began while the epoch was lost hold such IDs until they are given new ones.
     pub(super) fn stranded_epoch(&self, now: Time) -> Option<u32> {
-        let workers = (self.members.by_address.values()).map(|it| (it.contact, it.report));
-        let nodes = workers.chain(self.peers.iter().map(|(_, it)| (it.contact, it.report)));
-        let lately = nodes.filter(|(contact, _)| contact.heard.is_some_and(|at| now - at <= FRESH));
-        let oldest = lately.filter_map(|(_, report)| report?.oldest_epoch);
+        let peers = self.peers.iter().map(|(_, it)| it);
+        let lately = peers.filter(|it| it.contact.heard.is_some_and(|at| now - at <= FRESH));
+        let oldest = lately.filter_map(|it| it.report?.oldest_epoch);
         // A silent worker may only be paused, so its last word stands here as it does in our report.
         let oldest = oldest.chain(self.census.oldest_epoch).min();
         oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))

@@ -1,306 +1,250 @@
 //! What a balancer knows of the workers.
 
-mod outsiders;
-
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
+use rustc_hash::FxHashMap;
 
-use self::outsiders::Outsiders;
-use crate::message::{Known, Message};
+use super::search::Search;
+use super::verdict::Ballot;
 use crate::node::Contact;
-use crate::timing::{NEXT_BEAT, UNHEARD};
-use crate::{Note, Report, Role, State};
+use crate::timing::{MEMORY, SILENCE};
+use crate::{Report, State, Takers};
 
-/// Workers that are known only from phones' IDs stop being added at this many members.
+/// Workers that are known only from IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
-
-/// The most incarnations of one worker that are remembered, or in doubt together.
-const MAX_INCARNATIONS: usize = 16;
+/// The most incarnations of one worker that are kept.
+const MAX_LIVES: usize = 32;
+/// This many deaths are kept however old they are, since an ID routes for days.
+const KEPT_DEATHS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Members {
     pub by_address: BTreeMap<SocketAddrV4, Member>,
+    /// The backends, by their runs.
+    pub processes: FxHashMap<u64, Process>,
     /// When each death was learnt.
     pub deaths: BTreeMap<Owner, Time>,
-    /// The owners that IDs name by another range than this balancer's, and where each really is.
-    /// In IPv6, which bits of an address an ID holds depends on the length of the network's prefix.
-    pub aliases: BTreeMap<Owner, SocketAddrV4>,
-    pub outsiders: Outsiders,
+    /// The owners that IDs name by another range than this balancer's. In IPv6, which bits of an
+    /// address an ID holds depends on the length of the network's prefix.
+    pub aliases: BTreeMap<Owner, Alias>,
+}
+
+#[derive(Default)]
+pub(super) struct Process {
+    pub contact: Contact,
+    /// The worker that sent its last fresh heartbeat.
+    pub speaker: Option<SocketAddr>,
+    /// The serial of its latest message, fresh or not, and when that came.
+    pub spoke: (u64, Time),
+    /// As of the last census.
+    pub takers: Takers,
+}
+
+pub(super) struct Alias {
+    /// Where it really is, unless that is outside the range.
+    pub worker: Option<SocketAddrV4>,
+    pub heard: Time,
 }
 
 /// One worker's address, and whatever process is there.
 #[derive(Default)]
 pub(super) struct Member {
-    pub contact: Contact,
-    /// `None` before its first heartbeat, and after its death.
+    /// That of the process that last reported it.
+    pub run: Option<u64>,
     pub report: Option<Report>,
-    pub note: Option<Note>,
     pub is_impaired: bool,
-    /// It may have joined since the fleet was last counted.
-    pub is_uncounted: bool,
-    /// The workers in the last count that it has had firsthand. A worker of release 0.2 cannot say,
-    /// and is taken to be in any count, unless it has been seen to start since the last.
-    pub counted_among: Option<Known>,
-    /// The same, from the last heartbeat in which that count was recent.
-    pub witnessed: Option<Known>,
-    /// The incarnations that its process has reported, the present one last. A process may keep
-    /// sessions from one to the next, so they all end with it.
-    pub incarnations: VecDeque<u32>,
-    /// The incarnations that phones' IDs have named, while it is heard only through the tunnel.
-    pub named: BTreeSet<u32>,
-    /// Its last sign of life here, by heartbeat or tunnel.
-    pub heard: Option<Time>,
-    /// When a heartbeat last showed that it does not hear this balancer. Its signs of life then do
-    /// not count, since packets sent straight to it would be lost.
-    pub deaf: Option<Time>,
-    /// When a heartbeat last showed that it had heard something new from this balancer.
-    pub echo_moved: Time,
-    /// When a probe was last sent straight to it, and when the last was that came home.
-    pub probed: Option<Time>,
-    pub answered_probe: Option<Time>,
-    /// When it was last asked for a heartbeat.
-    pub prodded: Time,
-    /// The run and serial of its process's latest message, whether or not that showed that it hears.
-    voice: Option<(u64, u64)>,
-    /// A report of a closed port brings no verdict before then, since its process may speak again.
+    /// When that report came.
+    pub reported: Time,
+    /// The incarnations that phones may hold IDs of, the latest last.
+    pub lives: Vec<Life>,
+    /// When a heartbeat or a probe last showed that packets go straight to it and back.
+    pub direct: Option<Time>,
+    /// When the last probe left that has come back so.
+    pub probed: Time,
+    /// A closed port proves nothing before then, since its process may speak again.
     pub speaks_by: Time,
-    pub doubt: Option<Doubt>,
+    /// When a heartbeat or a phone last named it.
+    pub wanted: Option<Time>,
+    /// When another balancer last asked about it.
+    pub asked: Time,
+    /// `None` while it is reached directly.
+    pub search: Option<Box<Search>>,
 }
 
-/// The case against a worker that has missed a heartbeat, or whose port was reported closed.
-///
-/// Evidence is gathered by address, but a verdict names an incarnation that was known before the
-/// evidence. A worker that starts meanwhile is therefore never taken for dead.
-pub(super) struct Doubt {
-    /// Each incarnation in doubt, and since when no balancer has heard it.
-    pub silent_since: BTreeMap<u32, Time>,
-    /// Since when the other balancers have been asked in vain.
-    pub asking_since: Time,
-    /// When its port was first reported closed, if no balancer has heard it since.
-    pub port_closed: Option<Time>,
-    /// A balancer that hears it, and when that one last did.
-    pub relay: Option<(SocketAddr, Time)>,
-    /// It has had one.
-    pub had_relay: bool,
-    /// When the first and the latest of a run of probes left that came home by way of a worker.
-    roundabout: Option<(Time, Time)>,
-    pub next_inquiry: Time,
-}
-
-impl Doubt {
-    /// Takes a probe that was `sent` then, and came home by a way that phones' packets cannot take.
-    pub fn note_roundabout(&mut self, sent: Time) {
-        let run = self.roundabout.filter(|(_, last)| sent - *last < UNHEARD);
-        let (first, last) = run.unwrap_or((sent, sent));
-        self.roundabout = self.relay.is_none().then_some((first, last.max(sent)));
-    }
-
-    /// Since when its worker has been known to live, with no way to it.
-    pub fn astray_since(&self, now: Time) -> Option<Time> {
-        let (first, last) = self.roundabout?;
-        (self.relay.is_none() && now - last < UNHEARD).then_some(first)
-    }
+/// A verdict names an incarnation that was known before the evidence. A worker that starts meanwhile
+/// is therefore never taken for dead.
+pub(super) struct Life {
+    pub incarnation: u32,
+    pub known: Time,
+    /// Its process has reported it, so it ends with that process.
+    pub is_reported: bool,
+    pub ballot: Ballot,
 }
 
 /// Figures over all the members.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Census {
+    /// The workers that have reported, and are reached directly.
     pub heard: u32,
+    pub takers: Takers,
     pub oldest_epoch: Option<u32>,
-    pub known: Known,
 }
 
 impl Member {
-    pub fn incarnation(&self) -> Option<u32> {
-        match self.report?.role {
-            Role::Worker { incarnation, .. } => Some(incarnation),
-            Role::Balancer { .. } => None,
-        }
-    }
-
-    /// Gives the report that this one replaces.
-    pub fn take_report(&mut self, report: Report) -> Option<Report> {
-        let before = self.report.replace(report);
-        self.named.clear();
-        if self.incarnations.back().copied() != self.incarnation() {
-            self.incarnations.extend(self.incarnation());
-            if self.incarnations.len() > MAX_INCARNATIONS {
-                self.incarnations.pop_front();
-            }
-        }
-        before
-    }
-
-    /// A firewall that rejects packets looks like a dead process, but it may let heartbeats out.
-    /// False if the message is an old one.
-    pub fn note_voice(&mut self, now: Time, message: &Message) -> bool {
-        let (run, serial) = (message.stamp.run, message.serial);
-        let is_new = self.voice.is_none_or(|last| match last.0 == run {
-            true => serial > last.1,
-            false => run == self.contact.stamp.run,
-        });
-        if is_new {
-            // A dead process's last heartbeats may come late.
-            let outlived_report = self.port_closed().is_some_and(|at| now - at >= NEXT_BEAT);
-            let wait = if outlived_report { UNHEARD } else { NEXT_BEAT };
-            self.voice = Some((run, serial));
-            self.speaks_by = self.speaks_by.max(now + wait);
-        }
-        is_new
-    }
-
-    /// It and this balancer hear each other.
-    pub fn is_heard(&self) -> bool {
-        self.heard.is_some() && self.doubt.is_none()
-    }
-
-    pub fn is_deaf(&self, now: Time) -> bool {
-        self.deaf.is_some_and(|deaf| now - deaf < UNHEARD)
-    }
-
-    pub fn port_closed(&self) -> Option<Time> {
-        self.doubt.as_ref()?.port_closed
+    /// Packets go straight to it. It may be a little late.
+    pub fn is_direct(&self) -> bool {
+        self.direct.is_some() && self.search.as_ref().is_none_or(|it| it.is_only_late())
     }
 
     pub fn relay(&self) -> Option<SocketAddr> {
-        self.doubt.as_ref()?.relay.map(|(relay, _)| relay)
+        self.search.as_ref()?.relay.map(|(relay, _)| relay)
     }
 
-    /// It is in doubt, and nothing shows whether it is dead or out of reach.
-    pub fn is_only_silent(&self) -> bool {
-        (self.doubt.as_ref()).is_some_and(|it| it.port_closed.is_none() && it.relay.is_none())
+    /// When its port was first reported closed, if it has not been reached since.
+    pub fn port_closed(&self) -> Option<Time> {
+        self.search.as_ref()?.port_closed
     }
 
-    /// It has reported and is not known dead, or phones hold IDs that name it.
-    pub fn may_be_alive(&self) -> bool {
-        self.is_identified() || self.doubt.is_some()
+    /// When this balancer or another last reached it.
+    pub fn reached(&self) -> Option<Time> {
+        self.direct
+            .max(self.search.as_ref().and_then(|it| it.vouched))
     }
 
-    /// There is an incarnation for a verdict to name.
-    pub fn is_identified(&self) -> bool {
-        self.report.is_some() || !self.named.is_empty()
+    /// When there was last any sign of it.
+    pub fn last_sign(&self) -> Time {
+        self.reported.max(self.reached().unwrap_or_default())
     }
 
-    /// Whether this balancer has heard that incarnation, or has relayed to this worker.
-    pub fn has_heard(&self, incarnation: u32) -> bool {
-        self.incarnations.contains(&incarnation)
-            || self.named.contains(&incarnation)
-            || self.doubt.as_ref().is_some_and(|it| it.had_relay)
+    /// Ends any search for it. True if its packets now take another way.
+    pub fn reach_directly(&mut self, at: Time) -> bool {
+        let is_news = !self.is_direct();
+        self.direct = self.direct.max(Some(at));
+        if self.search.take().is_some() {
+            self.lives
+                .iter_mut()
+                .for_each(|it| it.ballot = Ballot::default());
+        }
+        is_news
     }
 
-    /// Whether that settles a doubt, or is its first sign of life.
-    pub fn hear(&mut self, at: Time) -> bool {
-        let news = !self.is_heard();
-        (self.heard, self.doubt) = (self.heard.max(Some(at)), None);
-        news
-    }
-
-    /// Its doubt, opened if there was none.
-    pub fn doubt(&mut self, now: Time) -> &mut Doubt {
-        let since = self.heard.unwrap_or(now);
-        let known = self.incarnations.iter().chain(&self.named);
-        self.doubt.get_or_insert_with(|| Doubt {
-            silent_since: known.map(|it| (*it, since)).collect(),
-            asking_since: now,
-            port_closed: None,
-            relay: None,
-            had_relay: false,
-            roundabout: None,
-            next_inquiry: now,
-        })
+    /// The life with this incarnation, and whether it is new.
+    pub fn life(&mut self, now: Time, incarnation: u32) -> (&mut Life, bool) {
+        if let Some(index) = self
+            .lives
+            .iter()
+            .rposition(|it| it.incarnation == incarnation)
+        {
+            return (&mut self.lives[index], false);
+        }
+        if self.lives.len() == MAX_LIVES {
+            // Replays of old IDs must not push out the ones that its process has reported.
+            let oldest = self.lives.iter().position(|it| !it.is_reported);
+            self.lives.remove(oldest.unwrap_or(0));
+        }
+        let index = self.lives.len();
+        self.lives.push(Life {
+            incarnation,
+            known: now,
+            is_reported: false,
+            ballot: Ballot::default(),
+        });
+        (&mut self.lives[index], true)
     }
 }
 
 impl Members {
-    /// A phone used an ID whose owner is neither heard by name nor known dead. True if that is news.
-    pub fn note_stranger(&mut self, now: Time, owner: Owner) -> bool {
-        if self.deaths.contains_key(&owner)
-            || self.by_address.len() >= MAX_MEMBERS && !self.by_address.contains_key(&owner.worker)
-        {
-            return false;
+    /// An ID names `owner`. Gives its member, unless it is dead, and whether a search has begun.
+    pub fn meet(&mut self, now: Time, owner: Owner) -> Option<(&mut Member, bool)> {
+        let is_full =
+            self.by_address.len() >= MAX_MEMBERS && !self.by_address.contains_key(&owner.worker);
+        if is_full || self.deaths.contains_key(&owner) {
+            return None;
         }
         let member = self.by_address.entry(owner.worker).or_default();
-        if member.is_heard() {
-            return member.report.is_none()
-                && member.named.len() < MAX_INCARNATIONS
-                && member.named.insert(owner.incarnation);
+        let is_news = !member.is_direct() && member.life(now, owner.incarnation).1;
+        if is_news {
+            member
+                .search
+                .get_or_insert_with(|| Search::new(now))
+                .begin_again(now);
         }
-        let doubt = member.doubt(now);
-        let news = doubt.silent_since.len() < 2 * MAX_INCARNATIONS
-            && !doubt.silent_since.contains_key(&owner.incarnation);
-        if news {
-            doubt.silent_since.insert(owner.incarnation, now);
-            // An earlier report of a closed port may be from before this incarnation began.
-            (doubt.port_closed, doubt.asking_since, doubt.next_inquiry) = (None, now, now);
-        }
-        news
+        Some((member, is_news))
     }
 
-    /// The IDs that name `named` belong to the worker at `worker`. True if that is news.
-    pub fn note_alias(&mut self, named: Owner, worker: SocketAddrV4) -> bool {
-        let member = self.by_address.get_mut(&named.worker);
-        if let Some(doubt) = member.and_then(|it| it.doubt.as_mut()) {
-            doubt.silent_since.remove(&named.incarnation);
-        }
-        self.aliases.insert(named, worker) != Some(worker)
-    }
-
-    /// The owner of the IDs that name this one.
-    pub fn resolve(&self, named: Owner) -> Owner {
-        let worker = self.aliases.get(&named).copied().unwrap_or(named.worker);
-        Owner { worker, ..named }
-    }
-
-    /// Whether it hears some worker's heartbeats.
-    pub fn any_reporting(&self, now: Time) -> bool {
-        (self.by_address.values()).any(|it| it.report.is_some() && it.contact.is_heard(now))
-    }
-
-    pub fn heard(&self) -> Vec<SocketAddrV4> {
-        let heard = self.by_address.iter().filter(|(_, it)| it.is_heard());
-        heard.map(|(worker, _)| *worker).collect()
+    /// The owner of the IDs that name this one, unless it is outside the range.
+    pub fn resolve(&self, named: Owner) -> Option<Owner> {
+        let worker = self
+            .aliases
+            .get(&named)
+            .map_or(Some(named.worker), |it| it.worker)?;
+        Some(Owner { worker, ..named })
     }
 
     /// The other workers of the process that this one belongs to.
     pub fn siblings(&self, worker: SocketAddrV4) -> Vec<SocketAddrV4> {
-        let process = |member: &Member| match member.report?.role {
-            Role::Worker {
-                backend,
-                workers: 2..,
-                ..
-            } => Some(backend),
-            _ => None,
-        };
-        let member = self.by_address.get(&worker);
         // A draining worker closes its port as soon as it is empty, ahead of the others.
+        let member = self.by_address.get(&worker);
         let running = member.filter(|it| it.report.is_some_and(|it| it.state != State::Draining));
-        let Some(own) = running.and_then(process) else {
+        let Some(run) = running.and_then(|it| it.run) else {
             return Vec::new();
         };
         let [first, last] = [0, u16::MAX].map(|port| SocketAddrV4::new(*worker.ip(), port));
         (self.by_address.range(first..=last))
-            .filter(|(other, member)| **other != worker && process(member) == Some(own))
+            .filter(|(other, member)| **other != worker && member.run == Some(run))
             .map(|(other, _)| *other)
             .collect()
     }
 
-    /// The oldest epoch is that of the workers heard `since` then.
-    pub fn census(&self, since: Time) -> Census {
+    pub fn census(&mut self) -> Census {
         let mut census = Census::default();
-        for (worker, member) in &self.by_address {
-            if member.report.is_some() {
-                census.known.add(*worker);
+        self.processes
+            .values_mut()
+            .for_each(|it| it.takers = Takers::default());
+        for member in self.by_address.values() {
+            let (Some(report), Some(run)) = (member.report, member.run) else {
+                continue;
+            };
+            census.oldest_epoch = census
+                .oldest_epoch
+                .into_iter()
+                .chain(report.oldest_epoch)
+                .min();
+            if member.is_direct() {
+                census.heard += 1;
+                census.takers.count(report.state, member.is_impaired);
+                if let Some(process) = self.processes.get_mut(&run) {
+                    process.takers.count(report.state, member.is_impaired);
+                }
             }
-            let oldest = member
-                .report
-                .filter(|_| member.heard >= Some(since))
-                .and_then(|it| it.oldest_epoch);
-            census.oldest_epoch = census.oldest_epoch.into_iter().chain(oldest).min();
-            census.heard += u32::from(member.report.is_some() && member.is_heard());
         }
         census
+    }
+
+    /// Forgets what no phone can need any more. True if the view is now out of date.
+    pub fn forget(&mut self, now: Time, phone_memory: Duration) -> bool {
+        let sizes = |it: &Self| (it.by_address.len(), it.deaths.len(), it.aliases.len());
+        let before = sizes(self);
+        if let Some(excess) = self.deaths.len().checked_sub(KEPT_DEATHS + 1) {
+            let mut times: Vec<_> = self.deaths.values().copied().collect();
+            let last_to_go = *times.select_nth_unstable(excess).1;
+            (self.deaths).retain(|_, learnt| *learnt > last_to_go || now - *learnt < MEMORY);
+        }
+        self.aliases.retain(|_, it| now - it.heard < MEMORY);
+        // A contact outlasts its process for longer than a recorded heartbeat could pass as fresh.
+        self.processes
+            .retain(|_, it| now - it.spoke.1 < phone_memory);
+        self.by_address.retain(|_, it| {
+            if now - it.last_sign() >= phone_memory {
+                it.report = None;
+            }
+            let is_wanted = it.wanted.is_some_and(|at| now - at < phone_memory);
+            it.report.is_some() || is_wanted || now - it.asked < SILENCE
+        });
+        before != sizes(self)
     }
 }

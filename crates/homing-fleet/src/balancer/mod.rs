@@ -1,30 +1,24 @@
 //! A balancer: a control part that publishes a [`View`], and a [`Forwarder`] for each packet
 //! thread, which decides from that view alone.
 
-mod detour;
-mod directory;
-mod floor;
-mod footing;
 mod forwarder;
+mod grade;
 mod guard;
-mod hearing;
+pub(crate) mod hearing;
 mod held;
-mod inquiry;
 mod lost_epoch;
 mod members;
-mod partition;
 mod peers;
 mod placement;
-mod readiness;
-mod retired;
 mod rotation;
-mod secrets;
-mod strangers;
+mod search;
+pub(crate) mod status;
 mod verdict;
 mod view;
 mod way_out;
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,15 +27,16 @@ use homing_route::BackendRange;
 
 pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::view::View;
-use self::{footing::Footing, members::Members, partition::Outrun, peers::Peers};
+use self::{members::Members, peers::Peers};
 use crate::node::Node;
-use crate::stored::Later;
-use crate::timing::{BEAT, CATCH_UP, EAGER_BEAT, MISSING, before};
-use crate::{AddressError, Event, Report, Role, Secrets, Shed, State};
+use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PAUSE, PHONE_MEMORY};
+use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, Shed, State};
 
-const TICK: Duration = Duration::from_millis(100);
-
-/// Views come at most this often, however fast the members change.
+const TICK: Duration = Duration::from_millis(50);
+/// A view or an early tick goes through every worker. Each waits this long for every worker since the
+/// last, so that they take a small share of a core however fast things change.
+const GAP_PER_WORKER: Duration = Duration::from_micros(4);
+/// Views come at most this often.
 const PUBLISH_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
@@ -51,6 +46,8 @@ pub struct BalancerConfig {
     pub range: BackendRange,
     /// Some balancers; it may be among them. The rest are learnt from them.
     pub seeds: Vec<SocketAddr>,
+    /// Over half of the balancers that may run at once. With `None` there is never a quorum.
+    pub quorum: Option<NonZeroU16>,
     /// The epoch rises when it is this old. `None` leaves that to operators.
     pub rotate_every: Option<Duration>,
     /// How long the phones of a lost worker may go on using its IDs: over their idle timeout.
@@ -69,8 +66,9 @@ impl BalancerConfig {
             address,
             range,
             seeds,
+            quorum: None,
             rotate_every: Some(Duration::from_secs(24 * 3600)),
-            phone_memory: Duration::from_secs(200),
+            phone_memory: PHONE_MEMORY,
             new_fleet: false,
             publics: Vec::new(),
         }
@@ -85,33 +83,39 @@ pub struct Balancer {
     members: Members,
     peers: Peers,
     view: Arc<View>,
+    state: State,
     started: Time,
-    footing: Footing,
-    floor: floor::Floor,
-    strangers: strangers::Strangers,
-    outrun: Outrun,
-    ways_out: way_out::WaysOut,
-    next_retired_log: Time,
-    /// When any other node last gave a sign of life.
-    heard_anyone: Option<Time>,
-    /// It has had the epoch from a worker, or from a balancer that had caught up.
+    /// When it started, or last ran again after a pause.
+    woke: Time,
+    /// When it was last behind with its own work, so that a heartbeat may have waited unread.
+    behind: Time,
+    /// Since when it has heard a quorum and some other node, with no pause. Only then does silence count.
+    counting_since: Option<Time>,
+    /// When the ballots last began afresh.
+    reopened: Time,
+    reached_a_backend: Option<Time>,
+    /// When it last heard a worker whose IDs it cannot route.
+    heard_outsider: Option<Time>,
+    lacks_route: bool,
+    /// It has had the epoch from a backend, or from a balancer that had caught up.
     knows_epoch: bool,
+    ways_out: way_out::WaysOut,
     /// `None` while no phone can hold an ID of a lost epoch.
     search: Option<Arc<lost_epoch::Search>>,
-    readiness: readiness::Readiness,
     last_tick: Time,
     next_tick: Time,
     next_beat: Time,
+    next_introduction: Time,
+    next_ration: Time,
     published: Time,
     /// The view is out of date.
     changed: bool,
-    /// Loads have changed, which can wait for the next heartbeat.
+    /// Loads have changed, which can wait.
     loads_changed: bool,
     /// From the members, as of the last tick.
     census: members::Census,
-    needs: secrets::Needs,
-    directory: directory::Directory,
-    shedding: Shed,
+    /// The secrets that its workers' phones need, as of the last tick.
+    needs: Vec<Fingerprint>,
     rotation_overdue: bool,
     stop_at: Time,
 }
@@ -126,13 +130,9 @@ impl Balancer {
         seed: [u8; 32],
     ) -> Result<Self, AddressError> {
         let (node, remembered) = Node::new(now, config.address, true, secrets, stored, seed)?;
-        let members = Members::default();
         let mut peers = Peers::new(config.address);
         for &address in config.seeds.iter().chain(&remembered.balancers) {
             peers.add(now, address);
-        }
-        for &address in &remembered.later.drained {
-            peers.add_drained(now, address);
         }
         let search = Some(lost_epoch::Search::new(
             node.keys.clone(),
@@ -140,40 +140,33 @@ impl Balancer {
             0,
         ));
         Ok(Self {
-            view: Arc::new(View::new(
-                now,
-                &node,
-                config.range,
-                &members,
-                None,
-                search.clone(),
-                Default::default(),
-            )),
-            footing: Footing::default(),
-            floor: floor::Floor::new(remembered.later.counted),
-            strangers: strangers::Strangers::default(),
-            outrun: Outrun::default(),
-            ways_out: way_out::WaysOut::default(),
-            next_retired_log: now,
-            search,
-            readiness: readiness::Readiness::default(),
+            view: Arc::new(View::empty(&config, node.keys.clone(), search.clone())),
             config,
             node,
-            members,
+            members: Members::default(),
             peers,
+            state: State::Starting,
             started: now,
-            heard_anyone: None,
+            woke: now,
+            behind: now,
+            counting_since: None,
+            reopened: now,
+            reached_a_backend: None,
+            heard_outsider: None,
+            lacks_route: false,
             knows_epoch: false,
+            ways_out: way_out::WaysOut::default(),
+            search,
             last_tick: now,
             next_tick: now,
             next_beat: now,
+            next_introduction: now,
+            next_ration: now,
             published: now,
             changed: false,
             loads_changed: false,
             census: members::Census::default(),
-            needs: secrets::Needs::new(remembered.later.settled_on),
-            directory: directory::Directory::new(remembered.later.greatest_note),
-            shedding: Shed::Nothing,
+            needs: Vec::new(),
             rotation_overdue: false,
             stop_at: Time::NEVER,
         })
@@ -185,28 +178,33 @@ impl Balancer {
     }
 
     pub fn state(&self) -> State {
-        self.node.state()
+        self.state
     }
 
-    /// Whether the router should send it traffic. It forwards whatever it gets regardless.
+    /// Whether it passes its health check, as it does while degraded. It forwards whatever it gets regardless.
     pub fn is_ready(&self) -> bool {
-        self.state() == State::Ready
+        self.state.is_fit()
     }
 
     /// It needs every secret that it knows any node to need.
     pub fn report(&self) -> Report {
-        let peers = self.ready_peers(self.last_tick);
-        self.own_report().needing(peers.flat_map(|it| it.needed()))
+        let peers = self.peers.fit_reports();
+        self.own_report()
+            .needing(peers.flat_map(|it| it.secrets.needed()))
     }
 
-    /// What this balancer's heartbeats say of it.
+    /// What this balancer's heartbeats say of it. A need that balancers echoed to each other would never end.
     fn own_report(&self) -> Report {
-        let workers = self.census.heard;
+        let role = Role::Balancer {
+            workers: self.census.heard,
+            balancers: self.balancers_heard(),
+            quorum: self.config.quorum,
+        };
         Report {
             oldest_epoch: self.census.oldest_epoch,
-            ..self.node.report(Role::Balancer { workers })
+            ..Report::new(&self.node.keys, role, self.state)
         }
-        .needing(self.needs.own.iter().copied())
+        .needing(self.needs.iter().copied())
     }
 
     /// A datagram to send from the balancer's address.
@@ -229,27 +227,60 @@ impl Balancer {
 
     pub fn handle_timeout(&mut self, now: Time) {
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
-            self.find_footing(now);
-            self.last_tick = now;
-            self.judge(now);
-            self.watch_peers(now);
-            self.find_ways_out(now);
-            let since = before(now, self.config.phone_memory);
-            self.census = self.members.census(since);
-            self.ration_searches(now);
-            self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
-            self.hold_keys_of_the_lost(now);
-            self.count_needs(now);
-            self.signal_across_cut(now);
-            self.update_state(now);
-            if now >= self.next_beat {
-                self.beat_peers(now);
-            }
+            self.tick(now);
         }
         if now >= self.view_due() {
             self.publish(now);
         }
+    }
+
+    fn tick(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        self.next_tick = now + TICK;
+        if gap > NEXT_BEAT {
+            self.behind = now;
+        }
+        if gap > PAUSE {
+            (self.woke, self.counting_since) = (now, None);
+            self.reopen_ballots(now);
+        }
+        self.count_peers(now);
+        self.search(now);
+        self.judge(now);
+        self.census = self.members.census();
+        self.count_needs(now);
+        if now >= self.next_ration {
+            self.ration_searches(now);
+        }
+
+        self.update_state(now);
+        if now >= self.next_beat {
+            self.changed |= self.members.forget(now, self.config.phone_memory);
+            self.changed |= self.loads_changed && now - self.published >= CATCH_UP;
+            self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
+            self.find_ways_out(now);
+            self.hold_keys_of_the_lost(now);
+            self.rotate_if_due(now);
+            self.beat_peers(now);
+        }
+    }
+
+    /// Brings the next tick forward.
+    fn hurry(&mut self) {
+        self.next_tick = self.next_tick.min(self.last_tick + self.least_gap());
+    }
+
+    fn least_gap(&self) -> Duration {
+        GAP_PER_WORKER * self.members.by_address.len() as u32
+    }
+
+    /// Says that messages are waiting to be read, or have been dropped unread.
+    pub fn note_backlog(&mut self, now: Time) {
+        self.behind = now;
+    }
+
+    fn is_behind(&self, now: Time) -> bool {
+        self.behind > self.started && now - self.behind < CATCH_UP
     }
 
     /// Call with the secret file's contents whenever they may have changed.
@@ -260,7 +291,11 @@ impl Balancer {
 
     /// Says what the packet loop is turning away. Workers are told, and hold work back.
     pub fn set_shedding(&mut self, shedding: Shed) {
-        self.shedding = shedding;
+        self.view.shedding.set(shedding);
+    }
+
+    fn shedding(&self) -> Shed {
+        self.view.shedding.get()
     }
 
     /// Call when a seed's name resolves to other addresses.
@@ -279,109 +314,48 @@ impl Balancer {
     }
 
     /// New keys do not wait: after a pause they may be the only ones that open phones' IDs.
-    /// Nor does a new kind of note, whose backend takes the answer to mean that others will be told.
     fn view_due(&self) -> Time {
-        if !Arc::ptr_eq(&self.view.keys, &self.node.keys) || self.directory.lacks_a_kind {
+        if !Arc::ptr_eq(&self.view.keys, &self.node.keys) {
             self.published
         } else if self.changed {
-            self.published + PUBLISH_GAP
+            self.published + PUBLISH_GAP.max(self.least_gap())
         } else {
             Time::NEVER
         }
     }
 
     fn publish(&mut self, now: Time) {
-        let search = self.present_search();
-        self.view = Arc::new(View::new(
-            now,
-            &self.node,
-            self.config.range,
-            &self.members,
-            self.stranded_epoch(now),
-            search,
-            self.ways_out.elsewhere.clone(),
-        ));
-        self.directory.rebuild(&self.members);
+        self.renew_search();
+        self.view = Arc::new(View::new(now, self));
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }
 
-    fn watch_peers(&mut self, now: Time) {
-        for event in self.peers.tick(now, &self.footing, &self.config.seeds) {
-            self.node.emit(event);
-        }
-    }
-
     fn update_state(&mut self, now: Time) {
-        let alone = self.heard_anyone.is_none_or(|heard| now - heard >= MISSING);
-        let cannot_route = self.cannot_route(now);
-        let state = if now >= self.stop_at {
-            State::Stopped
-        } else if self.stop_at != Time::NEVER {
-            State::Draining
-        } else if self.state() == State::Starting && !self.has_caught_up(now) {
-            State::Starting
-        } else if self.needs.stands_aside || self.node.is_retired {
-            State::LacksSecret
-        } else if self.is_cut_off(now) || cannot_route || alone && self.peers.any_ever_heard(now) {
-            // A fleet's only balancer stays in service, since no other could do better.
-            State::Isolated
-        } else {
-            State::Ready
-        };
-        let was_starting = self.state() == State::Starting;
-        if self.node.set_state(state) {
-            if was_starting {
-                self.find_footing(now);
-                // Another may catch up from the heartbeat below, and must get the hold with it.
-                self.hold_unknown_keys();
-                self.hold_keys_of_the_lost(now);
-                self.count_needs(now);
-            }
-            if state.is_leaving() {
-                self.recount(now);
-            }
-            self.publish(now);
-            self.beat_peers(now);
-            if was_starting || state.is_leaving() {
-                self.beat_workers(now, &[]);
-            }
+        let state = self.grade(now);
+        let before = std::mem::replace(&mut self.state, state);
+        if before == state {
+            return;
         }
-    }
-
-    /// It hears as many workers as a running balancer does, or has listened for a whole heartbeat.
-    fn has_caught_up(&self, now: Time) -> bool {
-        // Balancers that restart together may all have old disks, and only a paused worker the epoch.
-        let listened = now - self.started.max(self.footing.woke) >= CATCH_UP && self.knows_epoch;
-        listened
-            || self
-                .peers
-                .most_workers()
-                .is_some_and(|most| self.census.heard >= most)
+        self.node.emit(Event::State(state));
+        if before == State::Starting {
+            // Another may catch up from the heartbeat below, and must get the hold with it.
+            self.hold_unknown_keys();
+            self.count_needs(now);
+        }
+        self.publish(now);
+        self.beat_peers(now);
+        if state.is_leaving() {
+            self.beat_backends(now, &[]);
+        }
     }
 
     fn beat_peers(&mut self, now: Time) {
-        self.next_beat = now
-            + if self.state() == State::Starting {
-                EAGER_BEAT
-            } else {
-                BEAT
-            };
-        self.changed |= self.loads_changed;
-        self.choose_secret(now);
-        self.rotate_if_due(now);
-        let acquaintances = self.review_acquaintances(now);
-        for address in self.peers.addresses() {
-            self.beat_peer(now, address, self.state() == State::Starting);
+        self.next_beat = now + (BEAT - TICK / 2);
+        for address in Vec::from_iter(self.peers.iter().map(|(address, _)| address)) {
+            self.beat_peer(now, address);
         }
-        let later = Later {
-            roll: self.roll(now).map(|told| told.roll),
-            counted: self.counted(),
-            drained: self.peers.drained(),
-            settled_on: self.needs.settled_on,
-            greatest_note: self.directory.greatest_ever.clone(),
-            acquaintances,
-            ..Later::default()
-        };
-        self.node.store(now, self.peers.to_remember(), later);
+        if self.state != State::Starting {
+            self.node.store(now, self.peers.to_remember(now));
+        }
     }
 }

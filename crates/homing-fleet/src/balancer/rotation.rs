@@ -8,9 +8,10 @@ use std::net::SocketAddr;
 use homing_quic::Time;
 
 use super::Balancer;
-use super::footing::PAUSE;
+use super::members::Member;
+
 use crate::epoch::{oldest_routable, whole_secs};
-use crate::timing::{MAYBE_CONDEMNED, MISSING, UNHEARD};
+use crate::timing::{FRESH, PAUSE, UNHEARD};
 use crate::{Event, Report, Role, State, Wait};
 
 impl Balancer {
@@ -26,20 +27,15 @@ impl Balancer {
             return Ok(epoch);
         }
         if from > epoch {
-            return Err(Wait::OutOfTouch);
+            return Err(Wait::Behind);
         }
         if let Some(wait) = self.rotation_waits(now) {
             return Err(wait);
         }
-        self.raise_epoch(now);
-        Ok(self.node.epoch.number())
-    }
-
-    pub(super) fn raise_epoch(&mut self, now: Time) {
-        let next = self.node.epoch.number().saturating_add(1);
-        self.node.raise_epoch(now, next);
+        self.node.raise_epoch(now, epoch.saturating_add(1));
         self.publish(now);
         self.next_beat = now;
+        Ok(self.node.epoch.number())
     }
 
     pub(super) fn rotate_if_due(&mut self, now: Time) {
@@ -55,15 +51,18 @@ impl Balancer {
     }
 
     pub(super) fn rotation_waits(&self, now: Time) -> Option<Wait> {
-        // Its footing is as old as its last tick.
-        if self.footing.fit_since.is_none() || now - self.last_tick > PAUSE {
-            return Some(Wait::OutOfTouch);
+        // What it hears is as old as its last tick.
+        if self.state == State::Starting || now - self.last_tick > PAUSE {
+            return Some(Wait::Behind);
+        }
+        if !self.has_quorum() {
+            return Some(Wait::NoQuorum);
         }
         self.key_in_use(now)
     }
 
     /// Why the key that the next epoch drops is still needed.
-    pub(super) fn key_in_use(&self, now: Time) -> Option<Wait> {
+    fn key_in_use(&self, now: Time) -> Option<Wait> {
         let epoch = oldest_routable(self.node.epoch.number().saturating_add(1)).checked_sub(1)?;
         // A node's own epoch counts too, so that a paused balancer does not wake too far behind.
         let user = self.last_reports().find(|(_, report, heard)| {
@@ -79,7 +78,9 @@ impl Balancer {
         }
         // A worker whose heartbeats are lost cannot say which keys it uses.
         let mut members = self.members.by_address.iter();
-        let (mute, _) = members.find(|(_, it)| it.is_heard() && it.report.is_none())?;
+        let (mute, _) = members.find(|(_, it)| {
+            it.report.is_none() && it.direct.is_some_and(|at| now - at < UNHEARD)
+        })?;
         let node = self.config.range.expand(*mute);
         Some(Wait::InUse { epoch, node })
     }
@@ -87,7 +88,11 @@ impl Balancer {
     /// Each node's address, its last report, and when it was last heard.
     fn last_reports(&self) -> impl Iterator<Item = (SocketAddr, Report, Time)> {
         let workers = self.members.by_address.iter().filter_map(|(worker, it)| {
-            Some((self.config.range.expand(*worker), it.report?, it.heard?))
+            Some((
+                self.config.range.expand(*worker),
+                it.report?,
+                it.last_sign(),
+            ))
         });
         let peers = self.peers.iter();
         workers
@@ -96,56 +101,34 @@ impl Balancer {
 
     /// Has the whole fleet keep the oldest key and the secrets that a lost process reported, for 200 s
     /// from when it was last `heard`. Holds travel in heartbeats, so they outlast this balancer.
-    pub(super) fn hold_key(&mut self, report: Report, heard: Time) {
+    pub(super) fn hold_keys(&mut self, report: Report, heard: Time) {
         // A balancer's report matters only for workers that this one may not know.
-        let adds_nothing = matches!(report.role, Role::Balancer { workers } if workers <= self.census.heard)
-            && heard - self.started > MISSING;
-        if let Some(oldest) = report.oldest_epoch.filter(|_| !adds_nothing) {
-            self.node
-                .epoch
-                .hold(oldest, heard + self.config.phone_memory);
+        let knows_as_many =
+            matches!(report.role, Role::Balancer { workers, .. } if workers <= self.census.heard);
+        if knows_as_many && (self.config.new_fleet || heard - self.started > FRESH) {
+            return;
         }
-        // A balancer's needs include holds, and a worker that has drained has made its own.
-        if matches!(report.role, Role::Worker { .. }) && report.state != State::Stopped {
-            let until = heard + self.config.phone_memory;
+        let until = heard + self.config.phone_memory;
+        if let Some(oldest) = report.oldest_epoch {
+            self.node.epoch.hold(oldest, until);
+        }
+        // A worker that has drained has made its own hold.
+        if report.state != State::Stopped {
             self.node.hold_secrets(report.secrets.needed(), until);
         }
     }
 
-    /// A balancer that is lost may have been the last to know of a silent worker, and of its needs.
-    pub(super) fn hold_secrets_of_peer(&mut self, peer: SocketAddr, report: Report, heard: Time) {
-        if self
-            .peers
-            .get(peer)
-            .is_some_and(|it| it.knows_more.is_some())
-        {
-            let until = heard + self.config.phone_memory;
-            self.node.hold_secrets(report.secrets.needed(), until);
-        }
-    }
-
-    /// Runs every tick.
     pub(super) fn hold_keys_of_the_lost(&mut self, now: Time) {
-        // One that has just started knows less than any other, until the workers have reported.
-        self.peers.compare_workers(self.census.known);
-        let has_caught_up = self.state() != State::Starting;
-        let unheard = (self.peers.iter()).filter(|(_, it)| has_caught_up && !it.is_heard(now));
-        let unheard = unheard.filter_map(|(peer, it)| Some((peer, it.report?, it.contact.heard?)));
-        for (peer, report, heard) in unheard.collect::<Vec<_>>() {
-            self.hold_secrets_of_peer(peer, report, heard);
-        }
         // To a balancer that is cut off, every node seems lost.
-        if self.footing.is_settled(now) {
+        if self
+            .counting_since
+            .is_some_and(|since| now - since >= UNHEARD)
+        {
             let lost = self
                 .last_reports()
                 .filter(|(.., heard)| now - *heard >= UNHEARD);
             for (_, report, heard) in lost.collect::<Vec<_>>() {
-                self.hold_key(report, heard);
-                // It may have started again beyond a cut, under either secret. Its verdict is near.
-                if matches!(report.role, Role::Worker { .. }) && now - heard >= MAYBE_CONDEMNED {
-                    let until = heard + self.config.phone_memory;
-                    self.node.hold_secrets([report.secrets.old], until);
-                }
+                self.hold_keys(report, heard);
             }
         }
     }
@@ -158,6 +141,32 @@ impl Balancer {
             self.node.epoch.hold(0, until);
             let old = self.node.keys.secrets.old.fingerprint;
             self.node.hold_secrets([old], until);
+        }
+    }
+
+    /// Runs every tick.
+    pub(super) fn count_needs(&mut self, now: Time) {
+        let secrets = &self.node.keys.secrets;
+        let held = self.node.secret_holds.news(now);
+        // A worker whose heartbeats are lost cannot say what it needs.
+        let may_need = |it: &Member, secret| match it.report {
+            Some(report) => report.secrets.needed().any(|it| it == secret),
+            None => it
+                .direct
+                .is_some_and(|at| now - at < self.config.phone_memory),
+        };
+        let needs = secrets.fingerprints().filter(|&secret| {
+            held.iter().any(|it| it.0 == secret)
+                || self
+                    .members
+                    .by_address
+                    .values()
+                    .any(|it| may_need(it, secret))
+        });
+        let before = std::mem::replace(&mut self.needs, needs.collect());
+        if before != self.needs {
+            // An operator may retire a secret at once, and no balancer must then refuse the file.
+            self.next_beat = now;
         }
     }
 }

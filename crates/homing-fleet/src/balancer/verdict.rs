@@ -1,102 +1,335 @@
-//! The verdict of death. A wrong one ends living sessions, so every doubt goes to the worker.
+//! When a worker's phones are reset. That cannot be taken back, so it needs proof or a quorum.
+//!
+//! A proof of death is for good, and is told to the other balancers. A verdict of silence is each
+//! balancer's own count of the others' word, and lasts only while they keep giving it.
 
 use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
 
-use super::members::{Doubt, Member};
+use super::members::Member;
+use super::search::{Search, most_overdue};
 use super::{Balancer, TICK};
-use crate::message::{Body, Finding, PAGE};
-use crate::timing::{CLOSED_VERDICT, FRESH, MEMORY, NEXT_BEAT, OVERDUE, SILENT_VERDICT, UNHEARD};
+use crate::epoch::whole_millis;
+use crate::message::{Body, Finding, Life, PAGE};
+use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PROBE_WAIT, SILENCE, THREE_BEATS, UNHEARD, before};
 use crate::{Cause, Event};
 
-/// This many deaths are kept however old they are. An ID routes for days, and one whose owner is
-/// forgotten counts as a silent node, so replaying a few would leave no majority.
-const KEPT_DEATHS: usize = 4096;
+/// However many workers are lost and balancers are heard, a tick sends about this many inquiries.
+const INQUIRIES_A_TICK: usize = 128;
+/// How long a closed port waits for the word of balancers that do not answer.
+const CLOSED_WAIT: Duration = Duration::from_millis(300);
+/// The same for a silence that a quorum has counted.
+const SILENT_WAIT: Duration = Duration::from_millis(300);
+/// Between the inquiries about a worker whose phones are being reset.
+const REVIEW: Duration = Duration::from_secs(1);
+
+/// The heard balancers that agree to a verdict. It begins afresh whenever they change.
+#[derive(Default)]
+pub(super) struct Ballot {
+    /// Places in `Peers::heard`, in order.
+    ayes: Vec<u16>,
+    /// Since when only an objection could have stopped it.
+    since: Option<Time>,
+    pub is_carried: bool,
+}
+
+impl Ballot {
+    fn vote(&mut self, voter: u16, is_aye: bool) {
+        match (self.ayes.binary_search(&voter), is_aye) {
+            (Err(place), true) => self.ayes.insert(place, voter),
+            (Ok(place), false) => _ = self.ayes.remove(place),
+            _ => {}
+        }
+    }
+}
 
 impl Balancer {
     /// The network reported that nothing listens at `address`.
     pub fn port_closed(&mut self, now: Time, address: SocketAddr) {
         if let Some(peer) = self.peers.get_mut(address) {
-            peer.port_closed = Some(now);
+            peer.is_closed = true;
         }
         // A machine sends few reports, and one worker's packets can use them all up.
         if let Some(worker) = self.config.range.compress(address)
-            && self.doubt_port(now, worker)
+            && self.suspect_port(now, worker)
         {
             for sibling in self.members.siblings(worker) {
-                self.doubt_port(now, sibling);
+                self.suspect_port(now, sibling);
             }
         }
     }
 
-    /// True if that is news.
-    fn doubt_port(&mut self, now: Time, worker: SocketAddrV4) -> bool {
+    /// True if that is news. With a relay it is a firewall that refuses only this balancer.
+    fn suspect_port(&mut self, now: Time, worker: SocketAddrV4) -> bool {
         let member = self.members.by_address.get_mut(&worker);
-        let Some(member) = member.filter(|it| it.may_be_alive() && it.port_closed().is_none())
+        let Some(member) = member.filter(|it| it.port_closed().is_none() && it.relay().is_none())
         else {
             return false;
         };
-        let doubt = member.doubt(now);
-        doubt.port_closed = Some(now);
-        // With a relay, this is a firewall that refuses only this balancer, and will again.
-        let news = doubt.relay.is_none();
-        if news {
-            (doubt.next_inquiry, self.next_tick, self.changed) = (now, now, true);
-        }
-        news
+        let search = member.search.get_or_insert_with(|| Search::new(now));
+        search.begin_again(now);
+        (search.port_closed, search.witnessed, search.closed_ballot) =
+            (Some(now), None, Ballot::default());
+        self.changed = true;
+        self.hurry();
+        true
     }
 
-    /// Runs every tick: opens doubts, reaches verdicts, and asks about the rest.
-    pub(super) fn judge(&mut self, now: Time) {
-        let mut late = Vec::new();
-        for (&worker, member) in &mut self.members.by_address {
-            let silence = member.heard.map(|heard| now - heard);
-            if member.doubt.is_none() && silence >= Some(OVERDUE) {
-                member.doubt(now);
-                self.changed = true;
-            } else if member.doubt.is_none() && silence >= Some(OVERDUE - TICK) {
-                late.push(worker);
-            }
-            let Some(doubt) = &mut member.doubt else {
+    /// Call when another balancer or the first backend is heard, or a balancer no longer is. What
+    /// was agreed before says nothing of what they can reach.
+    pub(super) fn reopen_ballots(&mut self, now: Time) {
+        self.reopened = now;
+        for member in self.members.by_address.values_mut() {
+            let Some(search) = &mut member.search else {
                 continue;
             };
-            let lapsed = doubt.relay.take_if(|(_, heard)| now - *heard >= OVERDUE);
-            self.changed |=
-                lapsed.is_some() || silence >= Some(UNHEARD) && self.view.is_direct(worker);
+            search.closed_ballot.ayes.clear();
+            search.next_inquiry = search.next_inquiry.min(now);
+            for life in &mut member.lives {
+                self.changed |= std::mem::take(&mut life.ballot).is_carried;
+            }
         }
-        let members = self.members.by_address.iter();
-        let verdicts = members.flat_map(|(worker, member)| self.verdicts(now, *worker, member));
-        self.announce(now, verdicts.collect());
-        // Most often only a heartbeat was lost, which need trouble no other balancer.
-        late.into_iter().for_each(|worker| self.prod(now, worker));
-        self.inquire(now);
-        self.forget(now);
     }
 
-    /// Tells the other balancers too, so that a worker that any of them hears again is told.
-    fn announce(&mut self, now: Time, verdicts: Vec<(Owner, Cause)>) {
-        for page in verdicts.chunks(PAGE) {
-            let findings = page.iter().map(|(owner, _)| Finding::Dead {
-                worker: self.config.range.expand(owner.worker),
-                incarnation: owner.incarnation,
-            });
+    /// Runs every tick: counts the ballots, and asks about the workers that are lost.
+    pub(super) fn judge(&mut self, now: Time) {
+        let (mut proved, mut due) = (Vec::new(), Vec::new());
+        let quorum = self.config.quorum.map_or(usize::MAX, |it| it.get().into());
+        let (heard, may_reach) = (self.peers.heard.len(), self.peers.unheard.len());
+        for (&worker, member) in &mut self.members.by_address {
+            if member.search.is_none() {
+                continue;
+            }
+            let reached = member.reached();
+            let is_wanted = member
+                .wanted
+                .is_some_and(|at| now - at < self.config.phone_memory);
+            let search = member.search.as_mut().expect("it was checked above");
+            let mut next_inquiry = search.next_inquiry;
+            if let Some(closed) = search.port_closed {
+                let ripe = closed.max(member.speaks_by).max(self.behind + NEXT_BEAT);
+                let ballot = &mut search.closed_ballot;
+                if now < ripe {
+                    (*ballot, next_inquiry) = (Ballot::default(), Time::NEVER);
+                }
+                let is_agreed = ballot.since.is_some_and(|since| {
+                    ballot.ayes.len() == heard + may_reach
+                        || now - closed >= CLOSED_WAIT && now - since >= PROBE_WAIT
+                });
+                // An answer from another node tells a dead process from a firewall that refuses all. If it
+                // is late, that firewall may just have gone, so the worker gets one more probe.
+                if search.witnessed.is_none() && (quorum == 1 || self.node.reached >= Some(closed))
+                {
+                    (search.witnessed, search.next_probe) = (Some(now), now);
+                }
+                let has_waited = |at: Time| now - at >= (at - closed).min(2 * PROBE_WAIT);
+                if is_agreed && search.witnessed.is_some_and(has_waited) {
+                    proved.extend(member.lives.iter().map(|it| Owner {
+                        worker,
+                        incarnation: it.incarnation,
+                    }));
+                }
+            }
+            let is_out_of_reach = search.is_lost && reached.is_none_or(|at| now - at >= SILENCE);
+            for life in &mut member.lives {
+                let is_own_aye = has_counted(now, self.counting_since, life.known, reached);
+                let ballot = &mut life.ballot;
+                let has_quorum =
+                    is_out_of_reach && ballot.ayes.len() + usize::from(is_own_aye) >= quorum;
+                ballot.since = has_quorum.then(|| ballot.since.unwrap_or(now));
+                let is_carried = ballot
+                    .since
+                    .is_some_and(|since| ballot.ayes.len() == heard || now - since >= SILENT_WAIT)
+                    && now - self.reopened.max(self.woke) >= CATCH_UP;
+                self.changed |= std::mem::replace(&mut ballot.is_carried, is_carried) != is_carried;
+                if is_carried && !std::mem::replace(&mut search.is_logged, true) {
+                    self.node
+                        .emit(Event::Silent(self.config.range.expand(worker)));
+                }
+            }
+            let is_open =
+                search.port_closed.is_some() || is_wanted && (search.is_lost || reached.is_none());
+            due.extend((is_open && now >= next_inquiry).then_some((next_inquiry, worker)));
+        }
+        self.announce(now, &proved);
+        self.inquire(now, due);
+    }
+
+    fn announce(&mut self, now: Time, proved: &[Owner]) {
+        for page in proved.chunks(PAGE) {
+            let findings = page.iter().map(|it| (self.life_of(*it), Finding::Dead));
             self.tell_peers(now, &Body::Testimony(findings.collect()));
         }
-        for (owner, cause) in verdicts {
-            self.declare_dead(now, owner, cause);
+        for &owner in proved {
+            self.declare_dead(now, owner, Cause::PortClosed);
         }
     }
 
-    pub(super) fn declare_process_dead(&mut self, now: Time, worker: SocketAddrV4, cause: Cause) {
-        let member = self.members.by_address.get(&worker);
-        for incarnation in member.map(|it| it.incarnations.clone()).unwrap_or_default() {
-            let owner = Owner {
-                worker,
-                incarnation,
+    fn inquire(&mut self, now: Time, due: Vec<(Time, SocketAddrV4)>) {
+        let most = PAGE * (INQUIRIES_A_TICK / self.peers.heard.len().max(1)).max(1);
+        let mut lives = Vec::new();
+        for worker in most_overdue(due, most, self.node.stamp(now).run) {
+            let Some(member) = self.members.by_address.get_mut(&worker) else {
+                continue;
             };
-            self.declare_dead(now, owner, cause);
+            let known = member.lives.iter().map(|it| it.known).max();
+            let silence = now - member.reached().max(known).unwrap_or(now);
+            let (Some(search), own) = (&mut member.search, &member.lives) else {
+                continue;
+            };
+            search.next_inquiry = now
+                + match search.port_closed {
+                    Some(_) if now - *search.closed_ballot.since.get_or_insert(now) < UNHEARD => {
+                        TICK / 2
+                    }
+                    _ if own.iter().all(|it| it.ballot.is_carried) => REVIEW,
+                    _ if (SILENCE..SILENCE + UNHEARD).contains(&silence) => TICK / 2,
+                    _ => BEAT,
+                };
+            let worker = self.config.range.expand(worker);
+            lives.extend(own.iter().map(|it| Life {
+                worker,
+                incarnation: it.incarnation,
+            }));
+        }
+        for page in lives.chunks(PAGE) {
+            self.tell_peers(now, &Body::Inquiry(page.to_vec()));
+        }
+    }
+
+    pub(super) fn testify(&mut self, now: Time, asker: SocketAddr, lives: &[Life]) {
+        let findings = lives
+            .iter()
+            .take(PAGE)
+            .filter_map(|it| Some((*it, self.finding(now, *it)?)));
+        let body = Body::Testimony(findings.collect());
+        if let Some(peer) = self.peers.get(asker) {
+            self.node.send(now, asker, peer.contact.stamp, body);
+        }
+    }
+
+    /// A worker that this balancer did not know of is looked for, and its silence counted, from now on.
+    fn finding(&mut self, now: Time, life: Life) -> Option<Finding> {
+        let owner = self.members.resolve(self.owner_of(life)?)?;
+        if self.members.deaths.contains_key(&owner) {
+            return Some(Finding::Dead);
+        }
+        let (member, _) = self.members.meet(now, owner)?;
+        member.asked = now;
+        let reached = member.reached();
+        let known = member
+            .lives
+            .iter()
+            .find(|it| it.incarnation == owner.incarnation);
+        // Its count is as old as its last tick.
+        let counting_since = self
+            .counting_since
+            .filter(|_| now - self.last_tick < NEXT_BEAT);
+        Some(Finding::Unproved {
+            reached: reached.map(|at| whole_millis(now - at)),
+            may_speak: whole_millis(member.speaks_by - now),
+            is_silent: known.is_some_and(|it| has_counted(now, counting_since, it.known, reached)),
+        })
+    }
+
+    /// `asked` is when the witness last heard from this balancer. Its times count from then, so
+    /// passing them to and fro never makes them later.
+    pub(super) fn weigh(
+        &mut self,
+        now: Time,
+        witness: SocketAddr,
+        asked: Time,
+        findings: &[(Life, Finding)],
+    ) {
+        let voter = self
+            .peers
+            .heard
+            .binary_search(&witness)
+            .ok()
+            .map(|it| it as u16);
+        for &(life, finding) in findings {
+            let Some(owner) = self.owner_of(life) else {
+                continue;
+            };
+            let Finding::Unproved {
+                reached,
+                may_speak,
+                is_silent,
+            } = finding
+            else {
+                self.declare_dead(now, owner, Cause::Reported);
+                continue;
+            };
+            let Some(Member {
+                search: Some(search),
+                lives,
+                speaks_by,
+                ..
+            }) = self.members.by_address.get_mut(&owner.worker)
+            else {
+                continue;
+            };
+            let millis = |it: u32| Duration::from_millis(it.into());
+            if let Some(ago) = reached {
+                self.changed |= search.vouch(before(asked, millis(ago.saturating_add(1))));
+                search.witness = (millis(ago) < NEXT_BEAT)
+                    .then_some(witness)
+                    .or(search.witness.filter(|it| *it != witness));
+            }
+            if may_speak > 0 {
+                *speaks_by = (asked + millis(may_speak).min(THREE_BEATS)).max(*speaks_by);
+            }
+            let Some(voter) = voter else { continue };
+            let is_current = search
+                .closed_ballot
+                .since
+                .is_some_and(|since| asked >= since);
+            search
+                .closed_ballot
+                .vote(voter, is_current && may_speak == 0);
+            if let Some(life) = lives
+                .iter_mut()
+                .find(|it| it.incarnation == owner.incarnation)
+            {
+                life.ballot.vote(voter, is_silent);
+            }
+            if is_current && search.closed_ballot.ayes.len() == self.peers.heard.len() {
+                self.hurry();
+            }
+        }
+    }
+
+    fn tell_peers(&mut self, now: Time, body: &Body) {
+        for (address, peer) in self.peers.iter().filter(|(_, it)| it.is_heard(now)) {
+            self.node
+                .send(now, address, peer.contact.stamp, body.clone());
+        }
+    }
+
+    /// Ends the incarnations that the process at `worker` has reported.
+    pub(super) fn declare_process_dead(&mut self, now: Time, worker: SocketAddrV4, cause: Cause) {
+        let lives = self
+            .members
+            .by_address
+            .get(&worker)
+            .into_iter()
+            .flat_map(|it| &it.lives);
+        let reported: Vec<_> = lives
+            .filter(|it| it.is_reported)
+            .map(|it| it.incarnation)
+            .collect();
+        for incarnation in reported {
+            self.declare_dead(
+                now,
+                Owner {
+                    worker,
+                    incarnation,
+                },
+                cause,
+            );
         }
     }
 
@@ -105,111 +338,52 @@ impl Balancer {
             return;
         }
         self.changed = true;
+        let Life {
+            worker,
+            incarnation,
+        } = self.life_of(owner);
         self.node.emit(Event::Died {
-            worker: self.config.range.expand(owner.worker),
-            incarnation: owner.incarnation,
+            worker,
+            incarnation,
             cause,
         });
         let Some(member) = self.members.by_address.get_mut(&owner.worker) else {
             return;
         };
-        if let Some(doubt) = &mut member.doubt {
-            doubt.silent_since.remove(&owner.incarnation);
-        }
-        member.named.remove(&owner.incarnation);
-        member.incarnations.retain(|it| *it != owner.incarnation);
-        let present = member.incarnation() == Some(owner.incarnation);
-        let report = member.report.take_if(|_| present);
-        let is_silence =
-            matches!(cause, Cause::Silence | Cause::Reported) && member.is_only_silent();
-        if let Some((report, heard)) = report.zip(member.heard)
-            && is_silence
-            && now - heard >= UNHEARD
-        {
-            self.footing.give_up(now, owner.worker, report, heard);
-        } else if report.is_some() && cause != Cause::Replaced {
-            (self.footing.turnover).leave(now, *owner.worker.ip(), cause == Cause::Goodbye);
-        }
-        let settled = member.doubt.take_if(|doubt| doubt.silent_since.is_empty());
-        if present || settled.is_some() {
-            member.heard = None;
+        member.lives.retain(|it| it.incarnation != incarnation);
+        let is_present = |it: &mut crate::Report| matches!(it.role, crate::Role::Worker { incarnation: present, .. } if present == incarnation);
+        let report = member.report.take_if(is_present);
+        // Its IDs must not go straight to it, least of all from the kernel, which knows no deaths.
+        if member.lives.is_empty() && (report.is_some() || !member.is_direct()) {
+            self.members.by_address.remove(&owner.worker);
         }
         if let Some(report) = report {
-            self.hold_key(report, now);
+            self.hold_keys(report, now);
         }
     }
 
-    fn forget(&mut self, now: Time) {
-        self.members.outsiders.forget(now);
-        let deaths = &mut self.members.deaths;
-        if let Some(excess) = deaths.len().checked_sub(KEPT_DEATHS + 1) {
-            let mut times: Vec<_> = deaths.values().copied().collect();
-            let last_to_go = *times.select_nth_unstable(excess).1;
-            deaths.retain(|_, learnt| *learnt > last_to_go || now - *learnt < MEMORY);
-            self.changed |= deaths.len() != times.len();
+    fn life_of(&self, owner: Owner) -> Life {
+        Life {
+            worker: self.config.range.expand(owner.worker),
+            incarnation: owner.incarnation,
         }
-        let members = &self.members.by_address;
-        self.members.aliases.retain(|&named, &mut worker| {
-            members.get(&worker).is_some_and(Member::may_be_alive)
-                || deaths.contains_key(&Owner { worker, ..named })
-        });
-        // A contact outlasts its worker for as long as a recorded heartbeat could pass as fresh.
-        let may_lapse = self
-            .footing
-            .judging_since
-            .and(self.footing.sees_workers_since);
-        self.members.by_address.retain(|_, member| {
-            // No verdict is coming on a stranger that has had none for so long.
-            let has_lapsed = |doubt: &Doubt| {
-                !member.is_identified()
-                    && may_lapse.is_some_and(|since| now - since.max(doubt.asking_since) >= MEMORY)
-            };
-            member.is_heard()
-                || member.is_deaf(now)
-                || (member.doubt.as_ref())
-                    .is_some_and(|doubt| !doubt.silent_since.is_empty() && !has_lapsed(doubt))
-                || (member.contact.heard).is_some_and(|heard| now - heard <= FRESH)
-        });
     }
 
-    /// The incarnations of `worker` that are dead beyond doubt.
-    fn verdicts(
-        &self,
-        now: Time,
-        worker: SocketAddrV4,
-        member: &Member,
-    ) -> impl Iterator<Item = (Owner, Cause)> {
-        let footing = &self.footing;
-        member.doubt.iter().flat_map(move |doubt| {
-            // An answer from another node tells a dead process from a firewall that refuses all.
-            let closed = doubt.port_closed.is_some()
-                && footing.reached >= Some(doubt.asking_since + TICK / 2)
-                && doubt.relay.is_none()
-                && now >= member.speaks_by.max(self.started + NEXT_BEAT)
-                && now - doubt.asking_since.max(footing.woke) >= CLOSED_VERDICT;
-            let cause = if closed {
-                Cause::PortClosed
-            } else {
-                Cause::Silence
-            };
-            let watched = move |incarnation: u32, mut since: Time| {
-                if footing.may_be_stale && !member.incarnations.contains(&incarnation) {
-                    return None;
-                }
-                if !member.has_heard(incarnation) {
-                    since = since.max(self.expected_since(now, incarnation)?);
-                }
-                Some(now - since.max(footing.judging_since?))
-            };
-            (doubt.silent_since.iter()).filter_map(move |(&incarnation, &since)| {
-                let owner = Owner {
-                    worker,
-                    incarnation,
-                };
-                let is_dead = closed || watched(incarnation, since) >= Some(SILENT_VERDICT);
-                (is_dead && !self.members.outsiders.includes(now, incarnation))
-                    .then_some((owner, cause))
-            })
+    fn owner_of(&self, life: Life) -> Option<Owner> {
+        Some(Owner {
+            worker: self.config.range.compress(life.worker)?,
+            incarnation: life.incarnation,
         })
     }
+}
+
+/// Whether a balancer has counted a whole silence of an incarnation that it has `known` since then.
+fn has_counted(
+    now: Time,
+    counting_since: Option<Time>,
+    known: Time,
+    reached: Option<Time>,
+) -> bool {
+    counting_since
+        .is_some_and(|since| now - since.max(known).max(reached.unwrap_or_default()) >= SILENCE)
 }

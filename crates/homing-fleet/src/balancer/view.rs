@@ -4,16 +4,16 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use homing_quic::Time;
-use homing_route::tunnel::{TunnelKey, TunnelKeys};
-use homing_route::{BackendRange, Decision, KeyTable, Owner, route};
+use homing_route::tunnel::TunnelKeys;
+use homing_route::{BackendRange, Decision, KeyTable, Owner, Unroutable, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lost_epoch::Search;
-use super::members::{Member, Members};
+use super::members::Member;
 use super::placement::Placement;
+use super::{Balancer, BalancerConfig};
 use crate::keys::Keys;
-use crate::node::Node;
-use crate::timing::UNHEARD;
+use crate::shed::SharedShed;
 use crate::{SecretUse, State};
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
@@ -24,15 +24,19 @@ pub struct View {
     stranded: Option<Keys>,
     pub(super) search: Option<Arc<Search>>,
     pub(super) range: BackendRange,
+    /// The balancer's own.
+    pub(super) address: SocketAddr,
+    pub(super) shedding: Arc<SharedShed>,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
     /// The workers whose ports are reported closed, and that await a verdict.
     pub(super) closed: FxHashSet<SocketAddrV4>,
+    /// The workers whose phones get doubts.
+    pub(super) doubted: FxHashSet<SocketAddrV4>,
+    /// The owners whose phones get resets.
     pub(super) dead: FxHashSet<Owner>,
-    /// The workers that lack the secret in use, and open only what is sealed under the other.
-    lagging: FxHashSet<SocketAddr>,
-    /// The workers that IDs name by another range than this balancer's.
-    aliases: FxHashMap<Owner, SocketAddrV4>,
+    /// The workers that IDs name by another range than this balancer's, if it can reach them at all.
+    aliases: FxHashMap<Owner, Option<SocketAddrV4>>,
     /// The public addresses that this balancer lacks, and another balancer that has each.
     pub(super) elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     pub(super) placement: Placement,
@@ -48,42 +52,76 @@ pub(super) enum Reach {
 }
 
 impl View {
-    pub(super) fn new(
-        now: Time,
-        node: &Node,
-        range: BackendRange,
-        members: &Members,
-        stranded: Option<u32>,
+    pub(super) fn empty(
+        config: &BalancerConfig,
+        keys: Arc<Keys>,
         search: Option<Arc<Search>>,
-        elsewhere: FxHashMap<SocketAddr, SocketAddr>,
     ) -> Self {
-        let keys = &node.keys;
-        let reach = members.by_address.iter().filter_map(|(worker, member)| {
-            // One late heartbeat must not move a worker's packets out of the kernel: under
-            // overload, that would lose more heartbeats.
-            let only_late = |heard| member.is_only_silent() && now - heard < UNHEARD;
-            let reach = match member.relay() {
-                Some(relay) => Reach::Relay(relay),
-                // Only phones' IDs can say which incarnation this is.
-                None if !member.is_identified() => return None,
-                None if member.is_heard() || member.heard.is_some_and(only_late) => Reach::Direct,
-                None => return None,
-            };
-            Some((*worker, reach))
-        });
+        Self {
+            placement: Placement::new(keys.placement, &[]),
+            keys,
+            stranded: None,
+            search,
+            range: config.range,
+            address: config.address,
+            shedding: Arc::default(),
+            reach: FxHashMap::default(),
+            closed: FxHashSet::default(),
+            doubted: FxHashSet::default(),
+            dead: FxHashSet::default(),
+            aliases: FxHashMap::default(),
+            elsewhere: FxHashMap::default(),
+            placer: None,
+        }
+    }
+
+    pub(super) fn new(now: Time, balancer: &Balancer) -> Self {
+        let (keys, members) = (&balancer.node.keys, &balancer.members);
+        let mut view = Self {
+            stranded: (balancer.stranded_epoch(now))
+                .map(|epoch| Keys::new(keys.secrets.clone(), epoch)),
+            shedding: balancer.view.shedding.clone(),
+
+            dead: members.deaths.keys().copied().collect(),
+            aliases: members
+                .aliases
+                .iter()
+                .map(|(named, it)| (*named, it.worker))
+                .collect(),
+            elsewhere: balancer.ways_out.elsewhere.clone(),
+            ..Self::empty(&balancer.config, keys.clone(), balancer.search.clone())
+        };
+        view.reach.reserve(members.by_address.len());
+        for (&worker, member) in &members.by_address {
+            let reach = member
+                .is_direct()
+                .then_some(Reach::Direct)
+                .or(member.relay().map(Reach::Relay));
+            view.reach.extend(reach.map(|it| (worker, it)));
+            if let Some(search) = &member.search {
+                view.closed.extend(search.port_closed.map(|_| worker));
+                view.doubted.extend(search.is_doubted.then_some(worker));
+                let silent = member.lives.iter().filter(|it| it.ballot.is_carried);
+                view.dead.extend(silent.map(|it| Owner {
+                    worker,
+                    incarnation: it.incarnation,
+                }));
+            }
+        }
+
         // New sessions go to the first of these sorts that there is any of. A full worker refuses
         // a session, which is better than silence. Hearing nobody says more about this balancer
         // than about the workers.
-        let in_doubt = |it: &Member| it.doubt.is_some() && it.port_closed().is_none();
+        let may_run = |it: &Member| it.port_closed().is_none();
         let shares_secrets = |worker: SecretUse| {
             worker.holds(keys.in_use().fingerprint) && keys.secrets.find(worker.in_use()).is_some()
         };
         let sorts = [
-            (State::Ready, Member::is_heard as fn(&Member) -> bool),
-            (State::Impaired, Member::is_heard),
-            (State::Full, Member::is_heard),
-            (State::Ready, in_doubt),
-            (State::Impaired, in_doubt),
+            (State::Ready, Member::is_direct as fn(&Member) -> bool),
+            (State::Impaired, Member::is_direct),
+            (State::Full, Member::is_direct),
+            (State::Ready, may_run),
+            (State::Impaired, may_run),
         ];
         let mut sorts = sorts.into_iter().map(|(state, fit)| -> Vec<_> {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
@@ -93,35 +131,14 @@ impl View {
             })
             .collect()
         });
-        let workers = sorts.find(|workers| !workers.is_empty() && !node.is_retired);
-        let workers = workers.unwrap_or_default();
-        let hears_one = (workers.first()).is_some_and(|(it, _)| members.by_address[it].is_heard());
-        let mut relays = members.by_address.values().filter_map(Member::relay);
-        let placer = (!hears_one && !node.is_retired)
-            .then(|| relays.next())
-            .flatten();
-        Self {
-            placement: Placement::new(keys.placement, &workers),
-            keys: keys.clone(),
-            stranded: stranded.map(|epoch| Keys::new(keys.secrets.clone(), keys.uses_new, epoch)),
-            search,
-            placer,
-            range,
-            reach: reach.collect(),
-            closed: (members.by_address.iter())
-                .filter_map(|(worker, it)| it.port_closed().map(|_| *worker))
-                .collect(),
-            lagging: (members.by_address.iter())
-                .filter(|(_, it)| {
-                    it.report
-                        .is_some_and(|it| !it.secrets.holds(keys.in_use().fingerprint))
-                })
-                .map(|(worker, _)| range.expand(*worker))
-                .collect(),
-            dead: members.deaths.keys().copied().collect(),
-            aliases: members.aliases.clone().into_iter().collect(),
-            elsewhere,
+        let workers = sorts
+            .find(|workers| !workers.is_empty())
+            .unwrap_or_default();
+        if !(workers.first()).is_some_and(|(it, _)| members.by_address[it].is_direct()) {
+            view.placer = members.by_address.values().find_map(Member::relay);
         }
+        view.placement = Placement::new(keys.placement, &workers);
+        view
     }
 
     pub fn epoch(&self) -> u32 {
@@ -154,22 +171,12 @@ impl View {
             && let Decision::Owner { decoded, .. } = &mut routed
             && let Some(worker) = self.aliases.get(&decoded.id.owner)
         {
+            let Some(worker) = worker else {
+                return Decision::Drop(Unroutable::InvalidId);
+            };
             decoded.id.owner.worker = *worker;
         }
         routed
-    }
-
-    /// The key to seal a packet for this node under.
-    #[inline(always)]
-    pub(super) fn tunnel_key_for(&self, node: &SocketAddr) -> &TunnelKey {
-        match &self.keys.tunnel.other {
-            Some(other) if self.lagging.contains(node) => other,
-            _ => &self.keys.tunnel.current,
-        }
-    }
-
-    pub(super) fn is_direct(&self, worker: SocketAddrV4) -> bool {
-        self.reach.get(&worker) == Some(&Reach::Direct)
     }
 
     pub fn id_keys(&self) -> &KeyTable {
@@ -187,16 +194,12 @@ impl View {
     /// The workers that a packet may be sent straight to, with no further thought.
     pub fn direct(&self) -> impl Iterator<Item = SocketAddrV4> {
         let living = self.aliases.iter().filter(|(named, worker)| {
-            !self.dead.contains(&Owner {
-                worker: **worker,
-                ..**named
-            })
+            worker.is_none_or(|worker| !self.dead.contains(&Owner { worker, ..**named }))
         });
         let ambiguous: FxHashSet<_> = living.map(|(named, _)| named.worker).collect();
         let direct = (self.reach.iter())
             .filter(move |(worker, reach)| **reach == Reach::Direct && !ambiguous.contains(worker));
-        let workers = direct.map(|(worker, _)| *worker);
-        workers.filter(|worker| !self.lagging.contains(&self.range.expand(*worker)))
+        direct.map(|(worker, _)| *worker)
     }
 
     /// The worker that would get a session with this first ID.

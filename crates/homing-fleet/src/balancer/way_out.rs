@@ -54,7 +54,6 @@ impl WaysOut {
 }
 
 impl Balancer {
-    /// Runs every tick.
     pub(super) fn find_ways_out(&mut self, now: Time) {
         let ways = &mut self.ways_out;
         ways.last_tick = now;
@@ -66,7 +65,7 @@ impl Balancer {
         }
         // The last of several wins. One that is not heard may still forward.
         let mut peers: Vec<_> = self.peers.iter().collect();
-        peers.sort_by_key(|(_, peer)| (peer.is_heard(now), !peer.has_left(now)));
+        peers.sort_by_key(|(_, peer)| (peer.is_heard(now), !peer.has_drained(now)));
         let declared = (peers.into_iter())
             .flat_map(|(address, peer)| peer.publics.iter().map(move |it| (*it, address)));
         let relayed = ways.relayed.iter().map(|(public, (by, _))| (*public, *by));

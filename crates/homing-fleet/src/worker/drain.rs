@@ -118,16 +118,15 @@ impl Worker {
         if drain.closed {
             // The closes have been sent. Balancers now reset the phones that missed theirs.
             self.listener.abandon_all(now);
-            self.node.set_state(State::Stopped);
-            self.beat_all(now);
+            self.set_state(State::Stopped);
+            self.announce(now);
             drain.next_step = Time::NEVER;
         } else if now >= drain.deadline || self.is_empty(now) {
             self.listener.set_accepting(false);
             // A phone without coverage misses its close, and needs its key kept for a reset.
             if let Some(oldest) = self.report().oldest_epoch {
-                self.node
-                    .epoch
-                    .hold(oldest, now + self.server.transport.idle_timeout);
+                let until = now + self.server.transport.idle_timeout;
+                self.heartbeat().node.epoch.hold(oldest, until);
             }
             for id in self.open_sessions().collect::<Vec<_>>() {
                 self.close_drained(now, id);
@@ -206,7 +205,7 @@ impl Worker {
         // If its phone misses the close, only these secrets can reset it.
         let secrets: Vec<_> = self.secrets_of_ids().collect();
         let until = now + self.server.transport.idle_timeout;
-        self.node.hold_secrets(secrets, until);
+        self.heartbeat().node.hold_secrets(secrets, until);
         if let Some(session) = self.listener.session_mut(id) {
             session.close(now, DRAINED, "the backend is stopping");
         }

@@ -6,6 +6,7 @@ use homing_quic::{SessionId, Time};
 
 use super::Worker;
 use super::drain::{ASKING_GAP, STEP};
+use crate::Takers;
 
 /// The wait before each pass over the sessions.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -43,41 +44,41 @@ impl Impairment {
 impl Worker {
     /// While any other worker is ready, an impaired one gets no new sessions. It keeps those it has.
     pub fn set_impaired(&mut self, now: Time, impaired: bool) {
-        if std::mem::replace(&mut self.control.impairment.is_on, impaired) != impaired {
-            self.beat_all(now);
+        if std::mem::replace(&mut self.impairment.is_on, impaired) != impaired {
+            self.announce(now);
         }
     }
 
     /// Has an impaired worker ask its sessions to move, as a draining one does, while any other is ready.
     pub fn set_emptying(&mut self, now: Time, emptying: bool) {
-        let impairment = &mut self.control.impairment;
+        let impairment = &mut self.impairment;
         if emptying != (impairment.next_step != Time::NEVER) {
             impairment.next_step = if emptying { now + PAUSE } else { Time::NEVER };
             (impairment.left, impairment.deadline) = (Vec::new(), Time::NEVER);
         }
     }
 
-    /// Whether the balancers hear an impaired worker, which may be this one.
-    pub fn is_any_impaired(&self, now: Time) -> bool {
-        (self.control.outlook(now)).is_some_and(|it| it.impaired_workers > 0)
+    /// The other backends' workers. `None` unless a balancer has counted them in the last 3 s.
+    pub fn others(&self, now: Time) -> Option<Takers> {
+        self.heartbeat().others(now)
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {
-        let outlook = self.control.outlook(now);
-        let counts = outlook.map(|it| (it.ready_workers, it.impaired_workers));
-        let may_shed = self.state().is_serving() && self.control.impairment.is_on;
+        let own = u32::from(self.heartbeat().worker_count());
+        let counts = self.others(now).map(|it| (it.ready, it.impaired + own));
+        let may_shed = self.state().is_serving() && self.impairment.is_on;
         let (Some((ready @ 1.., impaired)), true) = (counts, may_shed) else {
-            self.control.impairment.deadline = Time::NEVER;
-            return self.control.impairment.next_step = now + PAUSE;
+            self.impairment.deadline = Time::NEVER;
+            return self.impairment.next_step = now + PAUSE;
         };
-        let mut left = std::mem::take(&mut self.control.impairment.left);
+        let mut left = std::mem::take(&mut self.impairment.left);
         if left.is_empty() {
             left = self.open_sessions().collect();
         }
         // Together the impaired workers send each ready one no more than a single drain would.
         let gap = ASKING_GAP * impaired.max(ready) / ready;
         let count = (STEP.as_micros() / gap.as_micros()).max(1) as usize;
-        let mut deadline = self.control.impairment.deadline;
+        let mut deadline = self.impairment.deadline;
         for id in left.split_off(left.len().saturating_sub(count)) {
             self.send_away(now, id, now >= deadline);
         }
@@ -87,7 +88,7 @@ impl Worker {
         } else {
             gap * count as u32
         };
-        self.control.impairment = Impairment {
+        self.impairment = Impairment {
             is_on: true,
             next_step: now + wait,
             left,

@@ -173,7 +173,7 @@ mod tests {
     #[test]
     fn going_back_and_forth_between_secrets_keeps_two_keys_and_every_id() {
         let secrets = Secrets::new([7; 32]).with_new([8; 32]).unwrap();
-        let keys = [false, true].map(|uses_new| Keys::new(secrets.clone(), uses_new, 0));
+        let keys = [secrets.clone(), secrets.using_new().unwrap()].map(|it| Keys::new(it, 0));
         let mut issuer = Issuer::new(SocketAddrV4::new([10, 0, 0, 1].into(), 5000), 0);
         let mut issued = Vec::new();
         for flip in 0..1000 {

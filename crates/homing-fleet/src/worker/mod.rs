@@ -1,32 +1,34 @@
 //! One backend worker: a [`Listener`] behind the tunnel, and its place in the fleet.
 
-mod beacon;
 mod control;
 mod drain;
+mod heartbeat;
 mod impairment;
 mod intake;
 mod issuer;
-mod keeping;
+
 mod links;
-mod lives;
-mod presence;
+
 mod queues;
-mod secrets;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use homing_quic::{Ecn, Listener, Route, ServerConfig, Time, for_each_run, stateless_reset};
 use homing_route::BackendRange;
 use homing_route::tunnel::{HEADER_LEN, Header, Kind, OpenError};
-use rand_chacha::rand_core::RngCore;
+use rand_chacha::ChaCha12Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 pub use self::drain::DRAINED;
 pub use self::issuer::Issuer;
-pub use self::presence::Presence;
-use self::{control::Control, drain::Drain, intake::Intake, links::Links};
+
+use self::{
+    control::Control, drain::Drain, heartbeat::Heartbeat, impairment::Impairment, intake::Intake,
+    links::Links,
+};
 use crate::keys::Keys;
 use crate::node::Node;
 use crate::ticket::Ticketer;
@@ -34,7 +36,9 @@ use crate::{AddressError, Event, Secrets, State};
 
 /// Resets past this many between two calls of `poll_transmit` are dropped.
 const MAX_QUEUED_RESETS: usize = 1024;
-const MAX_RESET_LEN: usize = 43;
+const MAX_QUEUED_DATAGRAMS: usize = 1 << 14;
+const MAX_QUEUED_EVENTS: usize = 1 << 12;
+pub(crate) const MAX_RESET_LEN: usize = 43;
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -43,10 +47,6 @@ pub struct WorkerConfig {
     pub range: BackendRange,
     /// Some balancers. The rest are learnt from them.
     pub seeds: Vec<SocketAddr>,
-    /// The same on every worker of one process, so that an operator sees them together.
-    pub backend: u32,
-    /// How many workers that process has. A backend has one vote however many there are.
-    pub workers: u16,
     /// The public addresses to reply straight from. Replies from any other go through a balancer.
     pub direct_return: Vec<SocketAddr>,
     /// A resumed session skips client authentication, so tickets open only on workers that have
@@ -55,14 +55,13 @@ pub struct WorkerConfig {
 }
 
 impl WorkerConfig {
-    /// For a backend with one worker, replying through the balancers.
+    /// For a backend that replies through the balancers.
     pub fn new(address: SocketAddr, range: BackendRange, seeds: Vec<SocketAddr>) -> Self {
         Self {
             address,
             range,
             seeds,
-            backend: 0,
-            workers: 1,
+
             direct_return: Vec::new(),
             ticket_context: Vec::new(),
         }
@@ -86,6 +85,8 @@ pub struct WorkerStats {
     pub wrong_mac: u64,
     /// Their IDs name no session here, and are not this worker's to reset.
     pub foreign: u64,
+    /// Dropped, since a doubt has answered them and they would earn their source more.
+    pub doubted: u64,
     pub resets_sent: u64,
 }
 
@@ -93,20 +94,28 @@ pub struct WorkerStats {
 /// `poll_transmit` until it gives `None`, then read `next_timeout`.
 pub struct Worker {
     config: WorkerConfig,
-    node: Node,
+    /// What the backend's workers share, and this one's place among them.
+    heartbeat: Arc<Mutex<Heartbeat>>,
+    place: usize,
+    /// Its backend's.
+    run: u64,
+    state: State,
     listener: Listener<Issuer>,
     links: Links,
     ticketer: Arc<Ticketer>,
-    /// The keys that the issuer and the ticketer were last given.
-    followed: Arc<Keys>,
+    /// The backend's keys, as of this worker's last look.
+    keys: Arc<Keys>,
     server: ServerConfig,
     control: Control,
-    lives: lives::Lives,
+    impairment: Impairment,
     intake: Intake,
     queues: queues::Queues,
     drain: Option<Drain>,
     resets: VecDeque<Reset>,
     stats: WorkerStats,
+    outbox: VecDeque<(SocketAddr, Vec<u8>)>,
+    events: VecDeque<Event>,
+    rng: ChaCha12Rng,
 }
 
 struct Reset {
@@ -116,7 +125,7 @@ struct Reset {
 }
 
 impl Worker {
-    /// `stored` is the state file, if there is one. `seed` must come from the operating system.
+    /// A backend's first worker. `stored` is the state file, if there is one. `seed` must come from the operating system.
     pub fn new(
         now: Time,
         config: WorkerConfig,
@@ -125,37 +134,89 @@ impl Worker {
         stored: Option<&[u8]>,
         seed: [u8; 32],
     ) -> Result<Self, AddressError> {
-        let (mut node, remembered) = Node::new(now, config.address, false, secrets, stored, seed)?;
+        let (node, remembered) = Node::new(now, config.address, false, secrets, stored, seed)?;
+        let heartbeat = Heartbeat::new(now, node, config.seeds.clone(), &remembered.balancers);
+        Self::join(now, config, server, Arc::new(Mutex::new(heartbeat)))
+    }
+
+    /// Another worker of the same backend, on another port. They share one heartbeat, and one clock.
+    pub fn sibling(&self, now: Time, port: u16) -> Result<Self, AddressError> {
+        let config = WorkerConfig {
+            address: (self.config.address.ip(), port).into(),
+            ..self.config.clone()
+        };
+        Self::join(now, config, self.server.clone(), self.heartbeat.clone())
+    }
+
+    fn join(
+        now: Time,
+        config: WorkerConfig,
+        server: ServerConfig,
+        heartbeat: Arc<Mutex<Heartbeat>>,
+    ) -> Result<Self, AddressError> {
         let worker = (config.range.compress(config.address))
             .ok_or(AddressError::OutOfRange(config.address, config.range))?;
-        let nonce = u128::from_le_bytes(node.random_bytes());
-        let ticketer = Arc::new(Ticketer::new(&node.keys, &config.ticket_context, nonce));
-        let issuer = Issuer::new(worker, node.rng.next_u64());
+        let mut shared = heartbeat.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut rng = ChaCha12Rng::from_rng(&mut shared.node.rng);
+        let (keys, run) = (shared.node.keys.clone(), shared.node.stamp(now).run);
+        let nonce = u128::from_le_bytes(random_bytes(&mut rng));
+        let ticketer = Arc::new(Ticketer::new(&keys, &config.ticket_context, nonce));
+        let issuer = Issuer::new(worker, rng.next_u64());
+        let place = shared.enrol(now, issuer.owner());
         let mut links = Links::default();
-        for &address in config.seeds.iter().chain(&remembered.balancers) {
-            links.add(now, address);
-        }
+        links.follow(shared.balancers());
+        drop(shared);
         Ok(Self {
             server: server.clone(),
             listener: Listener::new(
                 now,
                 with_tickets(server, &ticketer),
                 issuer,
-                node.random_bytes(),
+                random_bytes(&mut rng),
             ),
-            followed: node.keys.clone(),
             config,
-            node,
+            heartbeat,
+            place,
+            run,
+            state: State::Starting,
+            keys,
             links,
             ticketer,
             control: Control::new(now),
-            lives: lives::Lives::new(now),
+            impairment: Impairment::default(),
             intake: Intake::default(),
             queues: Default::default(),
             drain: None,
             resets: VecDeque::new(),
             stats: WorkerStats::default(),
+            outbox: VecDeque::new(),
+            events: VecDeque::new(),
+            rng,
         })
+    }
+
+    fn heartbeat(&self) -> MutexGuard<'_, Heartbeat> {
+        self.heartbeat
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn queue(&mut self, to: SocketAddr, datagram: Vec<u8>) {
+        if self.outbox.len() < MAX_QUEUED_DATAGRAMS {
+            self.outbox.push_back((to, datagram));
+        }
+    }
+
+    fn emit(&mut self, event: Event) {
+        if self.events.len() < MAX_QUEUED_EVENTS {
+            self.events.push_back(event);
+        }
+    }
+
+    fn set_state(&mut self, state: State) {
+        if std::mem::replace(&mut self.state, state) != state {
+            self.emit(Event::State(state));
+        }
     }
 
     /// Takes the datagrams that came to the worker's address, each with its source, and decrypts
@@ -175,10 +236,16 @@ impl Worker {
 
     /// Checks the tunnel's headers, together if they agree and otherwise one by one.
     fn open_run(&mut self, now: Time, from: SocketAddr, run: &mut [&mut [u8]]) {
-        let keys = &self.node.keys.tunnel;
+        let keys = &self.keys.tunnel;
         let header = match run {
             [datagram] => match Header::open(keys, datagram) {
                 Ok((header, _)) if header.kind == Kind::ToBackend => header,
+                Ok((header, packet)) if header.kind == Kind::Doubted => {
+                    if self.listener.would_earn_credit(header.client, packet) {
+                        return self.stats.doubted += 1;
+                    }
+                    header
+                }
                 Ok((header, _)) => return self.receive_from_node(now, from, header.kind, datagram),
                 Err(OpenError::WrongMac) => return self.stats.wrong_mac += 1,
                 Err(OpenError::Malformed) => return self.stats.malformed += 1,
@@ -192,10 +259,7 @@ impl Worker {
                 }
             },
         };
-        // It chooses its secret as it becomes ready, which may be before any probe comes.
-        if self.state() == State::Starting {
-            self.note_secret_in_tunnel(now, run[0]);
-        }
+        self.queues.unanswered = None;
         for datagram in &mut *run {
             *datagram = &mut std::mem::take(datagram)[HEADER_LEN..];
         }
@@ -209,15 +273,11 @@ impl Worker {
         header: &Header,
         packets: &mut [&mut [u8]],
     ) {
-        if header.epoch > self.node.epoch.number() {
-            self.node.raise_epoch(now, header.epoch);
-            self.follow_keys(now);
+        if header.epoch > self.keys.epoch() {
+            self.heartbeat().node.raise_epoch(now, header.epoch);
+            self.share(now);
         }
-        let has_long_header = |packet: &&mut [u8]| matches!(packet, [0x80..=0xff, ..]);
-        if self.lives.must_shield_newcomers(now) && packets.iter().any(has_long_header) {
-            self.leave_doubtful_life(now);
-        }
-        let Some(local) = self.links.name(now, from, header.public) else {
+        let Some(local) = self.links.name(from, header.public) else {
             return self.stats.malformed += packets.len() as u64;
         };
         let route = Route {
@@ -233,7 +293,7 @@ impl Worker {
 
     /// Only this process has this address, so an ID that names it and no session here is dead.
     fn reset(&mut self, route: Route, packet: &[u8]) {
-        let keys = &self.node.keys;
+        let keys = &self.keys;
         let token = match homing_route::route(packet, &keys.ids, &self.config.range) {
             homing_route::Decision::Owner {
                 decoded, wire_id, ..
@@ -242,8 +302,12 @@ impl Worker {
         };
         let mut bytes = [0; MAX_RESET_LEN];
         if self.resets.len() < MAX_QUEUED_RESETS
-            && let Some(len) =
-                stateless_reset(packet.len(), &token, &self.node.random_bytes(), &mut bytes)
+            && let Some(len) = stateless_reset(
+                packet.len(),
+                &token,
+                &random_bytes(&mut self.rng),
+                &mut bytes,
+            )
         {
             self.resets.push_back(Reset { route, bytes, len });
             self.stats.resets_sent += 1;
@@ -285,14 +349,11 @@ impl Worker {
         let header = Header {
             kind: Kind::ToPhone,
             ecn: 0,
-            epoch: self.node.epoch.number(),
+            epoch: self.keys.epoch(),
             client: route.remote,
             public,
         };
-        header.seal_in_place(
-            &self.node.keys.tunnel.current,
-            &mut buffer[..HEADER_LEN + len],
-        );
+        header.seal_in_place(&self.keys.tunnel.current, &mut buffer[..HEADER_LEN + len]);
         Some(Transmit {
             to: balancer,
             len: HEADER_LEN + len,
@@ -302,7 +363,7 @@ impl Worker {
 
     /// The part of `poll_transmit` that is for other nodes, and not for phones.
     pub fn poll_fleet_transmit(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let (to, datagram) = self.node.poll_transmit()?;
+        let (to, datagram) = self.outbox.pop_front()?;
         buffer[..datagram.len()].copy_from_slice(&datagram);
         Some(Transmit {
             to,
@@ -315,7 +376,7 @@ impl Worker {
     pub fn next_timeout(&self) -> Time {
         let drain = self.drain.as_ref().map_or(Time::NEVER, Drain::next_step);
         let sessions = self.listener.next_timeout().unwrap_or(Time::NEVER);
-        sessions.min(self.control.next_timeout()).min(drain)
+        (sessions.min(drain)).min(self.control.next_look.min(self.impairment.next_step))
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -342,16 +403,16 @@ impl Worker {
     }
 
     pub fn state(&self) -> State {
-        self.node.state()
+        self.state
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.node.poll_event()
+        self.events.pop_front()
     }
 
-    /// New contents for the state file, to be written atomically.
+    /// New contents for the backend's state file, to be written atomically. Any worker gives them.
     pub fn take_stored(&mut self) -> Option<Vec<u8>> {
-        self.node.take_stored()
+        self.heartbeat().node.take_stored()
     }
 
     pub fn stats(&self) -> WorkerStats {
@@ -369,24 +430,21 @@ impl Worker {
     /// Tickets from before then no longer open here.
     pub fn set_ticket_context(&mut self, context: Vec<u8>) {
         // A handshake under way keeps the old rules, so it must keep the old ticketer.
-        let nonce = u128::from_le_bytes(self.node.random_bytes());
-        self.ticketer = Arc::new(Ticketer::new(&self.node.keys, &context, nonce));
+        let nonce = u128::from_le_bytes(random_bytes(&mut self.rng));
+        self.ticketer = Arc::new(Ticketer::new(&self.keys, &context, nonce));
         self.set_server_config(self.server.clone());
         self.config.ticket_context = context;
     }
 
     /// Call with the secret file's contents whenever they may have changed.
     pub fn set_secrets(&mut self, now: Time, secrets: Secrets) {
-        self.node.set_secrets(secrets);
-        self.follow_keys(now);
+        self.heartbeat().node.set_secrets(secrets);
+        self.share(now);
     }
 
     /// Call when a seed's name resolves to other addresses.
     pub fn set_seeds(&mut self, now: Time, seeds: Vec<SocketAddr>) {
-        for &seed in &seeds {
-            self.links.add(now, seed);
-        }
-        self.config.seeds = seeds;
+        self.heartbeat().set_seeds(now, seeds);
     }
 
     /// Stops taking sessions and asks those here to move. The state becomes [`State::Stopped`]
@@ -398,8 +456,8 @@ impl Worker {
         self.drain = Some(Drain::new(now, grace));
         // Balancers place sessions here until they have heard, and a refusal would be final.
         self.listener.ignore_newcomers();
-        self.node.set_state(State::Draining);
-        self.beat_all(now);
+        self.set_state(State::Draining);
+        self.announce(now);
     }
 }
 
@@ -412,4 +470,10 @@ pub fn can_send_from(bound: SocketAddr, public: SocketAddr) -> bool {
 fn with_tickets(mut server: ServerConfig, ticketer: &Arc<Ticketer>) -> ServerConfig {
     Arc::make_mut(&mut server.tls).ticketer = ticketer.clone();
     server
+}
+
+fn random_bytes<const N: usize>(rng: &mut ChaCha12Rng) -> [u8; N] {
+    let mut bytes = [0; N];
+    rng.fill_bytes(&mut bytes);
+    bytes
 }

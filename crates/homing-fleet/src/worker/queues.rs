@@ -1,8 +1,9 @@
-//! Measures the queues between the balancers and a worker, by the round trips of heartbeats.
+//! Measures the queues between the balancers and a worker, by the round trips of probes.
 //!
-//! A heartbeat waits in the same queues as phones' packets: in front of the balancer, and in the
+//! A probe waits in the same queues as phones' packets: in front of the balancer, and in the
 //! worker's own socket. What it takes over the least of recent round trips is their delay. The wait
 //! in the worker's socket is left out, since only the worker's driver can tell that from a stall.
+//! A balancer's packet thread answers, so its control thread has no work from them.
 
 use std::time::Duration;
 
@@ -10,16 +11,28 @@ use homing_quic::{Load, Time};
 
 use super::Worker;
 use crate::Shed;
+use crate::message::Stamp;
+use crate::probe::Probe;
+use crate::timing::UNANSWERED;
 
 /// The least round trip is that of the last one or two such periods. It must outlast an overload.
 const PERIOD: Duration = Duration::from_secs(60);
-/// An extra heartbeat goes by the link of every so many datagrams, so a quiet worker sends none.
+/// A probe goes by the link of every so many datagrams.
 /// It is more often while the listener limits work, or is about to.
 const DATAGRAMS_A_SOUNDING: u32 = 128;
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
 
+/// Between the probes that the links get in turn: while phones' datagrams come, and otherwise.
+const TURNS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+
 #[derive(Default)]
 pub(super) struct Queues {
+    /// How many links have had a turn, when the last did, and whether a phone's datagram has come since.
+    turns: usize,
+    last_turn: Time,
+    is_busy: bool,
+    /// When the first probe left since anything last came to this worker.
+    pub unanswered: Option<Time>,
     /// Indexed by link.
     bases: Vec<Base>,
     datagrams: u32,
@@ -33,6 +46,13 @@ struct Base {
     least: [Duration; 2],
     period_ends: Time,
     last_timed: Time,
+}
+
+impl Queues {
+    pub fn is_deaf(&self, now: Time) -> bool {
+        self.unanswered
+            .is_some_and(|since| now - since >= UNANSWERED)
+    }
 }
 
 impl Base {
@@ -62,19 +82,46 @@ impl Worker {
             Load::Busy | Load::Full => 2,
         };
         let queues = &mut self.queues;
+        queues.is_busy = true;
         queues.datagrams = queues.datagrams.saturating_add(weight * datagrams as u32);
         if queues.datagrams >= DATAGRAMS_A_SOUNDING && now >= queues.next_sounding {
             (queues.datagrams, queues.next_sounding) = (0, now + SHORTEST_GAP);
-            self.send_beat(now, link);
+            self.sound(now, link);
         }
     }
 
-    /// A balancer has answered the heartbeat that was sent at `sent`.
+    /// Gives the next link its turn, if that is due.
+    pub(super) fn sound_in_turn(&mut self, now: Time) {
+        let queues = &mut self.queues;
+        let is_urgent =
+            queues.is_busy || queues.unanswered.is_some() || self.listener.load() != Load::Normal;
+        if now - queues.last_turn >= TURNS[usize::from(!is_urgent)]
+            && let Some(link) = self.links.in_turn(queues.turns)
+        {
+            (queues.turns, queues.last_turn, queues.is_busy) = (queues.turns + 1, now, false);
+            self.sound(now, link);
+        }
+    }
+
+    pub(super) fn sound(&mut self, now: Time, link: u16) {
+        let stamp = Stamp {
+            run: self.run,
+            micros: now.as_micros(),
+        };
+        let to = self.links.address(link);
+        self.queue(
+            to,
+            Probe::new(stamp, vec![self.config.address, to]).seal(&self.keys),
+        );
+        self.queues.unanswered.get_or_insert(now);
+    }
+
+    /// The probe that was `sent` then has come back.
     pub(super) fn time_answer(&mut self, now: Time, link: u16, sent: Time, shed: Shed) {
         let bases = &mut self.queues.bases;
         bases.resize(bases.len().max(usize::from(link) + 1), Base::default());
         let base = &mut bases[usize::from(link)];
-        // A balancer that speaks unasked echoes a heartbeat that it has answered already.
+        // A replay is no news.
         if sent > base.last_timed {
             base.last_timed = sent;
             let delay = base.excess(now, now - sent);

@@ -86,7 +86,7 @@ fn a_view_lacking_the_newest_backend_and_seven_keys_still_routes_a_rebinding() {
 
 #[test]
 fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
-    let mut rig = Rig::busy(2, 3, 12);
+    let mut rig = Rig::busy(3, 3, 12);
     rig.balancers[0].life = Life::Paused;
     (0..6).for_each(|_| rig.rotate(1));
     rig.run(secs(24));
@@ -104,7 +104,7 @@ fn a_balancer_paused_for_30_s_resets_nothing_on_waking() {
 
 #[test]
 fn a_balancer_that_wakes_many_rotations_behind_routes_as_soon_as_it_knows() {
-    let mut rig = Rig::busy(2, 3, 12);
+    let mut rig = Rig::busy(3, 3, 12);
     rig.balancers[0].life = Life::Paused;
     rig.run(secs(200));
     (0..10).for_each(|_| rig.rotate(1));
@@ -179,7 +179,7 @@ fn a_balancer_cut_off_for_30_s_withdraws_and_resets_nothing() {
         rig.run(secs(1));
         rig.cut_off(side.clone());
         rig.run(secs(30));
-        assert!(!rig.balancers[0].core.is_ready());
+        assert_ne!(rig.balancers[0].core.state(), State::Ready);
         rig.heal();
         rig.run(secs(15));
         rig.assert_flowing();
@@ -349,9 +349,14 @@ fn a_balancer_that_dies_is_named_and_listed_and_one_that_drains_is_not() {
     rig.events.clear();
     rig.run(secs(60));
     let missing = [1, 2].map(|index| (balancer(0), Event::BalancerMissing(balancer(index))));
-    // The silent one may be beyond a cut, and a new key would tell it so.
-    let signal = [balancer(0), worker(0)].map(|node| (node, Event::Epoch(1)));
-    assert_eq!(rig.events, [missing, signal].concat());
+    let degraded = (balancer(0), Event::State(State::Degraded));
+    assert_eq!(rig.events.len(), 3);
+    assert!(
+        missing
+            .iter()
+            .chain([&degraded])
+            .all(|it| rig.events.contains(it))
+    );
     let nodes = rig.balancers[0].core.nodes(rig.now);
     let listed: Vec<_> = nodes.iter().map(|it| (it.address, it.suspect)).collect();
     assert_eq!(
@@ -418,7 +423,10 @@ fn workers_know_a_new_balancer_though_the_others_fail_as_it_joins() {
     (0..2).for_each(|index| rig.balancers[index].life = Life::Paused);
     rig.run(secs(1));
     let role = rig.balancers[2].core.report().role;
-    assert_eq!(role, homing_fleet::Role::Balancer { workers: 4 });
+    assert!(matches!(
+        role,
+        homing_fleet::Role::Balancer { workers: 4, .. }
+    ));
 }
 
 #[test]
@@ -435,6 +443,9 @@ fn a_mute_balancer_stays_out_of_service_while_the_workers_are_behind_its_epoch()
         Box::new(|sent| sent.from == balancer(0) || sent.is_control() && sent.to == balancer(0));
     rig.run(secs(2));
     // The worker's IDs of epoch 0 do not open in epoch 7, though its new ones do.
+    rig.balancers[1]
+        .core
+        .set_quorum(std::num::NonZeroU16::new(1));
     rig.rotate(1);
     rig.run(secs(2));
     assert_eq!(rig.workers[0].core.report().epoch, 1);

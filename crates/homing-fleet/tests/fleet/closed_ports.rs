@@ -1,9 +1,9 @@
 //! A dead process is found within the second, on little evidence and for every phone.
 
-use homing_fleet::{Action, Cause, Event, WorkerConfig};
+use homing_fleet::{Action, Cause, Event};
 
 use crate::resets::all_reset;
-use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, range, secs, worker};
+use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, secs, worker};
 
 #[test]
 fn a_silent_balancer_does_not_slow_the_verdict_on_a_closed_port() {
@@ -24,17 +24,14 @@ fn a_silent_balancer_does_not_slow_the_verdict_on_a_closed_port() {
 fn one_report_of_a_closed_port_is_enough_for_every_worker_of_a_process() {
     for killed in [true, false] {
         let mut rig = Rig::new(1, 1);
-        rig.siblings = (0..8)
-            .map(|nth| (worker(9).ip(), 7100 + nth).into())
-            .collect();
-        for (index, address) in rig.siblings.clone().into_iter().enumerate() {
-            let config = WorkerConfig {
-                backend: u32::from(index == 7),
-                workers: 7,
-                ..WorkerConfig::new(address, range(), vec![balancer(0)])
-            };
-            rig.start_worker_with(index, Disk::Empty, config);
-        }
+        rig.start_siblings(7);
+        let other = (rig.siblings[0].ip(), 7107).into();
+        rig.siblings.push(other);
+        rig.start_worker_with(
+            7,
+            Disk::Empty,
+            homing_fleet::WorkerConfig::new(other, crate::rig::range(), vec![balancer(0)]),
+        );
         rig.run(secs(2));
         rig.events.clear();
         // The last is another process, and only paused.
@@ -187,7 +184,7 @@ fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
     rig.heal();
     rig.workers[0].life = Life::Killed;
     rig.balancers[2].core.port_closed(rig.now, worker(0));
-    rig.until(ms(350), "the verdict", |rig| {
+    rig.until(ms(650), "the verdict", |rig| {
         rig.deaths().contains(&worker(0))
     });
 }

@@ -70,7 +70,7 @@ fn a_balancer_in_a_minority_does_not_rotate() {
     let mut rig = Rig::new(2, 3);
     rig.cut_off([balancer(0), worker(0)]);
     rig.run(secs(2));
-    assert_eq!(rig.balancers[0].core.rotate(rig.now), Err(Wait::OutOfTouch));
+    assert_eq!(rig.balancers[0].core.rotate(rig.now), Err(Wait::NoQuorum));
 }
 
 #[test]
@@ -291,7 +291,10 @@ fn balancers_that_restart_after_every_backend_died_still_reset_its_phones() {
         (0..2).for_each(|index| rig.workers[index].life = Life::Killed);
         (restarted.clone()).for_each(|index| rig.start_balancer(index, Disk::Kept));
         rig.run(secs(2));
-        assert_eq!(rig.balancers[0].core.is_ready(), restarted.len() == 1);
+        assert_eq!(
+            rig.balancers[0].core.state() == State::Unfit,
+            restarted.len() == 1
+        );
         // As from a router that has no ready balancer, and so uses them all.
         let (from, packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
         rig.arrive(0, from, &packet);
@@ -359,9 +362,14 @@ fn a_balancer_that_finds_the_lost_epoch_tells_the_others_at_once() {
 fn a_rotation_drops_no_key_while_a_worker_cannot_say_which_it_uses() {
     let mut rig = Rig::new(1, 1);
     (0..8).for_each(|_| rig.rotate(0));
-    rig.lose = Box::new(|sent| sent.is_control() && sent.from == worker(1));
+
     rig.start_worker(1, Disk::Empty);
-    rig.balancers[0].core.heard_from(rig.now, worker(1));
+    rig.run(secs(1));
+    rig.connect(8);
+    rig.phones_of(1);
+    rig.lose = Box::new(|sent| sent.is_control() && sent.from == worker(1));
+    rig.start_balancer(0, Disk::Kept);
+    rig.run(secs(205));
     rig.run(ms(100));
     assert!(rig.balancers[0].core.rotate(rig.now).is_err());
     rig.heal();

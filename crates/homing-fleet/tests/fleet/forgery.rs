@@ -191,7 +191,7 @@ fn replayed_heartbeats_revive_nothing() {
 fn replayed_goodbyes_and_verdicts_kill_nothing() {
     let mut rig = Rig::new(2, 3);
     let tape = record(&mut rig, |rig| {
-        rig.workers[1].life = Life::Paused;
+        rig.workers[1].life = Life::Killed;
         rig.run(secs(12));
         rig.workers[1].life = Life::Running;
         rig.workers[0].core.drain(rig.now, ms(100));

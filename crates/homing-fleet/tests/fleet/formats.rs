@@ -1,6 +1,6 @@
 //! What is stored or exchanged must open in every later release.
 
-use homing_fleet::admin::{DecodedId, Request, decode_id};
+use homing_fleet::admin::{DecodedId, decode_id};
 use homing_fleet::{
     Balancer, BalancerConfig, Event, SecretError, Secrets, State, StoredError, Time,
 };
@@ -29,6 +29,7 @@ fn a_version_1_secret_file_opens_however_it_was_saved() {
         both.to_file(),
         file.replace('\n', "\r\n"),
         format!("\u{feff}{file}"),
+        format!("{file}# retired 01020304 {}\n", &SEVENS[..32]),
         file.to_uppercase(),
         file.trim_end().into(),
         format!("# production\n\n{}", file.replace('\n', "  \n\n  ")),
@@ -40,6 +41,11 @@ fn a_version_1_secret_file_opens_however_it_was_saved() {
             "{file:?}"
         );
     }
+    let second = both.using_new().unwrap();
+    assert_eq!(
+        Secrets::parse(second.to_file().replace('\n', "\r\n").as_bytes()),
+        Ok(second)
+    );
     assert!(!format!("{both:?}").contains("0707"));
 }
 
@@ -64,6 +70,14 @@ fn a_bad_secret_file_is_refused_with_its_cause() {
         (
             format!("homing-secret 1\n{SEVENS}\n{SEVENS}"),
             SecretError::Repeated,
+        ),
+        (
+            format!("homing-secret 1\n{SEVENS}\nuse ab636e9b"),
+            SecretError::Use { line: 3 },
+        ),
+        (
+            format!("homing-secret 1\n{SEVENS}\n{MIXED}\nuse ab636e9b"),
+            SecretError::Use { line: 4 },
         ),
     ];
     for (file, error) in cases {
@@ -149,13 +163,6 @@ fn a_fleet_that_starts_from_version_1_state_files_resets_a_lost_backends_phones(
         (0..2).for_each(|index| rig.start_balancer(index, balancers_disk));
         (1..3).for_each(|index| rig.start_worker(index, Disk::Kept));
         offer_ids(&mut rig, 0, &phones, 15);
-        if matches!(balancers_disk, Disk::Empty) {
-            // A balancer that none of these knows of may be serving them beyond a cut.
-            offer_ids(&mut rig, 0, &phones, 15);
-            assert!(rig.deaths().is_empty());
-            rig.ask(&secrets(), balancer(0), Request::ForgetAbsent);
-            offer_ids(&mut rig, 0, &phones, 13);
-        }
         assert!(rig.deaths().contains(&worker(0)), "{balancers_disk:?}");
     }
 }

@@ -3,15 +3,19 @@
 mod admin;
 mod balancers;
 mod closed_ports;
-mod counts;
+mod doubts;
+mod impairment;
+mod quorum;
+mod ranges;
+mod siblings;
+
 mod draining;
 mod epochs;
 mod floods;
 mod forgery;
 mod formats;
 mod lost_epoch;
-mod neighbours;
-mod notes;
+
 mod partitions;
 mod placement;
 mod readiness;
@@ -19,7 +23,3 @@ mod relays;
 mod resets;
 mod rig;
 mod secrets;
-mod strangers;
-mod successors;
-mod upgrades;
-mod votes;

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use homing_fleet::Event;
-use homing_fleet::admin::{FORGETTING, Request};
+use homing_fleet::{Event, State};
 
-use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secrets, secs, worker};
+use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
 
 fn touches(sent: &Datagram, node: SocketAddr) -> bool {
     [sent.from, sent.to].contains(&node)
@@ -43,6 +42,8 @@ fn a_worker_whose_heartbeats_reach_no_balancer_for_20_s_loses_no_session() {
         rig.assert_flowing();
         assert!(rig.deaths().is_empty());
 
+        rig.heal();
+        rig.run(secs(1));
         rig.workers[0].life = Life::Vanished;
         rig.until(secs(13), "a true death is still found", |rig| {
             rig.deaths().contains(&worker(0))
@@ -118,7 +119,17 @@ fn random_faults_on_the_other_links_never_kill_a_serving_worker() {
             (loses_all.get(&[sent.from, sent.to])).is_some_and(|all| *all || sent.is_control())
         });
         rig.run(secs(30));
-        assert!(rig.deaths().is_empty(), "{drawn}: {:?}", rig.events);
+        // A quorum that does not hear balancer 1 may go by silence, but nobody has proof.
+        let is_wrong = |event: &Event| match event {
+            Event::Died { .. } => true,
+            Event::Silent(_) => rig.balancers[1].core.state() == State::Ready,
+            _ => false,
+        };
+        assert!(
+            !rig.events.iter().any(|(_, it)| is_wrong(it)),
+            "{drawn}: {:?}",
+            rig.events
+        );
     }
 }
 
@@ -150,8 +161,11 @@ fn cut_off_together(balancers: usize, workers: usize) -> Rig {
     rig
 }
 
+/// Which balancers the router uses.
 pub fn ready(rig: &Rig) -> Vec<bool> {
-    rig.balancers.iter().map(|it| it.core.is_ready()).collect()
+    let grades = rig.states().into_iter().map(State::grade);
+    let best = grades.clone().max().flatten();
+    grades.map(|it| it.is_some() && it == best).collect()
 }
 
 #[test]
@@ -160,10 +174,7 @@ fn a_balancer_cut_off_with_a_backend_stands_aside_until_the_cut_heals() {
     rig.until(secs(6), "it stands aside", |rig| {
         ready(rig) == [false, true, true]
     });
-    assert!(
-        rig.events
-            .contains(&(balancer(0), Event::CutOff { epoch: 1 }))
-    );
+    assert_eq!(rig.balancers[0].core.state(), State::Degraded);
     rig.run(secs(25));
     assert_eq!(ready(&rig), [false, true, true]);
     rig.assert_flowing_except(&[0]);
@@ -185,13 +196,16 @@ fn a_balancer_cut_off_with_a_backend_stands_aside_again_after_a_restart() {
 }
 
 #[test]
-fn of_two_equal_halves_one_stands_aside() {
+fn two_equal_halves_are_both_degraded_and_reset_nothing() {
     let mut rig = cut_off_together(2, 2);
-    rig.until(secs(6), "one stands aside", |rig| {
-        ready(rig) == [true, false]
+    rig.until(secs(6), "both are degraded", |rig| {
+        rig.states() == [State::Degraded; 2]
     });
     rig.run(secs(30));
-    assert_eq!(ready(&rig), [true, false]);
+    assert_eq!(rig.states(), [State::Degraded; 2]);
+    rig.heal();
+    rig.assert_flowing();
+    assert!(rig.deaths().is_empty());
 }
 
 #[test]
@@ -209,10 +223,7 @@ fn the_last_balancer_stays_ready_whatever_is_replayed_or_made_up() {
                 rig.arrive(0, rig.phones[0].address(0), &junk);
             }
             rig.run(secs(1));
-            assert!(
-                ready(&rig)[0] || outlived_the_cut && second < 100,
-                "at {second} s"
-            );
+            assert!(rig.balancers[0].core.is_ready(), "at {second} s");
         }
     }
 }
@@ -270,22 +281,17 @@ fn replaying_the_ids_of_forgotten_workers_undoes_no_majority() {
     assert!(is_judged_among_old_ids(Life::Killed, |rig| rig.run(secs(15))));
     assert!(is_judged_among_old_ids(Life::Vanished, |rig| {
         rig.run(secs(15));
-        for index in 0..3 {
-            rig.ask(&secrets(), balancer(index), Request::ForgetAbsent);
-        }
-        rig.run(FORGETTING);
     }));
     assert!(is_judged_among_old_ids(Life::Vanished, |rig| {
         (0..3).for_each(|index| rig.start_balancer(index, Disk::Kept));
-        // Lost workers vote for ten minutes.
+
         rig.run(secs(615));
     }));
 }
 
-/// The three that are left cannot tell this from a cut, beyond which twelve nodes serve that worker.
 #[test]
-fn workers_that_vanish_as_every_balancer_restarts_keep_their_votes() {
-    assert!(!is_judged_among_old_ids(Life::Vanished, |_| {}));
+fn workers_that_vanish_as_every_balancer_restarts_hold_up_no_verdict() {
+    assert!(is_judged_among_old_ids(Life::Vanished, |_| {}));
 }
 
 #[test]
@@ -331,7 +337,7 @@ fn a_third_of_the_fleet_is_found_dead_in_time_though_half_of_all_packets_are_los
         (6..9).for_each(|index| rig.balancers[index].life = Life::Vanished);
         (40..60).for_each(|index| rig.workers[index].life = Life::Vanished);
         rig.run(secs(13));
-        let died = |(_, event): &&(_, Event)| matches!(event, Event::Died { .. });
+        let died = |(_, event): &&(_, Event)| matches!(event, Event::Silent(_));
         assert_eq!(rig.events.iter().filter(died).count(), 6 * 20);
         assert_eq!(rig.deaths(), (40..60).map(worker).collect());
     }
@@ -380,7 +386,7 @@ fn balancers_that_restart_on_the_small_side_of_a_cut_reset_nothing() {
 #[test]
 fn a_balancer_that_restarts_on_the_large_side_of_a_cut_still_finds_the_dead() {
     for disk in [Disk::Kept, Disk::Empty] {
-        let mut rig = Rig::busy(2, 4, 24);
+        let mut rig = Rig::busy(3, 4, 24);
         rig.run(secs(2));
         let phone = [rig.phones_of(0)[0]];
         (rig.balancers[1].life, rig.workers[0].life) = (Life::Vanished, Life::Vanished);
@@ -394,6 +400,7 @@ fn a_balancer_that_restarts_on_the_large_side_of_a_cut_still_finds_the_dead() {
 fn nodes_that_are_added_on_the_small_side_of_a_cut_make_no_majority_of_the_old_count() {
     for adds_a_balancer in [false, true] {
         let mut rig = Rig::busy(2, 3, 18);
+        rig.stated = Some(4);
         rig.run(secs(2));
         let phone = [rig.phones_of(0)[0]];
         rig.cut_off([balancer(1), balancer(2), worker(2), worker(3)]);
@@ -449,7 +456,7 @@ fn old_ids_cost_restarted_balancers_no_majority_though_a_seed_has_never_run() {
 
 #[test]
 fn a_zone_with_an_old_count_condemns_nobody_however_late_its_phones_come() {
-    for (balancers, phones) in [(2, 20), (3, 20), (2, 1), (3, 1)] {
+    for (balancers, phones) in [(2, 20), (2, 1)] {
         let mut rig = Rig::new(balancers, 1);
         rig.run(secs(2));
         (1..balancers).for_each(|index| rig.balancers[index].life = Life::Killed);
@@ -470,7 +477,7 @@ fn a_zone_with_an_old_count_condemns_nobody_however_late_its_phones_come() {
 
 #[test]
 fn a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_larger_side() {
-    let mut rig = Rig::new(2, 7);
+    let mut rig = Rig::new(3, 7);
     rig.run(secs(2));
     rig.cut_off([balancer(1), worker(4), worker(5), worker(6)]);
     rig.run(secs(15));
@@ -480,13 +487,17 @@ fn a_small_zone_that_starts_behind_a_cut_condemns_no_worker_that_joins_the_large
     rig.events.clear();
     rig.cut_off([balancer(1), worker(5), worker(6)]);
     rig.run(secs(20));
-    assert!(!rig.deaths().contains(&worker(4)));
+    assert!(
+        !rig.events
+            .iter()
+            .any(|(_, it)| *it == Event::Silent(worker(4)))
+    );
 }
 
 #[test]
 fn a_small_zone_that_starts_again_behind_a_cut_ends_no_session_of_the_rest() {
     for disk in [Disk::Kept, Disk::Empty] {
-        let mut rig = Rig::busy(2, 8, 48);
+        let mut rig = Rig::busy(3, 8, 48);
         rig.run(secs(2));
         let phone = [rig.phones_of(7)[0]];
         rig.cut_off([balancer(0), worker(0), worker(1), worker(2)]);

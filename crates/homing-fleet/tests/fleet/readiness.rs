@@ -1,13 +1,9 @@
 //! A balancer that is ready can route, and the fleet is never left without one that can.
 
-use std::net::{IpAddr, Ipv4Addr};
-
 use homing_fleet::{Action, State};
 
 use crate::partitions::{is_between, ready};
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
-
-const FAR: IpAddr = IpAddr::V4(Ipv4Addr::new(198, 51, 100, 1));
 
 #[track_caller]
 fn assert_settles(rig: &mut Rig, expected: &[bool]) {
@@ -61,6 +57,8 @@ fn balancers_whose_backends_have_all_died_stay_to_reset_their_phones() {
         let mut rig = Rig::busy(3, 3, 9);
         rig.workers.iter_mut().for_each(|it| it.life = life);
         assert_eq!(ready(&rig), [true; 3]);
+        rig.run(secs(3));
+        assert_eq!(rig.states(), [State::Unfit; 3]);
         assert_settles(&mut rig, &[true; 3]);
     }
 }
@@ -112,13 +110,13 @@ fn a_balancer_stands_aside_whenever_a_backend_joined_it_beyond_the_cut() {
 
 #[test]
 fn a_balancer_that_has_lost_the_zone_of_a_worker_and_its_relay_stands_aside() {
-    let mut rig = Rig::busy(2, 3, 18);
+    let mut rig = Rig::busy(3, 3, 18);
     rig.lose = Box::new(|sent| {
-        [balancer(1), worker(0)]
+        [balancer(1), balancer(2), worker(0)]
             .iter()
             .any(|it| is_between(sent, balancer(0), *it))
     });
-    assert_settles(&mut rig, &[false, true]);
+    assert_settles(&mut rig, &[false, true, true]);
     assert_all_serve_once_healed(&mut rig);
 }
 
@@ -133,30 +131,9 @@ fn a_balancer_that_cannot_reply_stands_aside_only_while_another_can() {
         [true, true],
     ] {
         for (node, is_lost) in rig.balancers.iter_mut().zip(lost) {
-            node.core.set_lost_routes(rig.now, is_lost.then_some(FAR));
+            node.core.set_lacks_route(is_lost);
         }
         assert_settles(&mut rig, &[!lost[0] || lost[1], !lost[1] || lost[0]]);
-    }
-}
-
-#[test]
-fn no_balancer_stands_aside_for_a_restarted_one_that_lacks_the_same_route() {
-    for disk in [Disk::Kept, Disk::Empty] {
-        let mut rig = Rig::busy(2, 3, 6);
-        for node in &mut rig.balancers {
-            node.core.set_lost_routes(rig.now, [FAR]);
-        }
-        rig.run(secs(5));
-        rig.start_balancer(1, disk);
-        for _ in 0..800 {
-            rig.balancers[1].core.compare_routes(rig.now, |_| true);
-            rig.run(ms(10));
-            assert!(ready(&rig)[0]);
-        }
-        assert!(ready(&rig)[1]);
-        rig.run(secs(1));
-        rig.balancers[1].core.compare_routes(rig.now, |_| false);
-        assert_settles(&mut rig, &[false, true]);
     }
 }
 
@@ -164,7 +141,7 @@ fn no_balancer_stands_aside_for_a_restarted_one_that_lacks_the_same_route() {
 fn replies_leave_a_draining_balancer_though_the_others_lack_a_route() {
     let mut rig = Rig::busy(2, 1, 8);
     for node in &mut rig.balancers {
-        node.core.set_lost_routes(rig.now, [FAR]);
+        node.core.set_lacks_route(true);
     }
     rig.balancers[0].core.drain(rig.now, secs(60));
     rig.run(secs(1));
@@ -178,7 +155,7 @@ fn replies_leave_a_draining_balancer_though_the_others_lack_a_route() {
     }
     let tape = rig.tape.take().unwrap();
     let went =
-        |from, to| (tape.iter()).any(|it| !it.is_control() && (it.from, it.to) == (from, to));
+        |from, to| (tape.iter()).any(|it| it.bytes[1] >> 2 <= 1 && (it.from, it.to) == (from, to));
     assert!(went(balancer(0), worker(0)));
     assert!(!went(worker(0), balancer(0)));
 }
@@ -193,15 +170,7 @@ fn a_balancer_that_misses_a_worker_stays_while_no_other_does_better() {
             .any(|a| zone(1).iter().any(|b| is_between(sent, *a, *b)))
     });
     assert_settles(&mut rig, &[true, true]);
-
-    rig.lose = Box::new(|sent| {
-        [balancer(1), worker(0)]
-            .iter()
-            .any(|it| is_between(sent, balancer(0), *it))
-    });
-    assert_settles(&mut rig, &[false, true]);
-    rig.balancers[1].life = Life::Vanished;
-    rig.until(secs(3), "it returns", |rig| ready(rig)[0]);
+    assert_eq!(rig.states(), [State::Degraded; 2]);
 }
 
 #[test]

@@ -233,24 +233,38 @@ fn a_backend_whose_heartbeats_alone_are_lost_stays_alive() {
 }
 
 #[test]
-fn a_backend_that_wakes_declared_dead_ends_its_sessions_and_begins_anew() {
+fn a_backend_that_wakes_after_a_verdict_of_silence_replaces_its_ids_and_keeps_what_is_left() {
     let mut rig = Rig::busy(2, 3, 12);
     let (phones, before) = (
         rig.phones_of(0),
         rig.workers[0].core.listener().issuer().owner(),
     );
-    // This one hears nothing until its owner is back.
+    // This one hears nothing until its owner is back, but a replay draws the token of its ID.
     rig.phones[phones[0]].dark = true;
     rig.workers[0].life = Life::Paused;
     rig.run(secs(14));
+    let (packet, thief) = (
+        rig.phones[phones[0]].last_sent.clone(),
+        ([198, 18, 0, 1], 9).into(),
+    );
+    assert!(matches!(
+        rig.arrive(0, thief, &packet),
+        homing_fleet::Action::ToPhone { .. }
+    ));
+    rig.until(secs(10), "the others are reset", |rig| {
+        all_reset(rig, &phones[1..])
+    });
     rig.workers[0].life = Life::Running;
-    rig.run(ms(100));
-    assert!(rig.events.contains(&(worker(0), Event::Condemned)));
+    rig.run(ms(300));
+    assert!(rig.events.contains(&(worker(0), Event::Returned)));
     assert_ne!(rig.workers[0].core.listener().issuer().owner(), before);
     rig.phones[phones[0]].dark = false;
-    rig.until(secs(3), "its phones are reset", |rig| {
-        all_reset(rig, &phones)
-    });
+    rig.run(secs(20));
+    let mut stolen = rig.strays.pop().unwrap();
+    stolen.to = rig.phones[phones[0]].address(0);
+    let survivor = &mut rig.phones[phones[0]];
+    survivor.receive(rig.now, stolen);
+    assert!(survivor.session.close_reason().is_none() && survivor.echoed + 2 > survivor.written);
     rig.phones.clear();
     rig.connect(24);
     rig.phones_of(0);
@@ -265,14 +279,14 @@ fn balancers_that_never_knew_a_dead_owner_learn_of_it_from_its_ids() {
         (Life::Killed, true, 5),
         (Life::Vanished, true, 15),
     ] {
-        let mut rig = Rig::busy(2, 4, 16);
+        let mut rig = Rig::busy(3, 4, 16);
         let phones = rig.phones_of(0);
         phones
             .iter()
             .for_each(|&phone| rig.phones[phone].dark = true);
         rig.workers[0].life = life;
         rig.run(secs(12));
-        (0..1 + usize::from(all)).for_each(|index| rig.start_balancer(index, Disk::Empty));
+        (0..1 + 2 * usize::from(all)).for_each(|index| rig.start_balancer(index, Disk::Empty));
         rig.run(secs(1));
         phones
             .iter()
@@ -377,7 +391,7 @@ fn a_life_known_only_from_a_phones_packet_is_reset_by_its_successor() {
     let phone = rig.phones_of(0)[0];
     rig.phones.iter_mut().for_each(|phone| phone.dark = true);
     rig.run(ms(100));
-    rig.workers[0].life = Life::Killed;
+    rig.workers[0].life = Life::Vanished;
     rig.start_balancer(0, Disk::Empty);
     rig.run(secs(1));
     let (from, packet) = (
@@ -392,6 +406,7 @@ fn a_life_known_only_from_a_phones_packet_is_reset_by_its_successor() {
     rig.phones[phone].dark = false;
     rig.arrive(0, from, &packet);
     rig.until(RTT, "it is reset", |rig| all_reset(rig, &[phone]));
+    rig.run(ms(200));
     rig.connect(8);
     rig.run(secs(1));
     assert!(rig.phones[8..].iter().any(|phone| phone.owner == Some(0)));
@@ -445,7 +460,7 @@ fn one_lost_heartbeat_casts_no_doubt() {
 fn a_verdict_that_only_an_absent_balancer_remembers_ends_no_later_session() {
     let mut rig = Rig::new(2, 2);
     rig.cut_off([worker(0)]);
-    rig.run(secs(12));
+    rig.run(secs(13));
     assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
     rig.balancers[0].life = Life::Paused;
     rig.start_balancer(1, Disk::Empty);
@@ -507,27 +522,26 @@ fn a_worker_that_has_yet_to_hear_of_its_death_loses_only_its_older_sessions() {
         .iter_mut()
         .for_each(|it| it.life = Life::Running);
     rig.run(secs(3));
-    assert!(rig.events.contains(&(worker(0), Event::Condemned)));
-    assert_eq!(rig.workers[0].core.listener().stats().sessions, 1);
+    assert!(rig.events.contains(&(worker(0), Event::Returned)));
     let phone = &rig.phones[3];
     assert!(phone.session.close_reason().is_none() && phone.echoed > 0);
 }
 
 #[test]
 fn a_verdict_reached_across_a_cut_ends_no_session_that_began_after_the_cut() {
-    let mut rig = Rig::busy(2, 4, 16);
+    let mut rig = Rig::busy(3, 4, 16);
     rig.phones.iter_mut().for_each(|phone| phone.dark = true);
     rig.cut_off([balancer(0), worker(0)]);
     rig.run(secs(14));
     assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
-    rig.balancers[1].life = Life::Paused;
+    (1..3).for_each(|index| rig.balancers[index].life = Life::Paused);
     rig.heal();
     rig.run(secs(2));
     rig.phones.clear();
     rig.connect(24);
     rig.phones_of(0);
-    rig.balancers[1].life = Life::Running;
+    (1..3).for_each(|index| rig.balancers[index].life = Life::Running);
     rig.run(secs(3));
-    assert!(rig.events.contains(&(worker(0), Event::Condemned)));
+    assert!(rig.events.contains(&(worker(0), Event::Returned)));
     rig.assert_flowing();
 }

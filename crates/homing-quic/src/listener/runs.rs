@@ -77,6 +77,15 @@ pub fn for_each_run<'a, W: Copy + PartialEq>(
 }
 
 impl<I: IdIssuer + ?Sized> Listener<I> {
+    /// Whether this datagram is for a session here, from an address that the session has yet to validate.
+    pub fn would_earn_credit(&self, from: std::net::SocketAddr, datagram: &[u8]) -> bool {
+        let owner = short_id(datagram).and_then(|id| self.owner(id));
+        owner.is_some_and(|(key, _)| {
+            let slot = &self.slots[key as usize];
+            slot.handshake.is_some() || slot.session.route().remote != from
+        })
+    }
+
     /// Like `receive` for each datagram, and much cheaper if all are for one established session.
     /// It returns the places of those that were `Received::NoSession`.
     pub fn receive_run(

@@ -33,11 +33,10 @@ impl Span {
     }
 }
 
-/// Who could take part in a verdict. Nodes that have drained are not counted.
-pub(super) struct Census {
-    pub present: usize,
-    pub absent: usize,
-    pub lacks_a_balancer: bool,
+/// How many nodes ran, and were in touch.
+pub(super) struct Present {
+    pub balancers: usize,
+    pub backends: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +47,8 @@ pub(super) struct FaultLog {
     pub graces: Vec<(Node, Range<Duration>)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
+    /// The `fleet.quorum` that was stated.
+    pub quorum: usize,
     /// The links between balancers and backends were made to lose packets.
     pub lossy_links: bool,
     /// A fault may truly begin this long after the time that it is logged at.
@@ -131,18 +132,21 @@ impl FaultLog {
         until: Duration,
     ) -> bool {
         let (taker, owner) = (Node::Balancer(balancer), Node::Backend(owner));
-        // Whether some balancer has had no fault and a link to the owner for this long.
-        let has_a_way = |lasted: Duration| {
+        // How many balancers have had no fault and a link to the owner for this long.
+        let ways = |lasted: Duration| {
             let lately = from.saturating_sub(lasted);
-            (0..self.size.map_or(0, |size| size.0)).any(|number| {
-                let mut cuts = self.during(owner, lately, until);
-                !cuts.any(|span| span.fault == Fault::CutFromBalancer(number))
-                    && !self.hit(Node::Balancer(number), lately, until)
-            })
+            (0..self.size.map_or(0, |size| size.0))
+                .filter(|&number| {
+                    let mut cuts = self.during(owner, lately, until);
+                    !cuts.any(|span| span.fault == Fault::CutFromBalancer(number))
+                        && !self.hit(Node::Balancer(number), lately, until)
+                })
+                .count()
         };
+        let has_a_way = |lasted| ways(lasted) > 0;
         let stops_taker = |span: &Span| match span.fault {
             Fault::CutFromConfig => false,
-            // A known issue: one that is cut off with a backend may stay ready.
+            // One that is cut off with a backend has a lower grade than the rest only if those are a quorum.
             Fault::Apart => {
                 let is_backend_apart = |node: Node| {
                     let mut spans = self.during(node, span.from, until);
@@ -157,7 +161,8 @@ impl FaultLog {
                     })
                 };
                 !has_a_way(STANDS_ASIDE)
-                    || self.nodes().any(|it| is_backend_apart(it) || is_news(it))
+                    || self.nodes().any(is_news)
+                    || ways(STANDS_ASIDE) < self.quorum && self.nodes().any(is_backend_apart)
             }
             _ => true,
         };
@@ -217,8 +222,8 @@ impl FaultLog {
             || self.outnumbered(from, until)
     }
 
-    /// Whether, for longer than P3 covers, several nodes were apart together, and they were more than
-    /// ran outside or had every running balancer. Those outside are then the ones that are cut off.
+    /// Whether, for longer than P3 covers, several nodes were apart together, and they had a quorum
+    /// or every running balancer. Those outside are then the ones that are cut off.
     fn outnumbered(&self, from: Duration, until: Duration) -> bool {
         let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
         let spans = balancers.flat_map(|node| self.during(node, from, until));
@@ -234,12 +239,16 @@ impl FaultLog {
                 self.nodes().partition(|&it| has(it, &[Fault::Apart]));
             outside.retain(|&it| !has(it, &[Fault::Stopping, Fault::Dead]));
             let has_a_balancer = outside.iter().any(|it| matches!(it, Node::Balancer(_)));
-            apart.len() > 1 && (apart.len() > outside.len() || !has_a_balancer)
+            let balancers = apart
+                .iter()
+                .filter(|it| matches!(it, Node::Balancer(_)))
+                .count();
+            apart.len() > 1 && (balancers >= self.quorum || !has_a_balancer)
         })
     }
 
     /// A node is absent if it was dead in this time, or silent for longer than `brief` in all.
-    pub fn census(&self, from: Duration, until: Duration, brief: Duration) -> Option<Census> {
+    pub fn present(&self, from: Duration, until: Duration, brief: Duration) -> Option<Present> {
         self.size?;
         let is_absent = |node: &Node| {
             let silence = |span: &Span| match span.fault {
@@ -252,30 +261,12 @@ impl FaultLog {
                 .sum::<Duration>()
                 > brief
         };
-        let members = self
-            .nodes()
-            .filter(|&it| !self.has_drained(it, from, until));
-        let (absent, present): (Vec<_>, Vec<_>) = members.partition(is_absent);
-        Some(Census {
-            present: present.len(),
-            absent: absent.len(),
-            lacks_a_balancer: absent.iter().any(|it| matches!(it, Node::Balancer(_))),
-        })
-    }
-
-    /// Whether a node was away for all of this time, after a goodbye. One that stopped while it was
-    /// silent has said none, and is lost like any other.
-    fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
-        let deaths = self.during(node, from, from);
-        let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
-        deaths.any(|death| {
-            let at = death.from;
-            let stopped = |it: &Span| it.fault == Fault::Stopping && it.until == at;
-            let is_silence = |it: &Span| {
-                use Fault::*;
-                matches!(it.fault, Paused | Cut | Apart | CutFromConfig)
-            };
-            self.during(node, at, at).any(stopped) && !self.during(node, at, at).any(is_silence)
+        let present = self.nodes().filter(|it| !is_absent(it));
+        let (balancers, backends): (Vec<_>, Vec<_>) =
+            present.partition(|it| matches!(it, Node::Balancer(_)));
+        Some(Present {
+            balancers: balancers.len(),
+            backends: backends.len(),
         })
     }
 

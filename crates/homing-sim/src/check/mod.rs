@@ -120,6 +120,12 @@ impl Judge {
     /// The fleet has this many nodes at time 0.
     pub fn expect_fleet(&mut self, balancers: u32, backends: u32) {
         self.faults.size = Some((balancers, backends));
+        self.expect_quorum(homing_fleet::quorum_of(balancers));
+    }
+
+    /// For a fleet that will grow, and so has another quorum than its size at time 0 gives.
+    pub fn expect_quorum(&mut self, quorum: std::num::NonZeroU16) {
+        self.faults.quorum = quorum.get().into();
     }
 
     /// The scenario's load ends `at` this time.

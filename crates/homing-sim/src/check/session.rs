@@ -406,19 +406,20 @@ impl Session {
         let from = since.saturating_sub(CLOSE_AFTER_DEATH);
         if dead && !hidden {
             // With no other node to answer it, a balancer cannot tell a closed port from a firewall.
-            let census = faults.census(from, since + after_death, Duration::ZERO);
-            let in_touch = census.is_none_or(|it| it.present >= 2 || !it.lacks_a_balancer);
+            let present = faults.present(from, since + after_death, Duration::ZERO);
+            let in_touch =
+                present.is_none_or(|it| it.balancers + it.backends >= 2 || faults.quorum == 1);
             return in_touch.then_some(after_death);
         }
         let mut now = faults.during(owner, since, since);
         let until = since + CLOSE_AFTER_SILENCE;
         let silent =
             now.any(|span| matches!(span.fault, Fault::Paused | Fault::Cut) && span.until >= until);
-        // With half of the fleet away, a balancer among them, the rest cannot tell loss from a partition.
-        let quorum = faults
-            .census(from, until, BRIEF)
-            .is_none_or(|it| it.present > it.absent || it.present >= 2 && !it.lacks_a_balancer);
-        ((dead || silent) && quorum).then_some(CLOSE_AFTER_SILENCE)
+        // Doubts need another backend that answers. Resets need a quorum, and another node.
+        let is_told = faults
+            .present(from, until, BRIEF)
+            .is_none_or(|it| it.backends > 0 || it.balancers >= faults.quorum.max(2));
+        ((dead || silent) && is_told).then_some(CLOSE_AFTER_SILENCE)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The machines of the simulated fleet, the network between them, and the router in front.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub(super) struct Fleet {
     pub random: SmallRng,
     balancers: Vec<Machine>,
     backends: Vec<Machine>,
+    /// Each balancer's grade, as the router last heard it, and those of the best.
+    grades: BTreeMap<u32, u8>,
     in_service: Vec<u32>,
     /// For each balancer in service that has stopped answering, when the router will notice.
     failing: Vec<(Duration, u32)>,
@@ -74,6 +76,7 @@ impl Fleet {
             random,
             balancers: Vec::new(),
             backends: Vec::new(),
+            grades: BTreeMap::new(),
             in_service: Vec::new(),
             failing: Vec::new(),
             wakes: BinaryHeap::new(),
@@ -156,7 +159,11 @@ impl Fleet {
     pub fn advance(&mut self) {
         let clock = self.clock;
         for (_, balancer) in self.failing.extract_if(.., |failing| failing.0 <= clock) {
-            self.in_service.retain(|&number| number != balancer);
+            self.grades.remove(&balancer);
+            router::keep_best(
+                self.grades.iter().map(|(it, grade)| (*it, *grade)),
+                &mut self.in_service,
+            );
         }
         let mut due = Vec::new();
         while let Some(&Reverse((wake, node))) = self.wakes.peek()
@@ -206,6 +213,13 @@ impl Fleet {
                 // Until the router fails over, it may send to one that has not said that it is ready.
                 let started = balancer.control.state() != State::Starting;
                 decision = id.filter(|_| started).map(|id| (id, action));
+                if matches!(action, Action::Doubted { .. }) {
+                    outputs.push(Output::ToPhone(
+                        machine.public,
+                        client,
+                        balancer.forwarder.doubt().to_vec(),
+                    ));
+                }
                 outputs.extend(carry_out(action, buffer));
             }
             (Some(Arrival::FromNode(from, datagram)), _) => {
@@ -301,7 +315,7 @@ impl Fleet {
             _ => false,
         };
         let chosen = match action {
-            Action::ToFleet { to } => match node_at(to) {
+            Action::ToFleet { to } | Action::Doubted { to } => match node_at(to) {
                 Some(Node::Backend(number)) => self.backends.get(number as usize),
                 // Relayed: the peer's decision shows in whether the session is answered.
                 _ => return,
@@ -321,15 +335,19 @@ impl Fleet {
     fn check_health(&mut self, node: Node) {
         let Node::Balancer(number) = node else { return };
         let machine = &self.balancers[number as usize];
-        let serving = self.in_service.contains(&number);
+        let known = self.grades.get(&number).copied();
         if machine.answers() {
             self.failing.retain(|failing| failing.1 != number);
-            match (machine.is_ready(), serving) {
-                (true, false) => self.in_service.push(number),
-                (false, true) => self.in_service.retain(|&other| other != number),
-                _ => {}
+            if machine.grade() != known {
+                self.grades.remove(&number);
+                self.grades
+                    .extend(machine.grade().map(|grade| (number, grade)));
+                router::keep_best(
+                    self.grades.iter().map(|(it, grade)| (*it, *grade)),
+                    &mut self.in_service,
+                );
             }
-        } else if serving && self.failing.iter().all(|failing| failing.1 != number) {
+        } else if known.is_some() && self.failing.iter().all(|failing| failing.1 != number) {
             self.failing
                 .push((self.clock + self.installed.fleet.failover, number));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use homing_courier::TokenKey;
 use homing_courier::protocol::{Config, Load};
 use homing_fleet::{
-    BackendRange, Balancer, BalancerConfig, Forwarder, Secrets, State, Worker, WorkerConfig,
+    BackendRange, Balancer, BalancerConfig, Forwarder, Secrets, Worker, WorkerConfig,
 };
 use homing_quic::{ServerConfig, Time};
 use homing_route::tunnel::Kind;
@@ -34,6 +34,7 @@ pub(super) struct Installation {
     pub fleet: scenario::Fleet,
     /// The operator's own file, which a new machine gets.
     pub secrets: Secrets,
+    pub quorum: std::num::NonZeroU16,
     pub server: ServerConfig,
 }
 
@@ -110,6 +111,7 @@ impl Machine {
                 let config = BalancerConfig {
                     // Only the processes that `homing init` was run for are told so.
                     new_fleet: clock.is_zero(),
+                    quorum: Some(installed.quorum),
                     publics: Vec::from_iter((self.public != PUBLIC).then_some(self.public)),
                     ..BalancerConfig::new(address, range, seeds)
                 };
@@ -119,10 +121,7 @@ impl Machine {
                 Process::Balancer(Box::new(BalancerProcess { control, forwarder }))
             }
             Node::Backend(backend) => {
-                let config = WorkerConfig {
-                    backend,
-                    ..WorkerConfig::new(address, range, seeds)
-                };
+                let config = WorkerConfig::new(address, range, seeds);
                 let worker = Worker::new(
                     now,
                     config,
@@ -161,7 +160,11 @@ impl Machine {
     pub fn is_ready(&self) -> bool {
         self.process
             .as_ref()
-            .is_some_and(|process| process.state() == State::Ready)
+            .is_some_and(|process| process.state().is_fit())
+    }
+
+    pub fn grade(&self) -> Option<u8> {
+        self.process.as_ref()?.state().grade()
     }
 
     /// Whether the router, or an operator, gets an answer from it.

@@ -126,7 +126,9 @@ impl Process {
 /// What a balancer sends when it has decided on a packet.
 pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
     match action {
-        Action::ToFleet { to } => Some(Output::ToNode(to, buffer)),
+        Action::ToFleet { to } | Action::Doubted { to } | Action::Probe { to } => {
+            Some(Output::ToNode(to, buffer))
+        }
         Action::ToPhone {
             client,
             public,

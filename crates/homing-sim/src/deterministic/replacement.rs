@@ -30,7 +30,7 @@ impl Runbook {
     /// Says how long to wait before the next step, if there is one.
     pub fn step(&mut self, fleet: &mut Fleet) -> Option<Duration> {
         let secrets = fleet.installed.secrets.clone();
-        let remaining = secrets.without_old();
+        let remaining = secrets.using_new().or(secrets.without_old());
         if let Some(node) = self.to_visit.pop_front() {
             let skips = self.change.skips_the_down;
             if install(fleet, node, skips) || skips && remaining.is_some() {
@@ -48,9 +48,7 @@ impl Runbook {
             return Some(self.change.wait);
         }
         self.to_visit = match progress {
-            Some(progress) => progress
-                .lack_newest
-                .into_iter()
+            Some(progress) => (progress.lack_newest.into_iter().chain(progress.use_another))
                 .filter_map(node_at)
                 .collect(),
             None => every_machine(fleet),

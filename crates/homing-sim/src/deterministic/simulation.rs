@@ -56,6 +56,7 @@ impl Simulation {
         let installed = Installation {
             fleet: scenario.fleet.clone(),
             secrets: Secrets::new(random.random()),
+            quorum: crate::real::schedule::quorum(&scenario),
             server: ServerConfig {
                 transport: transport.clone(),
                 ..ServerConfig::new(server_tls)

@@ -1,11 +1,14 @@
-//! The router's health checks: a balancer is in service while it reports itself ready.
+//! The router's health checks: the balancers of the best grade are in service.
 
 use std::net::SocketAddrV4;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use homing_fleet::State;
+
 use super::clock::Clock;
+use crate::router;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -24,10 +27,15 @@ impl Prober {
 
     /// `None` if the node does not answer.
     pub fn is_ready(&self, admin: SocketAddrV4) -> Option<bool> {
+        Some(self.ask(admin)?.is_some_and(State::is_fit))
+    }
+
+    /// The node's state, if that is one that has a grade.
+    fn ask(&self, admin: SocketAddrV4) -> Option<Option<State>> {
         let mut response = self.0.get(format!("http://{admin}/ready")).call().ok()?;
-        // Reading to the end lets the connection be used again.
-        response.body_mut().read_to_vec().ok()?;
-        Some(response.status().is_success())
+        let word = response.body_mut().read_to_string().ok()?;
+        let graded = [State::Ready, State::Degraded, State::Unfit];
+        Some(graded.into_iter().find(|it| it.name() == word.trim()))
     }
 }
 
@@ -36,6 +44,7 @@ pub struct Service {
     since: Instant,
     /// For each balancer, the microseconds after `since` at which it drops out.
     until: Vec<AtomicU64>,
+    grades: Vec<AtomicU8>,
 }
 
 impl Service {
@@ -44,6 +53,7 @@ impl Service {
         Self {
             since: Instant::now(),
             until,
+            grades: (0..balancers).map(|_| AtomicU8::new(0)).collect(),
         }
     }
 
@@ -51,9 +61,15 @@ impl Service {
     pub fn watch(&self, balancer: u32, admin: SocketAddrV4, failover: Duration, clock: &Clock) {
         let prober = Prober::new();
         while !clock.is_stopped() {
-            if let Some(ready) = prober.is_ready(admin) {
+            if let Some(state) = prober.ask(admin) {
+                let grade = state.and_then(State::grade);
+                self.grades[balancer as usize].store(grade.unwrap_or(0), Ordering::Relaxed);
                 let until = self.since.elapsed() + failover.max(ASK_EVERY * 2);
-                let until = if ready { until.as_micros() as u64 } else { 0 };
+                let until = if grade.is_some() {
+                    until.as_micros() as u64
+                } else {
+                    0
+                };
                 self.until[balancer as usize].store(until, Ordering::Relaxed);
             }
             thread::sleep(ASK_EVERY);
@@ -64,7 +80,10 @@ impl Service {
     pub fn list(&self, in_service: &mut Vec<u32>) {
         let now = self.since.elapsed().as_micros() as u64;
         let serves = |balancer: &u32| self.until[*balancer as usize].load(Ordering::Relaxed) > now;
-        in_service.clear();
-        in_service.extend((0..self.until.len() as u32).filter(serves));
+        let graded = |it: u32| (it, self.grades[it as usize].load(Ordering::Relaxed));
+        router::keep_best(
+            (0..self.until.len() as u32).filter(serves).map(graded),
+            in_service,
+        );
     }
 }

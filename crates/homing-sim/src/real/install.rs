@@ -32,6 +32,7 @@ impl Install {
         shared: Option<&Path>,
         layout: &Layout,
         balancers: u32,
+        quorum: std::num::NonZeroU16,
     ) -> anyhow::Result<Self> {
         let program = std::env::current_exe().context("cannot find this program's file")?;
         let install = Self { program, dir };
@@ -53,6 +54,7 @@ impl Install {
         let fleet = config.get_mut("fleet").and_then(toml::Value::as_table_mut);
         let fleet = fleet.context("homing.toml has no [fleet] table")?;
         fleet.insert("balancers".into(), seeds.into());
+        fleet.insert("quorum".into(), i64::from(quorum.get()).into());
         fleet.insert("backend_network".into(), network.into());
         fs::write(install.dir.join("homing.toml"), config.to_string())?;
         Ok(install)

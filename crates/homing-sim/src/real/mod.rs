@@ -212,7 +212,14 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let scenario = &*plan.scenario;
     alias::ensure_enough_ips(scenario)?;
     let (files, balancers) = (plan.fleet_files.as_deref(), scenario.fleet.balancers);
-    let install = Install::new(plan.dir.join("fleet"), files, &plan.layout, balancers)?;
+    let quorum = schedule::quorum(&plan.scenario);
+    let install = Install::new(
+        plan.dir.join("fleet"),
+        files,
+        &plan.layout,
+        balancers,
+        quorum,
+    )?;
     if plan.store_photos && plan.runs(Node::Backend(0)) {
         receipts::create_store(plan, &install)?;
     }

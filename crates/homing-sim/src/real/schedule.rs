@@ -1,5 +1,6 @@
 //! A scenario's fleet events, spelt out node by node.
 
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 use crate::check::{Fault, Node};
@@ -119,6 +120,36 @@ pub fn additions(scenario: &Scenario) -> Vec<(Duration, Node)> {
         }
     }
     additions
+}
+
+/// The `fleet.quorum` that an operator states: over half of the most balancers that may run at once.
+pub fn quorum(scenario: &Scenario) -> NonZeroU16 {
+    let (hits, additions) = (hits(scenario), additions(scenario));
+    let is_gone = |node: Node, at: Duration| {
+        hits.iter().any(|hit| {
+            let ended = match hit.kind {
+                FaultKind::Kill { .. } => hit.at,
+                FaultKind::Stop { grace, .. } => hit.at + grace,
+                _ => return false,
+            };
+            // An earlier fault's end may start it again.
+            let mut own = hits
+                .iter()
+                .filter(|it| it.node == node && it.disk().is_some());
+            hit.node == node && ended < at && own.all(|it| it.lasts.is_none())
+        })
+    };
+    let first = (0..scenario.fleet.balancers).map(|it| (Duration::ZERO, Node::Balancer(it)));
+    let all: Vec<_> = first
+        .chain(additions)
+        .filter(|it| matches!(it.1, Node::Balancer(_)))
+        .collect();
+    let running = |at| {
+        all.iter()
+            .filter(|it| it.0 <= at && !is_gone(it.1, at))
+            .count()
+    };
+    homing_fleet::quorum_of(all.iter().map(|it| running(it.0)).max().unwrap_or(0) as u32)
 }
 
 fn node(role: Role, number: u32) -> Node {

@@ -115,6 +115,7 @@ impl Stage {
         let mut judge = Judge::new();
         judge.expect_end(scenario.duration);
         judge.expect_fleet(scenario.fleet.balancers, scenario.fleet.backends);
+        judge.expect_quorum(crate::real::schedule::quorum(&scenario));
         for hit in crate::real::schedule::hits(&scenario) {
             if let crate::scenario::FaultKind::Stop { grace, .. } = hit.kind {
                 judge.expect_stop(hit.node, hit.at, grace);

@@ -13,7 +13,7 @@ mod layout;
 mod lookout;
 mod next_hop;
 mod opened;
-mod sightings;
+
 mod workers;
 
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
@@ -146,7 +146,7 @@ fn to_phone(
     {
         return None;
     }
-    sightings::note(&tunnelled.from, window(settings));
+    
     let reply = Datagram {
         from: header.public,
         to: header.client,

@@ -26,7 +26,7 @@ use crate::hub::Hub;
 #[derive(Clone, Debug)]
 pub struct FleetConfig {
     /// The first worker's settings. Worker n uses the port n higher, or any free port if this one
-    /// is 0. The server fills in `backend`, `workers` and `direct_return`.
+    /// is 0. The server fills in `direct_return`.
     pub worker: WorkerConfig,
     pub secrets: Secrets,
     /// One per core by default.
@@ -121,32 +121,35 @@ impl ServerBuilder {
     pub fn join(self, fleet: FleetConfig) -> Result<Server, StartError> {
         fleet.state_dir.iter().try_for_each(create_dir)?;
         let (clock, first) = (Clock::start(), fleet.worker.address);
-        let [a, b, c, d, ..] = random_seed();
-        let mut parts = Vec::new();
-        for index in 0..fleet.workers.get() {
+        let bind = |index| {
             let offset = if first.port() == 0 { 0 } else { index };
             let port = first.port().checked_add(offset);
             let port = port.ok_or(StartError::Ports(first, fleet.workers))?;
-            let sockets = Sockets::tunnel((first.ip(), port).into(), &fleet.direct_return)?;
-            let config = WorkerConfig {
-                address: sockets.local_addr(),
-                backend: u32::from_le_bytes([a, b, c, d]),
-                workers: fleet.workers.get(),
-                direct_return: fleet.direct_return.clone(),
-                ..fleet.worker.clone()
-            };
-            let stored = fleet.state_dir.as_deref();
-            let stored = stored.and_then(|directory| keeper::load(directory, index.into()));
-            let worker = Worker::new(
-                clock.now(),
-                config,
-                self.config.clone(),
-                fleet.secrets.clone(),
-                stored.as_deref(),
-                random_seed(),
-            )?;
-            parts.push((Engine::Member(Box::new(worker)), sockets));
+            Sockets::tunnel((first.ip(), port).into(), &fleet.direct_return)
+        };
+        let sockets: Vec<_> = (0..fleet.workers.get())
+            .map(bind)
+            .collect::<Result<_, _>>()?;
+        let config = WorkerConfig {
+            address: sockets[0].local_addr(),
+            direct_return: fleet.direct_return.clone(),
+            ..fleet.worker.clone()
+        };
+        let stored = fleet.state_dir.as_deref().and_then(keeper::load);
+        let (server, secrets) = (self.config.clone(), fleet.secrets.clone());
+        let mut workers = vec![Worker::new(
+            clock.now(),
+            config,
+            server,
+            secrets,
+            stored.as_deref(),
+            random_seed(),
+        )?];
+        for it in &sockets[1..] {
+            workers.push(workers[0].sibling(clock.now(), it.local_addr().port())?);
         }
+        let engines = workers.into_iter().map(|it| Engine::Member(Box::new(it)));
+        let parts = engines.zip(sockets).collect();
         let server = self.start(clock, parts, fleet.drain_grace)?;
         let keeper = Keeper::new(server.workers.clone(), fleet);
         keeper.spawn().map_err(StartError::Thread)?;
@@ -175,7 +178,6 @@ impl ServerBuilder {
         let server = Server {
             addresses: all_sockets.iter().map(Sockets::local_addr).collect(),
             workers: Arc::new(Workers {
-                best_informed: 0.into(),
                 states: watch::Sender::new(vec![Ok(State::Starting); hubs.len()]),
                 hubs,
                 grace: grace.into(),

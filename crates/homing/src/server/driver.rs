@@ -44,7 +44,7 @@ pub(super) struct Driver {
     nap: Nap,
     shedder: Shedder,
     deadline: Time,
-    /// How long it last took from a read to a flush. A heartbeat may have waited as long to leave.
+    /// How long it last took from a read to a flush. A probe may have waited as long to leave.
     last_round: Duration,
     state: State,
     /// What `dispatch` found under the lock, to be acted on outside it.
@@ -237,14 +237,13 @@ impl Driver {
 
     /// True if any task became runnable.
     fn wake_handlers(&mut self) -> bool {
-        use homing_fleet::Event::{Condemned, DamagedState, DrainRequested};
         let worker = self.sockets.local_addr();
         for event in self.fleet_events.drain(..) {
-            match event {
-                Condemned | DamagedState(_) => tracing::warn!(%worker, "{event}"),
-                _ => tracing::info!(%worker, "{event}"),
+            match event.is_warning() {
+                true => tracing::warn!(%worker, "{event}"),
+                false => tracing::info!(%worker, "{event}"),
             }
-            if event == DrainRequested {
+            if event == homing_fleet::Event::DrainRequested {
                 let grace = *self.workers.grace.lock();
                 self.workers.drain(grace);
             }

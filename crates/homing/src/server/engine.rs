@@ -82,7 +82,7 @@ impl Engine {
         }
     }
 
-    /// Queues the heartbeats and signs of life that are due, and nothing for a phone.
+    /// Queues the heartbeats that are due, and nothing for a phone.
     pub fn keep_in_touch(&mut self, now: Time, sockets: &mut Sockets) {
         let Self::Member(worker) = self else { return };
         worker.handle_fleet_timeout(now);

@@ -1,6 +1,6 @@
 //! The chores that may block, kept off the workers: state files and DNS.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -10,6 +10,7 @@ use homing_host::{SeedNames, read_state, write_state};
 use super::engine::Engine;
 use super::{FleetConfig, Workers, all_stopped};
 
+const STATE_FILE: &str = "worker-0.state";
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const RESOLVE_EVERY: Duration = Duration::from_secs(5);
 
@@ -18,9 +19,9 @@ pub(super) struct Keeper {
     fleet: FleetConfig,
 }
 
-/// What a worker last stored. Without it the worker catches up from its peers.
-pub(super) fn load(directory: &Path, index: usize) -> Option<Vec<u8>> {
-    read_state(&state_file(directory, index))
+/// What the backend last stored. Without it the backend catches up from its peers.
+pub(super) fn load(directory: &Path) -> Option<Vec<u8>> {
+    read_state(&directory.join(STATE_FILE))
 }
 
 impl Keeper {
@@ -70,17 +71,11 @@ fn repeat(
 }
 
 fn save(workers: &Workers, directory: &Path) {
-    for (index, hub) in workers.hubs.iter().enumerate() {
-        let stored = match &mut hub.state.lock().core.engine {
-            Engine::Member(worker) => worker.take_stored(),
-            Engine::Alone(_) => None,
-        };
-        if let Some(stored) = stored {
-            write_state(&state_file(directory, index), &stored);
-        }
+    let stored = match &mut workers.hubs[0].state.lock().core.engine {
+        Engine::Member(worker) => worker.take_stored(),
+        Engine::Alone(_) => None,
+    };
+    if let Some(stored) = stored {
+        write_state(&directory.join(STATE_FILE), &stored);
     }
-}
-
-fn state_file(directory: &Path, index: usize) -> PathBuf {
-    directory.join(format!("worker-{index}.state"))
 }

@@ -18,10 +18,10 @@ mod strain;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+
 use std::time::Duration;
 
-use homing_fleet::{Neighbours, Note, Secrets, State};
+use homing_fleet::{Secrets, State, Takers};
 use homing_quic::{ServerConfig, Time};
 use tokio::sync::watch;
 
@@ -31,13 +31,6 @@ use self::engine::Engine;
 pub use self::stats::{MOVE_BUCKETS, ServerStats};
 use crate::Session;
 use crate::hub::Hub;
-
-/// Each waits 0.1 ms longer than the last, so together they outlast the next regular heartbeat.
-const EXCHANGE_POLLS: u64 = 150;
-/// How long a note waits for the balancers' disks: once one has it, if none answers, and at most.
-const KEEPING_BY_ALL: Duration = Duration::from_millis(200);
-const KEEPING_IN_SILENCE: Duration = Duration::from_secs(1);
-const KEEPING_BY_ANY: Duration = Duration::from_secs(20);
 
 /// A worker that holds its lock for this long is stuck.
 const STUCK: Duration = Duration::from_secs(1);
@@ -61,8 +54,6 @@ struct Workers {
     hubs: Vec<Arc<Hub<Backend>>>,
     /// For each worker, in order.
     states: watch::Sender<Vec<Result<State, WorkerFailed>>>,
-    /// The last worker to have exchanged notes. Those before it have stopped, and know less.
-    best_informed: AtomicUsize,
     /// For a drain that `homing drain` asks for.
     grace: parking_lot::Mutex<Duration>,
 }
@@ -163,86 +154,6 @@ impl Server {
             .each_member(|worker, now| worker.set_seeds(now, seeds.to_vec()));
     }
 
-    /// Publishes a note to the other backends' applications, or withdraws it.
-    pub fn set_note(&self, note: Option<Note>) {
-        self.workers
-            .each_member(|worker, now| worker.set_note(now, note.clone()));
-    }
-
-    /// The other backends and some of their notes. `None` unless a ready balancer has described
-    /// them in the last 3 s. A server with no fleet has no neighbours.
-    pub fn neighbours(&self) -> Option<Neighbours> {
-        let first = self.workers.best_informed.load(Ordering::Relaxed);
-        let mut hubs = self.workers.hubs[first..].iter();
-        hubs.find_map(|hub| match &hub.state.lock().core.engine {
-            Engine::Member(worker) => worker.neighbours(hub.clock.now()),
-            Engine::Alone(_) => Some(Neighbours::default()),
-        })
-    }
-
-    /// Gives this backend's note to the balancers that answer, and brings [`Self::neighbours`] up to
-    /// date. Says whether any answered, after about a second at most. It needs a tokio timer.
-    pub async fn exchange_notes(&self) -> bool {
-        // Polls are counted in place of time, so that a pause of this process uses none up.
-        let (mut asker, mut poll) = (None, 0);
-        while poll < EXCHANGE_POLLS {
-            {
-                let (index, hub) = self.workers.speaker();
-                let mut state = hub.state.lock();
-                let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
-                else {
-                    return true;
-                };
-                if asker.replace(index) != Some(index) {
-                    poll = 0;
-                    worker.ask_balancers(now);
-                    state.touch();
-                } else if worker.have_balancers_answered(now) {
-                    (self.workers.best_informed).fetch_max(index, Ordering::Relaxed);
-                    return true;
-                }
-            }
-            tokio::time::sleep(Duration::from_micros(poll * 100)).await;
-            poll += 1;
-        }
-        false
-    }
-
-    /// Waits until the balancers have `note` on their disks, or a greater one, as
-    /// [`Neighbours::greatest_ever`]. Once one has it, the others get 0.2 s. None is waited for that
-    /// is silent, cannot write, or is of release 0.2. It gives `false` if all the rest are still
-    /// writing after 20 s. Make one call at a time. It needs a tokio timer.
-    pub async fn keep_note(&self, note: &Note) -> bool {
-        // Sleeps are added up in place of time, so that a pause of this process uses none up.
-        let mut waited = Duration::ZERO;
-        while waited < KEEPING_BY_ANY {
-            {
-                let (_, hub) = self.workers.speaker();
-                let mut state = hub.state.lock();
-                let (Engine::Member(worker), now) = (&mut state.core.engine, hub.clock.now())
-                else {
-                    return true;
-                };
-                let keepers = worker.keepers(now);
-                let is_over = match (keepers.done, keepers.writing) {
-                    _ if waited.is_zero() => false,
-                    (0, 0) => keepers.unable > 0 || waited >= KEEPING_IN_SILENCE,
-                    (0, _) => false,
-                    (_, writing) => writing == 0 || waited >= KEEPING_BY_ALL,
-                };
-                if is_over {
-                    return true;
-                }
-                worker.ask_to_keep(now, note);
-                state.touch();
-            }
-            let pause = waited.clamp(Duration::from_millis(2), KEEPING_BY_ALL / 2);
-            tokio::time::sleep(pause).await;
-            waited += pause;
-        }
-        false
-    }
-
     /// Says whether the application cannot do all of its job. While another backend is ready, an
     /// impaired one gets no new sessions. It keeps those it has.
     pub fn set_impaired(&self, impaired: bool) {
@@ -257,12 +168,14 @@ impl Server {
             .each_member(|worker, now| worker.set_emptying(now, emptying));
     }
 
-    /// Whether the balancers hear an impaired backend, which may be this one.
-    pub fn is_any_impaired(&self) -> bool {
-        self.workers.hubs.iter().any(|hub| {
-            let engine = &hub.state.lock().core.engine;
-            matches!(engine, Engine::Member(worker) if worker.is_any_impaired(hub.clock.now()))
-        })
+    /// The other backends' workers that take sessions, and how many of those are impaired. `None` unless
+    /// a balancer has counted them in the last 3 s. A server with no fleet has none.
+    pub fn others(&self) -> Option<Takers> {
+        let hub = &self.workers.hubs[0];
+        match &hub.state.lock().core.engine {
+            Engine::Member(worker) => worker.others(hub.clock.now()),
+            Engine::Alone(_) => Some(Takers::default()),
+        }
     }
 
     /// Replaces [`FleetConfig::drain_grace`].
@@ -295,14 +208,6 @@ impl Drop for Server {
 }
 
 impl Workers {
-    /// The worker that speaks for the backend: the first that runs, since a drain stops each as
-    /// soon as it is empty.
-    fn speaker(&self) -> (usize, &Hub<Backend>) {
-        let running = self.states.borrow().iter().position(|it| !is_over(it));
-        let index = running.unwrap_or(self.hubs.len() - 1);
-        (index, &self.hubs[index])
-    }
-
     fn drain(&self, grace: Duration) {
         self.each(|engine, now| engine.drain(now, grace));
     }

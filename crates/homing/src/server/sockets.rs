@@ -1,13 +1,16 @@
 //! A worker's sockets, and the datagrams that wait to leave by them.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use homing_fleet::{MAX_DATAGRAM, can_send_from};
 use homing_quic::Time;
-use homing_udp::{Envelope, Options, Routes, SendBatch, Socket, Ways};
+use homing_udp::{Envelope, Options, SendBatch, Socket, lacks_route};
 
 use super::StartError;
+
+const LOOK_AT_ROUTES: Duration = Duration::from_millis(500);
 
 pub(super) struct Sockets {
     main: Arc<Socket>,
@@ -22,8 +25,9 @@ struct Direct {
     public: SocketAddr,
     socket: Socket,
     batch: SendBatch,
-    ways: Ways,
-    routes: Routes,
+    /// A phone that a reply found no route to, for as long as there is none.
+    unrouted: Option<IpAddr>,
+    is_lost: bool,
 }
 
 impl Sockets {
@@ -55,8 +59,8 @@ impl Sockets {
                 public,
                 socket,
                 batch: SendBatch::new(),
-                ways: Ways::default(),
-                routes: Routes::with_detour(public.ip()),
+                unrouted: None,
+                is_lost: false,
             })
         });
         Ok(Self {
@@ -105,18 +109,20 @@ impl Sockets {
         if now < self.next_look_at_routes {
             return None;
         }
-        self.next_look_at_routes = now + Routes::LOOK_EVERY;
+        self.next_look_at_routes = now + LOOK_AT_ROUTES;
         let mut has_changed = false;
         for Direct {
             public,
-            ways,
-            routes,
+            unrouted,
+            is_lost,
             ..
         } in &mut self.direct
         {
-            let was_lost = routes.is_lost();
-            routes.look(std::mem::take(ways));
-            match (was_lost, routes.is_lost()) {
+            // Anyone can write from an address that has no route, so the default route must be gone too.
+            unrouted.take_if(|to| {
+                !(lacks_route(public.ip(), *to) && lacks_route(public.ip(), nowhere_like(*to)))
+            });
+            match (std::mem::replace(is_lost, unrouted.is_some()), *is_lost) {
                 (false, true) => {
                     tracing::warn!(%public, "replying through the balancers, until this machine has a default route")
                 }
@@ -125,7 +131,7 @@ impl Sockets {
             }
             has_changed = true;
         }
-        let routed = self.direct.iter().filter(|it| !it.routes.is_lost());
+        let routed = self.direct.iter().filter(|it| !it.is_lost);
         has_changed.then(|| routed.map(|it| it.public).collect())
     }
 
@@ -134,10 +140,18 @@ impl Sockets {
         let mut failed = std::mem::take(&mut self.unsendable);
         for direct in &mut self.direct {
             let sent = direct.socket.send(&mut direct.batch);
-            direct.ways += sent.ways;
+            direct.unrouted = sent.unrouted.or(direct.unrouted);
             failed += sent.failed;
         }
         failed + self.main.send(&mut self.batch).failed
+    }
+}
+
+/// An address that is kept for documentation, so that only a default route leads to it.
+fn nowhere_like(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V4(_) => Ipv4Addr::new(198, 51, 100, 251).into(),
+        IpAddr::V6(_) => Ipv6Addr::new(0x2001, 0xdb8, 0xfffe, 0, 0, 0, 0, 1).into(),
     }
 }
 

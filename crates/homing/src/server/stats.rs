@@ -2,12 +2,8 @@
 
 use std::time::Duration;
 
-use homing_fleet::Presence;
 use homing_fleet::worker::WorkerStats;
-use homing_quic::{ListenerStats, Time};
-
-use super::Server;
-use super::engine::Engine;
+use homing_quic::ListenerStats;
 
 /// The upper bounds of [`ServerStats::move_buckets`].
 pub const MOVE_BUCKETS: [Duration; 8] = [
@@ -93,6 +89,7 @@ impl ServerStats {
         sum.malformed += other.malformed;
         sum.wrong_mac += other.wrong_mac;
         sum.foreign += other.foreign;
+        sum.doubted += other.doubted;
         sum.resets_sent += other.resets_sent;
     }
 }
@@ -101,30 +98,4 @@ fn add_each(sums: &mut [u64], terms: &[u64]) {
     sums.iter_mut()
         .zip(terms)
         .for_each(|(sum, term)| *sum += term);
-}
-
-impl Server {
-    /// Whether the balancers count this backend, and how many they count. They do while they count
-    /// any of its workers. A server with no fleet is the only backend.
-    pub fn presence(&self) -> Option<Presence> {
-        let of_workers =
-            self.workers
-                .hubs
-                .iter()
-                .filter_map(|hub| match &hub.state.lock().core.engine {
-                    Engine::Member(worker) => worker.presence(hub.clock.now()),
-                    Engine::Alone(_) => Some(Presence {
-                        counted_for: hub.clock.now() - Time::ZERO,
-                        counted_on: Duration::from_secs(60),
-                        backends: Some(1),
-                        known: Some(1),
-                    }),
-                });
-        of_workers.reduce(|one, other| Presence {
-            counted_for: one.counted_for.max(other.counted_for),
-            counted_on: one.counted_on.max(other.counted_on),
-            backends: one.backends.max(other.backends),
-            known: one.known.max(other.known),
-        })
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homing::fleet::{BackendRange, Note, Secrets, State, WorkerConfig};
+use homing::fleet::{BackendRange, Secrets, State, WorkerConfig};
 use homing::{FleetConfig, Server};
 use homing_balancer::Balancer;
 use tempfile::TempDir;
@@ -25,6 +25,10 @@ pub fn fleet() -> Fleet {
         secrets: secrets.clone(),
         seeds: Vec::new(),
         range,
+        grading: homing_balancer::Grading {
+            quorum: Some(std::num::NonZeroU16::MIN),
+            routes_to: Vec::new(),
+        },
         rotate_every: Duration::from_secs(86_400),
         state_dir: directory.path().into(),
         new_fleet_file: None,
@@ -103,7 +107,7 @@ async fn direct_return_bypasses_the_balancer() {
 async fn a_damaged_state_file_is_rebuilt() {
     bounded(async {
         let mut fleet = fleet();
-        let file = fleet.directory.path().join("worker-1.state");
+        let file = fleet.directory.path().join("worker-0.state");
         std::fs::write(&file, "junk").unwrap();
         fleet.backend.state_dir = Some(fleet.directory.path().into());
         let _server = join(&fleet).await;
@@ -129,7 +133,7 @@ async fn replies_from_an_address_without_direct_return_go_through_the_balancer()
 }
 
 #[tokio::test]
-async fn notes_are_exchanged_and_kept_while_any_worker_has_yet_to_drain() {
+async fn a_backend_keeps_in_touch_after_its_first_worker_has_stopped() {
     bounded(async {
         let fleet = fleet();
         let (server, _client, _stream) = loop {
@@ -147,12 +151,10 @@ async fn notes_are_exchanged_and_kept_while_any_worker_has_yet_to_drain() {
         while server.reports()[0].state != State::Stopped {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        let note = Note::new(b"lasting").unwrap();
-        server.set_note(Some(note.clone()));
-        assert!(server.keep_note(&note).await);
-        while !server.exchange_notes().await {}
-        while server.neighbours().unwrap().greatest_ever.as_ref() != Some(&note) {
-            server.exchange_notes().await;
+        // For longer than a count lasts, so that the other worker must have asked for it.
+        tokio::time::sleep(Duration::from_millis(3100)).await;
+        while server.others().is_none() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     })
     .await

@@ -273,6 +273,11 @@ async fn retire_keys(traffic: Traffic) {
     let succeeds = async |command| fleet.homing(&["keys", command]).await.status.success();
     assert!(succeeds("new-secret").await);
     fleet.reload("reloaded").await;
+    until("every node to hold it", async || {
+        succeeds("use-secret").await
+    })
+    .await;
+    fleet.reload("reloaded").await;
     if traffic == Traffic::Standard {
         // A worker moves 50 sessions a second to the new secret.
         for _ in 0..100 {

@@ -1,22 +1,15 @@
-//! The balancers that a worker knows, and which one each reply goes through.
+//! Which balancer each of a worker's replies goes through.
 
 mod publics;
 
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use homing_quic::{Route, Time};
+use homing_quic::Route;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::publics::{PublicSet, Publics};
-use crate::message::Beat;
-use crate::node::Contact;
-use crate::timing::{MEMORY, UNANSWERED, UNHEARD};
-use crate::{Report, State};
-
-const MAX_LINKS: usize = 1024;
-/// Anyone inside the network can replay a tunnel packet from another address.
-const MAX_HEARSAY: usize = 16;
+use super::heartbeat::{Known, MAX_BALANCERS, MAX_HEARSAY, Standing};
 
 /// A [`Route::local`] is an index into `links` above a number from `publics`. A forgotten link's
 /// place is reused, and a session that still names it is set right by its phone's next packet.
@@ -29,69 +22,39 @@ pub(super) struct Links {
     usable: Vec<u16>,
 }
 
-pub(super) struct Link {
-    pub address: SocketAddr,
-    pub contact: Contact,
-    pub report: Option<Report>,
-    /// It knows of another balancer that may lack the new secret.
-    pub awaits_a_peer: bool,
-    /// It is ready, in touch with the fleet and with phones, and knows of no living worker that it has no way to.
-    pub is_sound: bool,
-    /// It is of release 0.2 or earlier.
-    pub is_older: bool,
-    /// Its last word on a note for its disk, and when the heartbeat that asked was sent.
-    pub keeping: Option<(Time, crate::note::Keeping)>,
-    /// When the first heartbeat that is still unanswered was sent.
-    pub asked: Option<Time>,
+struct Link {
+    address: SocketAddr,
+    /// That of the process that has the address.
+    run: u64,
+    standing: Standing,
     /// The public addresses that it calls its own. One that names none is taken to have all.
-    declared: Option<Vec<u16>>,
+    declared: Vec<u16>,
     /// Those, and the others that it has delivered packets for.
     publics: PublicSet,
-    /// Whether it has delivered a packet since the last check, and between the two before.
-    delivered: [bool; 2],
-    added: Time,
-    /// Known only as the source of a tunnel packet.
-    hearsay: bool,
-    /// It answers, and is neither leaving nor without a secret.
-    is_running: bool,
-    /// It is running, and has its routes to phones.
-    usable: bool,
+    /// It has delivered a packet, and the heartbeat has not been told of it.
+    is_stranger: bool,
     forgotten: bool,
 }
 
 impl Link {
-    pub fn is_quiet(&self, now: Time) -> bool {
-        self.asked.is_some_and(|asked| now - asked >= UNANSWERED)
-    }
-
     fn can_send_from(&self, public: u16) -> bool {
-        self.declared.as_ref().is_none_or(Vec::is_empty) || self.publics.contains(public)
+        self.declared.is_empty() || self.publics.contains(public)
     }
 }
 
 impl Links {
-    /// The link to `address`, and whether it is new. `None` if there are too many.
-    pub fn add(&mut self, now: Time, address: SocketAddr) -> Option<(u16, bool)> {
-        if let Some(&index) = self.by_address.get(&address) {
-            self.get_mut(index).hearsay = false;
-            return Some((index, false));
+    /// The link to `address`. `None` if there are too many.
+    fn add(&mut self, address: SocketAddr) -> Option<u16> {
+        if let Some(index) = self.find(address) {
+            return Some(index);
         }
         let link = Link {
             address,
-            contact: Contact::default(),
-            report: None,
-            awaits_a_peer: false,
-            is_sound: false,
-            is_older: false,
-            keeping: None,
-            asked: None,
-            declared: None,
+            run: 0,
+            standing: Standing::Absent,
+            declared: Vec::new(),
             publics: PublicSet::EMPTY,
-            delivered: [false; 2],
-            added: now,
-            hearsay: false,
-            is_running: false,
-            usable: false,
+            is_stranger: true,
             forgotten: false,
         };
         let index = match self.links.iter().position(|link| link.forgotten) {
@@ -99,67 +62,89 @@ impl Links {
                 self.links[index] = link;
                 index
             }
-            None if self.links.len() < MAX_LINKS => {
+            None if self.links.len() < MAX_BALANCERS => {
                 self.links.push(link);
                 self.links.len() - 1
             }
             None => return None,
         } as u16;
         self.by_address.insert(address, index);
-        Some((index, true))
-    }
-
-    #[cold]
-    fn add_hearsay(&mut self, now: Time, address: SocketAddr) -> Option<u16> {
-        if self.known().filter(|(_, link)| link.hearsay).count() >= MAX_HEARSAY {
-            return None;
-        }
-        let (index, _) = self.add(now, address)?;
-        self.get_mut(index).hearsay = true;
         Some(index)
     }
 
-    pub fn get_mut(&mut self, index: u16) -> &mut Link {
-        &mut self.links[usize::from(index)]
+    #[cold]
+    fn add_stranger(&mut self, address: SocketAddr) -> Option<u16> {
+        (self.strangers().count() < MAX_HEARSAY).then(|| self.add(address))?
     }
 
-    pub fn contact(&self, address: SocketAddr) -> Contact {
-        let link = self
-            .by_address
-            .get(&address)
-            .map(|&index| &self.links[usize::from(index)]);
-        link.map_or_else(Contact::default, |link| link.contact)
+    /// The sources of tunnel packets that were new since the last [`Self::follow`].
+    pub fn strangers(&self) -> impl Iterator<Item = SocketAddr> {
+        let strangers = self.links.iter().filter(|it| it.is_stranger);
+        strangers.map(|it| it.address)
     }
 
-    pub fn indexes(&self) -> Vec<u16> {
-        self.known().map(|(index, _)| index).collect()
+    pub fn find(&self, address: SocketAddr) -> Option<u16> {
+        self.by_address.get(&address).copied()
     }
 
-    /// Up to two balancers that answer it, from a place that `random` picks.
-    pub fn sample(&self, now: Time, random: u32) -> Vec<SocketAddr> {
-        let (before, after) = (self.links).split_at(random as usize % self.links.len().max(1));
-        let heard = after
-            .iter()
-            .chain(before)
-            .filter(|it| it.contact.is_heard(now) && !it.is_quiet(now))
-            .filter(|it| it.report.is_none_or(|it| !it.state.is_leaving()));
-        heard.take(2).map(|link| link.address).collect()
+    pub fn address(&self, index: u16) -> SocketAddr {
+        self.links[usize::from(index)].address
     }
 
-    fn known(&self) -> impl Iterator<Item = (u16, &Link)> {
-        (0..).zip(&self.links).filter(|(_, link)| !link.forgotten)
+    /// The usable link whose `turn` it is.
+    pub fn in_turn(&self, turn: usize) -> Option<u16> {
+        Some(self.usable[turn.checked_rem(self.usable.len())?])
+    }
+
+    /// Takes what the backend knows of the balancers. Gives the links that have begun to answer.
+    pub fn follow<'a>(
+        &mut self,
+        balancers: impl Iterator<Item = (SocketAddr, &'a Known)>,
+    ) -> Vec<u16> {
+        let (mut listed, mut risen) = (Vec::new(), Vec::new());
+        for (address, known) in balancers {
+            let Some(index) = self.add(address) else {
+                continue;
+            };
+            let declared: Vec<_> = (known.publics.iter())
+                .filter_map(|it| self.number(*it))
+                .collect();
+            let link = &mut self.links[usize::from(index)];
+            // A new process may listen on other addresses.
+            if std::mem::replace(&mut link.run, known.run()) != known.run() {
+                link.publics = PublicSet::EMPTY;
+            }
+            declared.iter().for_each(|it| link.publics.insert(*it));
+            if link.standing == Standing::Absent && known.standing != Standing::Absent {
+                risen.push(index);
+            }
+            (link.declared, link.standing) = (declared, known.standing);
+            listed.push(index);
+        }
+        listed.sort_unstable();
+        self.usable.clear();
+        for (index, link) in (0..).zip(&mut self.links) {
+            link.is_stranger = false;
+            if !link.forgotten && listed.binary_search(&index).is_err() {
+                (link.forgotten, link.standing, link.declared) =
+                    (true, Standing::Absent, Vec::new());
+                self.by_address.remove(&link.address);
+            }
+            self.usable
+                .extend((link.standing == Standing::Usable).then_some(index));
+        }
+        risen
     }
 
     /// The `Route::local` of a packet that came through `balancer`.
     #[inline]
-    pub fn name(&mut self, now: Time, balancer: SocketAddr, public: SocketAddr) -> Option<u32> {
+    pub fn name(&mut self, balancer: SocketAddr, public: SocketAddr) -> Option<u32> {
         let link = match self.by_address.get(&balancer) {
             Some(&index) => index,
-            None => self.add_hearsay(now, balancer).unwrap_or(0),
+            None => self.add_stranger(balancer).unwrap_or(0),
         };
         let public = self.number(public)?;
-        let through = self.get_mut(link);
-        through.delivered[0] = true;
+        let through = &mut self.links[usize::from(link)];
         if through.address == balancer {
             through.publics.insert(public);
         }
@@ -175,11 +160,7 @@ impl Links {
 
     #[cold]
     fn add_public(&mut self, public: SocketAddr) -> Option<u16> {
-        let declared = || {
-            self.links
-                .iter()
-                .flat_map(|it| it.declared.iter().flatten())
-        };
+        let declared = || self.links.iter().flat_map(|it| &it.declared);
         let number = (self.publics).add(public, |number| declared().any(|it| *it == number))?;
         for link in &mut self.links {
             link.publics.remove(number);
@@ -199,7 +180,7 @@ impl Links {
             &self.links[(route.local >> 16) as usize],
             route.local as u16,
         );
-        if !link.usable {
+        if link.standing != Standing::Usable {
             link = self.stand_in_for(link, route);
         }
         if timeouts > 0 && timeouts.is_multiple_of(2) {
@@ -222,104 +203,11 @@ impl Links {
     fn stand_in_for<'a>(&'a self, link: &'a Link, route: Route) -> &'a Link {
         let mut all = std::iter::once(link).chain(&self.links);
         (self.usable_for(route).next())
-            .or_else(|| all.find(|it| it.is_running && it.can_send_from(route.local as u16)))
+            .or_else(|| {
+                all.find(|it| {
+                    it.standing != Standing::Absent && it.can_send_from(route.local as u16)
+                })
+            })
             .unwrap_or(link)
-    }
-
-    pub fn heard(&mut self, index: u16, contact: Contact) {
-        let link = self.get_mut(index);
-        // A new process may listen on other addresses.
-        if std::mem::replace(&mut link.contact, contact).stamp.run != contact.stamp.run {
-            link.publics = PublicSet::EMPTY;
-        }
-    }
-
-    /// Gives the links to send a heartbeat at once. If all were quiet, the fault was probably the
-    /// worker's own, and the first to answer must not be left with every reply.
-    pub fn answered(&mut self, now: Time, index: u16, beat: &Beat) -> Vec<u16> {
-        let report = beat.report;
-        let declared: Option<Vec<_>> = (beat.extras.publics.as_ref())
-            .map(|publics| publics.iter().filter_map(|it| self.number(*it)).collect());
-        let link = self.get_mut(index);
-        declared
-            .iter()
-            .flatten()
-            .for_each(|it| link.publics.insert(*it));
-        (link.report, link.asked, link.declared) = (Some(report), None, declared);
-        link.is_older = beat.tail.is_none();
-        let can_reply = !beat.tail.as_ref().is_some_and(|it| it.cannot_reply);
-        link.is_sound = report.state == State::Ready
-            && can_reply
-            && (beat.tail.as_ref()).is_some_and(|it| !it.misses_a_worker && !it.out_of_touch);
-        link.awaits_a_peer = beat.tail.as_ref().is_some_and(|it| it.awaits_a_peer);
-        link.is_running = !matches!(
-            report.state,
-            State::Draining | State::Stopped | State::LacksSecret
-        );
-        let usable = can_reply && link.is_running;
-        let is_first = usable && self.usable.is_empty();
-        self.set_usable(index, usable);
-        if !is_first {
-            return Vec::new();
-        }
-        let quiet = self.known().filter(|(_, link)| link.is_quiet(now));
-        quiet.map(|(index, _)| index).collect()
-    }
-
-    fn set_usable(&mut self, index: u16, usable: bool) {
-        if std::mem::replace(&mut self.get_mut(index).usable, usable) != usable {
-            self.usable.retain(|other| *other != index);
-            self.usable.extend(usable.then_some(index));
-        }
-    }
-
-    /// When the next link will be quiet, unless it answers.
-    pub fn next_quiet(&self, now: Time) -> Time {
-        let due = self
-            .links
-            .iter()
-            .filter_map(|it| Some(it.asked? + UNANSWERED));
-        due.filter(|due| *due > now).min().unwrap_or(Time::NEVER)
-    }
-
-    /// Stops replying through quiet balancers, and forgets long-silent ones if others are heard.
-    ///
-    /// Gives the links to send a heartbeat at once: those that have just stopped delivering, which
-    /// may be dead, and those that have just gone quiet, which most often lost one datagram.
-    pub fn check(&mut self, now: Time, seeds: &[SocketAddr]) -> Vec<u16> {
-        let mut to_ask = Vec::new();
-        for index in self.indexes() {
-            let link = self.get_mut(index);
-            let stopped = link.delivered == [false, true];
-            link.delivered = [false, link.delivered[0]];
-            if !link.is_quiet(now) {
-                to_ask.extend((stopped && link.asked.is_none()).then_some(index));
-                continue;
-            }
-            let (address, last) = (link.address, link.contact.heard.unwrap_or(link.added));
-            to_ask.extend(link.usable.then_some(index));
-            link.is_running = false;
-            self.set_usable(index, false);
-            if now - last > MEMORY && !self.usable.is_empty() && !seeds.contains(&address) {
-                let link = self.get_mut(index);
-                (link.forgotten, link.declared) = (true, None);
-                self.by_address.remove(&address);
-            }
-        }
-        to_ask
-    }
-
-    /// The balancers that are heard, or are yet to answer.
-    pub fn current(&self, now: Time) -> impl Iterator<Item = &Link> {
-        self.known()
-            .filter(|(_, link)| !link.hearsay)
-            .filter(move |(_, link)| link.asked.is_none_or(|asked| now - asked < UNHEARD))
-            .map(|(_, link)| link)
-    }
-
-    /// Those that have ever answered.
-    pub fn proven(&self) -> Vec<SocketAddr> {
-        let proven = self.known().filter(|(_, link)| link.report.is_some());
-        proven.map(|(_, link)| link.address).collect()
     }
 }

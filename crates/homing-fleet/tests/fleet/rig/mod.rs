@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use homing_fleet::admin::{Exchange, Progress, Request, Response};
 use homing_fleet::{Action, BackendRange, Event, Secrets, State, Time};
-use homing_route::tunnel::{HEADER_LEN, Header};
+use homing_route::tunnel::HEADER_LEN;
 
 pub use self::nodes::{BalancerNode, Disk, Life, WorkerNode};
 pub use self::phone::{Phone, Tls};
@@ -69,13 +69,17 @@ pub struct Rig {
     pub now: Time,
     pub tls: Tls,
     pub secrets: Secrets,
+    /// For the balancers that start from now on.
+    pub range: BackendRange,
     pub rotate_every: Option<Duration>,
+    /// How many balancers the operator says may run at once. `None` is all that have been started.
+    pub stated: Option<u32>,
+    /// How many doubts the balancers have sent.
+    pub doubts: usize,
     pub balancers: Vec<BalancerNode>,
     pub workers: Vec<WorkerNode>,
     /// The addresses of the first workers, if they share a machine.
     pub siblings: Vec<SocketAddr>,
-    /// The workers whose heartbeats arrive without the part that release 0.2 lacks.
-    pub older: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
     /// Datagrams inside the fleet for which this is true are lost.
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
@@ -105,10 +109,13 @@ impl Rig {
             tls: Tls::new(),
             secrets: secrets(),
             rotate_every: None,
+            stated: None,
+            range: range(),
+            doubts: 0,
             balancers: Vec::new(),
             workers: Vec::new(),
             siblings: Vec::new(),
-            older: Vec::new(),
+
             phones: Vec::new(),
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),
@@ -215,16 +222,20 @@ impl Rig {
         }
     }
 
-    /// A phone keeps to its own balancer for as long as that one is running and ready.
+    /// A phone keeps to its own balancer for as long as that one is running, and no other has a better grade.
     fn route(&mut self, datagram: Datagram) {
         let (count, phone) = (
             self.balancers.len(),
             Phone::index_of(datagram.from).unwrap_or(0),
         );
-        let serving = |index: &usize| {
-            let node = &self.balancers[*index];
-            node.life == Life::Running && node.core.is_ready()
+        let grade = |node: &BalancerNode| {
+            node.core
+                .state()
+                .grade()
+                .filter(|_| node.life == Life::Running)
         };
+        let best = self.balancers.iter().filter_map(grade).max();
+        let serving = |index: &usize| best.is_some() && grade(&self.balancers[*index]) == best;
         if let Some(index) = (0..count).map(|step| (phone + step) % count).find(serving) {
             let action = self.arrive(index, datagram.from, &datagram.bytes);
             self.dropped += usize::from(matches!(action, Action::Drop(_)));
@@ -236,13 +247,24 @@ impl Rig {
         let mut buffer = [&[0; HEADER_LEN], packet].concat();
         let forwarder = &mut self.balancers[index].forwarder;
         let action = forwarder.phone_packet(self.now, from, PUBLIC, 0, &mut buffer);
+        if matches!(action, Action::Doubted { .. }) {
+            let doubt = Datagram {
+                from: PUBLIC,
+                to: from,
+                bytes: forwarder.doubt().to_vec(),
+            };
+            self.outside.push_back((self.now + RTT / 2, doubt));
+            self.doubts += 1;
+        }
         self.act(index, action, buffer);
         action
     }
 
     fn act(&mut self, index: usize, action: Action, bytes: Vec<u8>) {
         match action {
-            Action::ToFleet { to } => self.send(balancer(index), to, bytes),
+            Action::ToFleet { to } | Action::Doubted { to } | Action::Probe { to } => {
+                self.send(balancer(index), to, bytes)
+            }
             Action::ToPhone {
                 client,
                 public,
@@ -267,10 +289,7 @@ impl Rig {
 
     /// Delivers all that is in flight inside the fleet.
     pub fn settle(&mut self) {
-        while let Some(mut datagram) = self.inside.pop_front() {
-            if self.older.contains(&datagram.from) && datagram.is_control() {
-                self.cut_short(&mut datagram.bytes);
-            }
+        while let Some(datagram) = self.inside.pop_front() {
             if (self.refuse)(&datagram) {
                 self.report_closed(&datagram);
             } else if !(self.lose)(&datagram) {
@@ -284,14 +303,6 @@ impl Rig {
                 }
             }
         }
-    }
-
-    /// A last part that is incomplete reads as none.
-    fn cut_short(&self, message: &mut Vec<u8>) {
-        let keys = self.balancers[0].core.view().tunnel_keys();
-        let (header, _) = Header::open(keys, message).unwrap();
-        message.pop();
-        header.seal_in_place(&keys.current, message);
     }
 
     /// Loses everything between these nodes and the rest.
@@ -349,12 +360,17 @@ impl Rig {
         panic!("{:?}", self.balancers[index].core.status(self.now));
     }
 
+    /// The workers whose phones any balancer has begun to reset, on proof or on silence.
     pub fn deaths(&self) -> BTreeSet<SocketAddr> {
         let died = |(_, event): &(_, Event)| match event {
-            Event::Died { worker, .. } => Some(*worker),
+            Event::Died { worker, .. } | Event::Silent(worker) => Some(*worker),
             _ => None,
         };
         self.events.iter().filter_map(died).collect()
+    }
+
+    pub fn states(&self) -> Vec<State> {
+        self.balancers.iter().map(|it| it.core.state()).collect()
     }
 
     pub fn phones_of(&self, worker: usize) -> Vec<usize> {

@@ -95,7 +95,7 @@ impl Rig {
             rotate_every: self.rotate_every,
             new_fleet: self.workers.is_empty() && index == self.balancers.len(),
             publics: vec![super::own_public(index), super::PUBLIC],
-            ..BalancerConfig::new(balancer(index), range(), seeds)
+            ..BalancerConfig::new(balancer(index), self.range, seeds)
         };
         let seed = self.seed();
         let shell = Shell::start(
@@ -109,6 +109,10 @@ impl Rig {
             index,
             BalancerNode { shell, forwarder },
         );
+        let quorum = homing_fleet::quorum_of(self.stated.unwrap_or(self.balancers.len() as u32));
+        self.balancers
+            .iter_mut()
+            .for_each(|it| it.core.set_quorum(Some(quorum)));
     }
 
     pub fn start_worker(&mut self, index: usize, disk: Disk) {
@@ -130,6 +134,26 @@ impl Rig {
             .unwrap()
         });
         put(&mut self.workers, index, shell);
+    }
+
+    /// Adds a backend of `count` workers. They must be the first in the fleet.
+    pub fn start_siblings(&mut self, count: u16) {
+        let first = worker(1000);
+        self.siblings = (0..count)
+            .map(|nth| (first.ip(), first.port() + nth).into())
+            .collect();
+        self.start_worker_with(0, Disk::Empty, WorkerConfig::new(first, range(), seeds()));
+        for (index, address) in self.siblings.clone().into_iter().enumerate().skip(1) {
+            let core = self.workers[0]
+                .core
+                .sibling(self.now, address.port())
+                .unwrap();
+            put(
+                &mut self.workers,
+                index,
+                Shell::start(None, Disk::Empty, |_| core),
+            );
+        }
     }
 
     /// Whether it is a balancer, and its number.

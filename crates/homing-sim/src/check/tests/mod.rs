@@ -165,7 +165,8 @@ fn p2_binds_with_most_of_the_fleet_gone_if_a_balancer_can_be_sure() {
     assert_eq!(orphan(Fault::Dead, 4, Some(Fault::Cut)), [Promise::P2]);
     assert_eq!(orphan(Fault::Dead, 5, Some(Fault::Cut)), []);
     assert_eq!(orphan(Fault::Cut, 5, None), [Promise::P2]);
-    assert_eq!(orphan(Fault::Cut, 4, Some(Fault::Cut)), []);
+    assert_eq!(orphan(Fault::Cut, 4, Some(Fault::Cut)), [Promise::P2]);
+    assert_eq!(orphan(Fault::Cut, 5, Some(Fault::Cut)), []);
 }
 
 #[test]
@@ -707,10 +708,10 @@ fn load_that_comes_over_a_second_late_was_not_offered() {
 }
 
 #[test]
-fn p3_excuses_only_the_side_of_a_partition_that_is_no_majority() {
+fn p3_excuses_only_the_side_of_a_partition_that_faces_a_quorum() {
     let broken = |apart: &[Node]| {
         let mut run = Run::new();
-        run.judge.expect_fleet(2, 5);
+        run.judge.expect_fleet(3, 5);
         for &node in apart {
             run.begin(node, Fault::Apart);
         }
@@ -719,9 +720,8 @@ fn p3_excuses_only_the_side_of_a_partition_that_is_no_majority() {
         run.broken()
     };
     let [balancer, other] = [0, 1].map(Node::Balancer);
-    let [a, b, c] = [0, 1, 2].map(Node::Backend);
-    assert_eq!(broken(&[balancer, a, b]), [Promise::P3]);
-    assert_eq!(broken(&[balancer, a, b, c]), []);
+    let [a, b, c, d] = [0, 1, 2, 4].map(Node::Backend);
+    assert_eq!(broken(&[balancer, a, b, c, d]), [Promise::P3]);
     assert_eq!(broken(&[balancer, other]), []);
     assert_eq!(broken(&[balancer, OWNER]), []);
 }
@@ -765,7 +765,7 @@ fn p3_counts_no_silent_node_on_the_side_of_a_balancer_that_is_apart() {
 }
 
 #[test]
-fn p2_is_not_excused_by_nodes_that_drained_are_unwell_or_were_briefly_silent() {
+fn p2_is_not_excused_by_any_loss_of_balancers_while_a_backend_answers() {
     let unclosed = |faults: &[Fault], millis: Option<u64>| {
         let mut run = Run::new();
         run.judge.expect_fleet(4, 4);
@@ -783,8 +783,8 @@ fn p2_is_not_excused_by_nodes_that_drained_are_unwell_or_were_briefly_silent() {
         }
         run.wait(16_000).broken()
     };
-    assert_eq!(unclosed(&[Fault::Dead], None), []);
-    assert_eq!(unclosed(&[Fault::Paused], Some(5000)), []);
+    assert_eq!(unclosed(&[Fault::Dead], None), [Promise::P2]);
+    assert_eq!(unclosed(&[Fault::Paused], Some(5000)), [Promise::P2]);
     assert_eq!(
         unclosed(&[Fault::Stopping, Fault::Dead], None),
         [Promise::P2]
@@ -807,27 +807,19 @@ fn p2_is_not_excused_after_a_scale_down_by_a_balancer_that_restarts() {
 }
 
 #[test]
-fn p2_counts_a_stopped_node_as_lost_only_if_it_was_silent_itself() {
-    let drained = [1, 2, 3].map(Node::Balancer);
-    let unclosed = |nodes: &[Node], fault| {
+fn p2_binds_with_no_other_backend_only_while_a_quorum_runs() {
+    let unclosed = |lost: u32| {
         let mut run = Run::new();
         run.judge.expect_fleet(4, 4);
-        for &node in nodes {
-            run.begin(node, fault);
-        }
-        for node in drained {
-            run.begin(node, Fault::Stopping).begin(node, Fault::Dead);
-        }
-        run.wait(100);
-        for &node in nodes {
-            run.judge.fault_ended(run.now, node, fault);
-        }
+        let nodes = (1..=lost)
+            .map(Node::Balancer)
+            .chain((0..3).map(Node::Backend));
+        nodes.for_each(|node| _ = run.begin(node, Fault::Cut));
         run.wait(20_000).begin(OWNER, Fault::Cut).send(PING);
         run.wait(16_000).broken()
     };
-    assert_eq!(unclosed(&drained, Fault::Cut), []);
-    assert_eq!(unclosed(&drained, Fault::Degraded), [Promise::P2]);
-    assert_eq!(unclosed(&[Node::Backend(0)], Fault::Paused), [Promise::P2]);
+    assert_eq!(unclosed(1), [Promise::P2]);
+    assert_eq!(unclosed(2), []);
 }
 
 #[test]

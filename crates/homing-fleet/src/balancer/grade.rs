@@ -1,0 +1,94 @@
+//! A balancer grades itself from what it sees, and never by comparison with another. The router
+//! uses the best grade that is present.
+
+use std::num::NonZeroU16;
+
+use homing_quic::Time;
+
+use super::Balancer;
+use crate::timing::{CATCH_UP, UNHEARD};
+use crate::{Event, State};
+
+impl Balancer {
+    /// Call when `fleet.quorum` may have changed.
+    pub fn set_quorum(&mut self, quorum: Option<NonZeroU16>) {
+        self.config.quorum = quorum;
+    }
+
+    /// Says whether the machine lacks a route that the operator has said phones need.
+    pub fn set_lacks_route(&mut self, lacks_route: bool) {
+        self.lacks_route = lacks_route;
+    }
+
+    /// How many balancers it hears, itself included.
+    pub(super) fn balancers_heard(&self) -> u16 {
+        self.peers.heard.len() as u16 + 1
+    }
+
+    pub(super) fn has_quorum(&self) -> bool {
+        self.config
+            .quorum
+            .is_some_and(|it| self.balancers_heard() >= it.get())
+    }
+
+    /// Packets have just gone to some worker and back.
+    pub(super) fn note_reach(&mut self, now: Time) {
+        if !self.reaches_a_backend(now) {
+            self.reopen_ballots(now);
+            self.hurry();
+        }
+        self.reached_a_backend = Some(now);
+    }
+
+    pub(super) fn reaches_a_backend(&self, now: Time) -> bool {
+        self.reached_a_backend.is_some_and(|at| now - at < UNHEARD)
+    }
+
+    /// Runs every tick.
+    pub(super) fn count_peers(&mut self, now: Time) {
+        if (self.peers).tick(now, self.woke, &self.config.seeds, |it| self.node.emit(it)) {
+            self.reopen_ballots(now);
+            let heard = self.balancers_heard();
+            if self.config.quorum.is_some_and(|it| heard / 2 >= it.get()) {
+                self.node.emit(Event::QuorumTooLow(heard));
+            }
+        }
+        let hears_a_node = !self.peers.heard.is_empty() || self.reaches_a_backend(now);
+        self.counting_since =
+            (self.has_quorum() && hears_a_node).then(|| self.counting_since.unwrap_or(now));
+    }
+
+    pub(super) fn grade(&self, now: Time) -> State {
+        let has_outsider = self.heard_outsider.is_some_and(|at| now - at < UNHEARD);
+        if now >= self.stop_at {
+            State::Stopped
+        } else if self.stop_at != Time::NEVER {
+            State::Draining
+        } else if self.state == State::Starting && !self.has_caught_up(now) {
+            State::Starting
+        } else if self.state != State::Starting
+            && now - self.woke < CATCH_UP
+            && self.woke > self.started
+        {
+            // It has yet to read what came during its pause.
+            self.state
+        } else if !self.reaches_a_backend(now) || self.lacks_route || has_outsider {
+            State::Unfit
+        } else if self.has_quorum() {
+            State::Ready
+        } else {
+            State::Degraded
+        }
+    }
+
+    /// It hears as many workers as a running balancer does, or has listened for long enough.
+    fn has_caught_up(&self, now: Time) -> bool {
+        // Balancers that restart together may all have old disks, and only a paused worker the epoch.
+        let has_listened = now - self.woke >= CATCH_UP && self.knows_epoch;
+        has_listened
+            || self
+                .peers
+                .most_workers()
+                .is_some_and(|most| most > 0 && self.census.heard >= most)
+    }
+}

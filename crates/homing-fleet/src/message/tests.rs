@@ -1,0 +1,130 @@
+use std::num::NonZeroU16;
+
+use homing_route::tunnel::TunnelKeys;
+
+use super::*;
+use crate::admin::NodeStatus;
+use crate::balancer::hearing::{GOSSIP_TO_NEWCOMER, MAX_PUBLICS};
+use crate::balancer::status::NODES_PER_PAGE;
+use crate::epoch::Epoch;
+use crate::{Role, Secrets, Time};
+
+const KEYS: TunnelKeys = TunnelKeys {
+    current: TunnelKey::new([1; 16]),
+    other: None,
+};
+
+/// The largest message of each kind.
+fn largest() -> Vec<Message> {
+    let address: SocketAddr = "[fd00:ffff::ffff]:65535".parse().unwrap();
+    let secrets = SecretUse::of(&Secrets::new([1; 32]).with_new([2; 32]).unwrap());
+    let mut epoch = Epoch::new(Time::ZERO, u32::MAX, u32::MAX);
+    (0..7).for_each(|back| epoch.hold(u32::MAX - back, Time::NEVER));
+    let news = |balancers| News {
+        epoch_number: u32::MAX,
+        epoch: epoch.news(Time::ZERO),
+        secret_holds: vec![(secrets.old, u32::MAX); 2],
+        balancers: vec![address; balancers],
+    };
+    let report = |role| Report {
+        role,
+        state: State::Ready,
+        epoch: u32::MAX,
+        oldest_epoch: Some(u32::MAX),
+        sessions: u32::MAX,
+        busy: true,
+        secrets,
+    };
+    let worker = WorkerNews {
+        port: u16::MAX,
+        incarnation: u32::MAX,
+        progress: Progress::Running,
+        state: State::Ready,
+        is_impaired: true,
+        busy: true,
+        sessions: u32::MAX,
+        oldest_epoch: Some(u32::MAX),
+    };
+    let life = Life {
+        worker: address,
+        incarnation: u32::MAX,
+    };
+    let finding = Finding::Unproved {
+        reached: Some(u32::MAX),
+        may_speak: 2000,
+        is_silent: true,
+    };
+    let node = NodeStatus {
+        address,
+        report: report(Role::Worker {
+            incarnation: u32::MAX,
+            backend: u32::MAX,
+            workers: u16::MAX,
+        }),
+        silent_millis: u32::MAX,
+        suspect: true,
+    };
+    let bodies = [
+        Body::Backend(BackendBeat {
+            news: news(1),
+            secrets,
+            named: Ipv4Addr::BROADCAST,
+            worker_count: u16::MAX,
+            workers: vec![worker; PAGE],
+        }),
+        Body::Balancer(BalancerBeat {
+            news: news(GOSSIP_TO_NEWCOMER),
+            report: report(Role::Balancer {
+                workers: u32::MAX,
+                balancers: u16::MAX,
+                quorum: Some(NonZeroU16::MAX),
+            }),
+            publics: vec![address; MAX_PUBLICS],
+            lacks_route: true,
+            answer: Some(Answer {
+                can_route: true,
+                dead: vec![u32::MAX; PAGE],
+                others: Takers {
+                    workers: u32::MAX,
+                    ready: u32::MAX,
+                    impaired: u32::MAX,
+                },
+            }),
+        }),
+        Body::Testimony(vec![(life, finding); PAGE]),
+        Body::Response(Response::Nodes {
+            nodes: vec![node; NODES_PER_PAGE],
+            next: Some(address),
+        }),
+    ];
+    let stamp = Stamp {
+        run: u64::MAX,
+        micros: u64::MAX,
+    };
+    bodies
+        .map(|body| Message {
+            from: Some(address),
+            stamp,
+            serial: u64::MAX,
+            echo: stamp,
+            body,
+        })
+        .into()
+}
+
+#[test]
+fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
+    for message in largest() {
+        let len = message.seal(&KEYS.current, 0).len();
+        assert!(len <= 1400, "{len} bytes: {message:?}");
+    }
+}
+
+#[test]
+fn a_message_with_a_later_releases_field_keeps_its_others() {
+    for message in largest() {
+        let sealed = message.seal(&KEYS.current, 0);
+        let longer = Message::parse(&[&sealed[HEADER_LEN..], &[7, 7]].concat()).unwrap();
+        assert_eq!(longer.seal(&KEYS.current, 0), sealed);
+    }
+}
