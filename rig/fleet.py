@@ -63,6 +63,10 @@ class Node(Server):
         """It has bound its sockets. Balancers that do so at once can collide."""
         return "started" in self.process.log()
 
+    def grade(self) -> str:
+        """A balancer's word for a router: ready, degraded or unfit, or a state that gets no traffic."""
+        return self.get("/ready")[1]
+
     def lose_state(self) -> None:
         shutil.rmtree(self.state)
 
@@ -103,6 +107,7 @@ class Fleet:
 
     For nodes elsewhere, give the balancers' tunnel addresses as `seeds`, and the backends' `network`.
     `endpoints` are those of a bucket that runs already, and `folder` is a store outside the fleet's files.
+    `balancers` may run at once, which gives the quorum. By default they are the seeds, or all that start first.
     """
 
     def __init__(
@@ -115,6 +120,7 @@ class Fleet:
         network: str = "127.0.1.0/24",
         endpoints: Sequence[str] = (),
         folder: Path | None = None,
+        balancers: int | None = None,
     ) -> None:
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
@@ -125,6 +131,8 @@ class Fleet:
         if isinstance(seeds, int):
             seeds = [f"127.0.0.{n}:{self.port}" for n in range(1, seeds + 1)]
         init: list[Word] = ["--dir", self.home, "--backend-network", network]
+        self.stated, self.is_stated = balancers or len(seeds), bool(balancers)
+        init += ["--balancers", self.stated]
         for seed in seeds:
             init += ["--balancer", seed]
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
@@ -185,6 +193,8 @@ class Fleet:
         settings: Sequence[str] = (),
     ) -> Self:
         """With `shared`, the balancers share that public address, as under `homing up`."""
+        if not self.nodes and not self.is_stated and balancers > self.stated:
+            config.put(self.config, "fleet.quorum", balancers // 2 + 1)
         more = setting(*settings, *(["balancer.shared=true"] if shared else []))
         for _ in range(balancers):
             self.balancer(*more, listen=shared).start()
