@@ -9,6 +9,8 @@ tests:
       - {series: 'homing_node_info{instance="a",role="balancer"}', values: 1x1700}
       - {series: 'homing_node_info{instance="b",role="backend"}', values: 1x1700}
       - {series: 'homing_node_info{instance="c",role="backend"}', values: 1x1700}
+      - {series: 'homing_quorum{instance="a"}', values: 2x1700}
+      - {series: 'homing_balancers_heard{instance="a"}', values: 3x900 2x800}
       - {series: 'homing_ready{instance="a"}', values: 1x1700}
       - {series: 'homing_ready{instance="b"}', values: 1x1700}
       - {series: 'homing_ready{instance="c"}', values: 0x1700}
@@ -55,7 +57,12 @@ tests:
       - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 0+1x1700}
       - {series: 'homing_dispatch_event_wait_seconds{instance="b"}', values: 0+60x1700}
-      - {series: 'homing_dropped_packets_total{instance="b",reason="retired_secret"}', values: 0+1x1700}
+      - {series: 'homing_quorum{instance="a"}', values: 0x1700}
+      - {series: 'homing_balancers_heard{instance="a"}', values: 3x1700}
+      - {series: 'homing_quorum{instance="c"}', values: 3x1700}
+      - {series: 'homing_balancers_heard{instance="c"}', values: 2x1700}
+      - {series: 'homing_quorum{instance="d"}', values: 2x1700}
+      - {series: 'homing_balancers_heard{instance="d"}', values: 4x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 0x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 1x1700}
@@ -74,7 +81,8 @@ tests:
           - {labels: '{alertname="HomingKernelDrops"}', value: 1}
           - {labels: '{alertname="HomingRepliesRefused"}', value: 1}
           - {labels: '{alertname="HomingWrongSecret"}', value: 1}
-          - {labels: '{alertname="HomingRetiredSecret"}', value: 1}
+          - {labels: '{alertname="HomingNoQuorum"}', value: 2}
+          - {labels: '{alertname="HomingQuorumTooLow"}', value: 1}
           - {labels: '{alertname="HomingEpochBehind"}', value: 1}
           - {labels: '{alertname="HomingRotationOverdue"}', value: 1}
           - {labels: '{alertname="HomingSecretChangeUnfinished"}', value: 1}

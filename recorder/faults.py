@@ -170,7 +170,7 @@ def repeat(site: Site, *words: str) -> None:
 
 def new_secret(site: Site) -> None:
     with site.notes.span("new-secret"):
-        for verb in "new-secret", "retire-secret":
+        for verb in "new-secret", "use-secret", "retire-secret":
             repeat(site, "keys", verb)
             site.note_secrets()
             for _ in range(2):

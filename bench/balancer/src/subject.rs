@@ -134,11 +134,8 @@ impl Subject {
                     stop.clone(),
                     thread::spawn(move || be_workers(&socket, &stop)),
                 ));
-                let joined = Role::Balancer {
-                    workers: WORKERS as _,
-                };
                 support::soon("the workers", || {
-                    (balancer.is_ready() && balancer.report().role == joined).then_some(())
+                    (balancer.is_ready() && matches!(balancer.report().role, Role::Balancer { workers, .. } if workers == WORKERS as u32)).then_some(())
                 });
             }
         }

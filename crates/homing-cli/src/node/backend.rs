@@ -289,6 +289,7 @@ fn add_packets(metrics: &mut Metrics, stats: &ServerStats) {
         ("tunnel_malformed", stats.tunnel.malformed),
         ("wrong_mac", stats.tunnel.wrong_mac),
         ("foreign_id", stats.tunnel.foreign),
+        ("doubted", stats.tunnel.doubted),
         ("tunnel_queue_full", stats.kernel_drops),
         ("send_to_phone_failed", stats.send_failures),
     ]));
