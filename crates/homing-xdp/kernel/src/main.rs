@@ -146,7 +146,7 @@ fn to_phone(
     {
         return None;
     }
-    
+
     let reply = Datagram {
         from: header.public,
         to: header.client,
