@@ -49,7 +49,9 @@ class Machine:
             ip address add {PUBLIC} dev lo; ip address add {PUBLIC6} dev lo nodad
             ip rule add from {PUBLIC} lookup {table}
             ip route add default via 10.{n}.0.1 table {table}; ip route add default via fd00:{n}::1""")
-        self.node = fleet.balancer(*SETTINGS, listen="[::]:4433")
+        self.node = fleet.balancer(
+            *SETTINGS, *setting(f'balancer.routes_to=["{FAR}"]'), listen="[::]:4433"
+        )
         self.node.argv = [*device.enter, *self.node.argv[:-4]]
         self.node.admin_ip = ip = f"10.9.0.{n}"
         self.node.start("--tunnel", f"{ip}:4434", "--admin", f"{ip}:{self.node.admin}")

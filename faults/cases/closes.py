@@ -9,6 +9,7 @@ import socket
 import time
 
 from faults.cases.simulated import expect_promises_at_any_seed
+from rig import config
 from rig.case import case, expect, need, until
 from rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
 from rig.network import cut, drop
@@ -32,6 +33,14 @@ def expect_closes(lost: list[Node], rest: list[Node], phones: list[Stock]) -> No
     expect(not left, f"{left} of {len(orphans)} phones have no close within 25 s")
 
 
+def state_quorum(balancers: list[Node], quorum: int, reloads: bool = False) -> None:
+    """What an operator does once fewer balancers may run."""
+    for balancer in balancers:
+        config.put(balancer.config, "fleet.quorum", quorum)
+        if reloads:
+            balancer.signal(signal.SIGHUP)
+
+
 def expect_rotation(fleet: Fleet) -> None:
     rotation = fleet.homing("keys", "rotate", check=False)
     expect(not rotation.returncode, rotation.stderr.strip())
@@ -39,7 +48,7 @@ def expect_rotation(fleet: Fleet) -> None:
 
 @case()
 def drained_balancers_still_vote(control: bool) -> None:
-    """Four of six balancers are drained and switched off, and the other two restart in turn.
+    """Four of six balancers are drained and switched off, and the other two restart in turn with their own quorum.
 
     The control deletes their state at that restart.
     """
@@ -49,6 +58,7 @@ def drained_balancers_still_vote(control: bool) -> None:
     drain(*spare)
     cut(addresses(spare), addresses(kept + fleet.backends))
     time.sleep(2)
+    state_quorum(kept, 2)
     for balancer in kept:
         drain(balancer)
         if control:
@@ -129,17 +139,32 @@ def junk_uses_up_the_epoch_search(control: bool) -> None:
 
 @case()
 def half_the_fleet_vanishes(control: bool) -> None:
-    """Two of four balancers and two of four backends are lost in silence. The control loses only the backends."""
+    """Two of four balancers and two of four backends are lost in silence. The control loses only the backends.
+
+    That leaves no quorum, so the rest send doubts and say so. Stock clients are reset once it is lowered.
+    """
     fleet = Fleet(seeds=4).start(4, 4)
     time.sleep(2)
     phones = phones_of_two_balancers(fleet) + phones_of_two_balancers(fleet)
     lost = fleet.backends[:2] + ([] if control else fleet.balancers[2:])
-    expect_closes(lost, [it for it in fleet.nodes if it not in lost], phones)
+    rest = [it for it in fleet.nodes if it not in lost]
+    if not control:
+        cut(addresses(lost), addresses(rest))
+        kept = fleet.balancers[:2]
+        time.sleep(15)
+        expect(not any(it.ended for it in phones), "a minority resets phones")
+        expect(all(it.grade() == "degraded" for it in kept), "it claims a quorum")
+        expect(sum(it.metric("homing_doubts") for it in kept), "no doubt is sent")
+        state_quorum(kept, 2, reloads=True)
+    expect_closes(lost, rest, phones)
 
 
 @case(tries=3)
 def lone_balancer_trusts_no_closed_port(control: bool) -> None:
-    """The only backend is killed while two of three balancers are paused. In the control they run."""
+    """The only backend is killed while two of three balancers are paused. In the control they run.
+
+    A closed port is proof only once another node answers, as a new backend does.
+    """
     fleet = Fleet(seeds=3).start(3, 1)
     phones = dial(fleet, 1, 4)
     wait_served(phones)
@@ -148,20 +173,24 @@ def lone_balancer_trusts_no_closed_port(control: bool) -> None:
     time.sleep(5)
     need_served(phones)
     fleet.backends[0].process.kill()
+    if not control:
+        fleet.backend().start()
     expect_resets(phones, 6)
 
 
-def start_again_with(backends: int, forgets: bool = False) -> None:
+def start_again_with(backends: int, reloads: bool = False) -> None:
     fleet = Fleet(seeds=2).start(2, 8)
     time.sleep(3)
     drain(*fleet.balancers)
     drain(*fleet.backends)
     kept = fleet.balancers[:1] + fleet.backends[:backends]
     cut(addresses([it for it in fleet.nodes if it not in kept]), addresses(kept))
+    if not reloads:
+        state_quorum(kept[:1], 1)
     wait_ready(*[it.start() for it in kept])
     time.sleep(15)
-    if forgets:
-        fleet.homing("forget-absent")
+    if reloads:
+        state_quorum(kept[:1], 1, reloads=True)
     phones = dial(fleet, 1, 40, idle=180)
     wait_served(phones)
     expect_closes(kept[1:2], kept[:1], phones)
@@ -170,14 +199,14 @@ def start_again_with(backends: int, forgets: bool = False) -> None:
 
 @case()
 def scaled_down_fleet_never_judges(control: bool) -> None:
-    """Ten nodes stop in good order, and four start again. In the control seven do."""
+    """Ten nodes stop in good order, and four start again with a quorum of 1. In the control seven do."""
     start_again_with(backends=6 if control else 3)
 
 
 @case()
 def scaled_down_fleet_takes_the_operators_word(control: bool) -> None:
-    """Four nodes of ten start again, and are told that the rest are gone. In the control seven do."""
-    start_again_with(backends=6 if control else 3, forgets=True)
+    """Four nodes of ten start again, and the quorum is lowered later. In the control seven do."""
+    start_again_with(backends=6 if control else 3, reloads=True)
 
 
 @case()
@@ -252,33 +281,35 @@ def old_ids_cost_the_majority(control: bool) -> None:
 
 @case()
 def condemned_sessions_linger(control: bool) -> None:
-    """A backend is declared dead, and a balancer that has restarted answers it first. In the control none restarts."""
+    """A backend returns after its phones were reset, and a balancer that has restarted answers it first. In the control none restarts."""
     fleet = Fleet(seeds=2).start(2, 1)
     (one, two), owner = fleet.balancers, fleet.backends[0]
-    phones = dial(fleet, 1, 5)
+    phones = dial(fleet, 1, 5, idle=40)
     for phone in phones:
         phone.gap = 0.5
     wait_served(phones, echoes=1)
     fleet.start(0, 2)
     time.sleep(2)
     mend_one, mend_two = cut([owner.ip], [one.ip]), cut([owner.ip], [two.ip])
-    need(until(lambda: all(it.ended for it in phones), 60), "there is no verdict")
+    need(until(lambda: all(it.ended for it in phones), 30), "there is no verdict")
     if not control:
         two.process.kill()
         wait_ready(two.start())
     mend_two()
     time.sleep(0.7)
     mend_one()
-    time.sleep(15)
-    held = owner.metric("homing_sessions ")
-    expect(
-        not held, f"a backend that was declared dead still holds {held:.0f} sessions"
-    )
+    has_renewed = until(lambda: "replacing its sessions" in owner.process.log(), 15)
+    expect(has_renewed, "it keeps the IDs whose tokens are out")
+    is_empty = until(lambda: not owner.metric("homing_sessions "), 45)
+    expect(is_empty, "it holds sessions that were reset past their idle timeout")
 
 
 @case(tries=3)
 def rejecting_firewall(control: bool) -> None:
-    """A backend is paused for 3 s while its firewall rejects the balancers. In the control it drops them."""
+    """A backend is paused for 3 s while its firewall rejects the balancers. In the control it drops them.
+
+    That counts as its death, so its phones must be told, and it must serve anew.
+    """
     fleet = Fleet(seeds=2).start(2, 1)
     owner, phones = fleet.backends[0], dial(fleet, 1, 4)
     wait_served(phones)
@@ -290,10 +321,12 @@ def rejecting_firewall(control: bool) -> None:
     mend()
     owner.signal(signal.SIGCONT)
     time.sleep(3)
-    expect(
-        not any(it.ended for it in phones),
-        "a cut of 3 s ends a living backend's sessions",
-    )
+    if control:
+        expect(not any(it.ended for it in phones), "a cut of 3 s ends sessions")
+    else:
+        expect_resets(phones, 10)
+        expect(not owner.metric("homing_sessions "), "it keeps its dead sessions")
+    wait_served(dial(fleet, 1, 4))
 
 
 def expect_closes_of_the_first(backends: list[Node], fleet: Fleet) -> None:
@@ -316,6 +349,7 @@ def loss_soon_after_a_drain(control: bool) -> None:
     time.sleep(4)
     drain(fleet.balancers[1])
     switch_off(fleet.balancers[1], fleet)
+    state_quorum(fleet.balancers[:1], 1, reloads=True)
     time.sleep(15 if control else 3)
     expect_closes(fleet.backends[:1], [fleet.balancers[0], fleet.backends[1]], phones)
 
@@ -329,6 +363,7 @@ def restart_without_a_drained_balancer(control: bool) -> None:
     for node in *fleet.backends, *([kept, other] if control else [other, kept]):
         drain(node)
     time.sleep(1)
+    state_quorum([kept], 1)
     wait_ready(*[it.start() for it in (kept, *fleet.backends)])
     time.sleep(20)
     expect_closes_of_the_first(fleet.backends, fleet)

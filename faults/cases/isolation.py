@@ -17,7 +17,9 @@ from rig.stock import Stock, dial, need_served, public, served_since, wait_serve
 
 def expect_service_or_withdrawal(balancer: Node, phones: list[Stock]) -> None:
     began = time.monotonic() + 1
-    is_right = until(lambda: served_since(began, phones) or not balancer.is_ready(), 20)
+    is_right = until(
+        lambda: served_since(began, phones) or balancer.grade() != "ready", 20
+    )
     expect(is_right, "ready while it serves no phone of a living backend")
 
 
@@ -39,6 +41,23 @@ def every_balancer_misses_a_zone(control: bool) -> None:
     need_served(rest)
 
 
+def advance_secret(
+    fleet: Fleet, stage: str, nodes: list[Node], seconds: int = 40
+) -> None:
+    """Runs one stage's command until it agrees, and installs the file on `nodes`."""
+    refusals = []
+
+    def agrees() -> bool:
+        done = fleet.homing("keys", stage, check=False)
+        refusals.append(done.stderr)
+        return not done.returncode
+
+    need(until(agrees, seconds), refusals[-1])
+    for node in nodes:
+        shutil.copy(fleet.home / "fleet.secret", node.folder)
+        node.signal(signal.SIGHUP)
+
+
 @case(tries=3)
 def missed_secret_behind_a_cut(control: bool) -> None:
     """A balancer and a backend miss a new secret, and start behind a cut. The control has no cut."""
@@ -47,14 +66,9 @@ def missed_secret_behind_a_cut(control: bool) -> None:
     late = [victim, fleet.backends[2]]
     rest = [it for it in fleet.nodes if it not in late]
     drain(*late)
-    fleet.homing("keys", "new-secret")
-    for node in rest:
-        shutil.copy(fleet.home / "fleet.secret", node.folder)
-        node.signal(signal.SIGHUP)
-    is_replaced = until(
-        lambda: not fleet.homing("keys", "retire-secret", check=False).returncode, 40
-    )
-    need(is_replaced, fleet.homing("keys", "retire-secret", check=False).stderr)
+    for stage in "new-secret", "use-secret":
+        advance_secret(fleet, stage, rest)
+    advance_secret(fleet, "retire-secret", [])
     phones, others = dial(fleet, 1, 4), dial(fleet, 2, 2)
     wait_served(phones + others, echoes=1)
     if not control:
@@ -78,7 +92,8 @@ def narrow_network_drops_a_backend(control: bool) -> None:
     fleet.start(0, 2)
     victim.process.kill()
     narrow = [] if control else setting('fleet.backend_network="127.0.1.2/31"')
-    wait_ready(victim.start(*narrow))
+    victim.start(*narrow)
+    need(until(lambda: victim.grade() in ("ready", "unfit"), 20), "it does not start")
     for phone in phones:
         phone.address = public(2)
     expect_service_or_withdrawal(victim, phones)
@@ -86,12 +101,12 @@ def narrow_network_drops_a_backend(control: bool) -> None:
 
 
 def condemned(scenario: str) -> tuple[set[int], bool]:
-    """The backends that are declared dead for their silence, and whether every promise is kept."""
+    """The backends that have their phones reset for their silence, and whether every promise is kept."""
     file = Path("scenario.toml")
     file.write_text(scenario)
     played = run(HOMING, "sim", "seeds", file, "--trace", "0", check=False)
     need(played.returncode in (0, 1), played.stderr)
-    verdict = r"worker 10\.1\.0\.(\d):\d+ \(\w+\) is gone: no balancer hears it"
+    verdict = r"worker 10\.1\.0\.(\d):\d+ is silent"
     return set(map(int, re.findall(verdict, played.stderr))), not played.returncode
 
 
@@ -105,12 +120,12 @@ def wiped_side_restarts_late(control: bool) -> None:
 
 @case()
 def cut_shifts_after_ten_minutes(control: bool) -> None:
-    """A backend crosses a cut, which leaves its old side the smaller. In the control it does so within a minute."""
+    """A backend crosses a cut, to the side that has more backends and no quorum. In the control it does so within a minute."""
     scenario = (ROOT / "faults/scenarios/cut-shifts-after-ten-minutes.toml").read_text()
     dead, kept = condemned(scenario.replace('"650s"', '"60s"') if control else scenario)
     need(2 in dead, "the first cut brings no verdict")
-    expect(1 not in dead, "the smaller side condemns the backend that left it")
-    expect(dead == {0, 2, 3}, f"the verdicts are on backends {sorted(dead)}")
+    expect(0 not in dead, "the side with no quorum condemns a backend")
+    expect(dead == {1, 2, 3}, f"the verdicts are on backends {sorted(dead)}")
     expect(kept, "a promise is broken")
 
 

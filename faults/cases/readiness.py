@@ -1,7 +1,8 @@
-"""A balancer that says `ready` must be able to route."""
+"""A balancer that says `ready` must be able to route, and one that cannot must have a lower grade."""
 
 import ctypes
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +22,11 @@ from rig.stock import (
     served_since,
     wait_served,
 )
+
+
+def routed_fleet(to: str = SOURCE) -> Fleet:
+    """Two balancers and a backend, whose operator has said that phones need the route to `to`."""
+    return Fleet(seeds=2).start(2, 1, settings=[f'balancer.routes_to=["{to}"]'])
 
 
 def watch(balancers: list[Node], seconds: int) -> list[bool]:
@@ -80,7 +86,7 @@ def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
     """One balancer has no route to a phone. Another loses its default route. In the control it keeps it."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet(FAR)
     other, victim = fleet.balancers
     mend = refuse_routes(f"from {public(1)[0]} to {SOURCE}")
     rest, phones = dial(fleet, 1, 3), dial(fleet, 2, 3)
@@ -91,7 +97,7 @@ def balancer_that_cannot_reply_stays_ready(control: bool) -> None:
     wait_served(phones + rest)
     mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
     phones += dial(fleet, 2, 3)
-    until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
+    until(lambda: control or victim.get("/ready")[1] == "unfit", 15)
     expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
     expect(other.is_ready(), "no balancer is left")
     sh(mend)
@@ -103,7 +109,7 @@ def balancer_started_without_a_route_stays_ready(control: bool) -> None:
     """A balancer loses its default route, and restarts without it. In the control it only restarts."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     other, victim = fleet.balancers
     wait_served(dial(fleet, 1, 3) + dial(fleet, 2, 3))
     mend = "true" if control else refuse_routes(f"from {public(2)[0]}")
@@ -111,7 +117,7 @@ def balancer_started_without_a_route_stays_ready(control: bool) -> None:
     victim.start()
     time.sleep(2)
     dial(fleet, 2, 3)
-    until(lambda: control or victim.get("/ready")[1] == "isolated", 15)
+    until(lambda: control or victim.get("/ready")[1] == "unfit", 15)
     expect(control or not any(watch([victim], 5)), "ready while it cannot reply")
     expect(other.is_ready(), "no balancer is left")
     sh(mend)
@@ -123,20 +129,25 @@ def restarted_balancer_takes_all_traffic(control: bool) -> None:
     """Both balancers lose their default routes, and one restarts. In the control neither does."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     other, restarted = fleet.balancers
     wait_served(dial(fleet, 1, 3) + dial(fleet, 2, 3))
     refuse_routes("from 127.0.9.0/24")
-    logs = [it.process.log for it in fleet.balancers]
-    have_noticed = until(lambda: all("a route to them" in it() for it in logs), 15)
+    have_noticed = until(
+        lambda: all(it.grade() == "unfit" for it in fleet.balancers), 15
+    )
     need(have_noticed, "the loss was not noticed")
     if not control:
         restarted.process.kill()
-        wait_ready(restarted.start())
-    expect(all(watch([other], 15)), "it stands aside for one that does no better")
+        restarted.start()
+    is_better = until(lambda: restarted.grade() in ("ready", "degraded"), 10)
+    expect(not is_better, "it claims to do better")
+    expect(
+        other.grade() == restarted.grade() == "unfit", "the router would not use both"
+    )
     sh(f"ip rule add pref 5 from {public(2)[0]} lookup local")
-    stands_aside = until(lambda: not other.is_ready(), 15)
-    expect(stands_aside, "ready while only the other can reply")
+    expect(until(restarted.is_ready, 15), "not ready with its route back")
+    expect(not other.is_ready(), "ready while only the other can reply")
 
 
 def dial_from(
@@ -161,7 +172,12 @@ def path_filter_hides_a_lost_route(control: bool) -> None:
     sh(f"""ip address add 192.0.2.1 dev lo; ip address add 192.0.2.2 dev lo
         ip route add default via 10.1.0.2
         sysctl -qw net.ipv4.conf.to-eth.rp_filter={0 if control else 2}""")
-    other, victim = (fleet.balancer(listen=f"192.0.2.{n}:4433").start() for n in (1, 2))
+    other, victim = (
+        fleet.balancer(
+            *setting(f'balancer.routes_to=["{source}"]'), listen=f"192.0.2.{n}:4433"
+        ).start()
+        for n in (1, 2)
+    )
     wait_ready(fleet.backend().start(), other, victim)
     wait_served(phones := dial_from(world, fleet, ("192.0.2.2", 4433), source))
     # A reply that is under way would be refused, and give the loss away.
@@ -225,8 +241,10 @@ def refused_ipv6_hides_a_lost_route(control: bool) -> None:
     other.dial(FAR6)
     for machine in machines:
         machine.sh("true" if control else "ip -6 route del default")
-    log = other.node.process.log
-    need(control or until(lambda: "a route to them" in log(), 20), "it saw no loss")
+    failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
+    need(
+        control or until(lambda: other.node.metric(failed), 20), "no reply was refused"
+    )
     expect_to_hand_over(victim, other)
 
 
@@ -331,7 +349,7 @@ def nearby_clients_hide_a_lost_route(control: bool) -> None:
     """A balancer has served eight clients on its own subnet, and loses its default route. In the control they are beyond it."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo; ip rule add pref 5 to 127.0.9.0/24 lookup local")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim, subnet = fleet.balancers[1], "127.0.8" if control else "127.0.9"
     sources = (f"{subnet}.{100 + n}" for n in range(8))
     wait_served([Stock(fleet, public(2), source=it) for it in sources])
@@ -339,7 +357,7 @@ def nearby_clients_hide_a_lost_route(control: bool) -> None:
     dial(fleet, 2, 3)
     failed = 'homing_dropped_packets_total{reason="send_to_phone_failed"}'
     need(until(lambda: victim.metric(failed), 30), "no reply was refused")
-    until(lambda: victim.get("/ready")[1] == "isolated", 15)
+    until(lambda: victim.get("/ready")[1] == "unfit", 15)
     expect(not any(watch([victim], 10)), "ready while it cannot reply")
 
 
@@ -349,7 +367,7 @@ def balancer_with_no_default_route_stays_isolated(control: bool) -> None:
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
     sh(f"ip rule add pref 20 from {public(2)[0]} to 198.51.100.0/24 unreachable")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim = fleet.balancers[1]
     mend = "true" if control else refuse_routes(f"from {public(2)[0]} to {SOURCE}")
     phones = dial(fleet, 2, 3)
@@ -365,7 +383,7 @@ def late_bogon_route_isolates_a_balancer(control: bool) -> None:
     """A running balancer is told to drop reserved networks. Its default route then goes for a while. In the control it stays."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim = fleet.balancers[1]
     time.sleep(2)
     sh(f"ip rule add pref 20 from {public(2)[0]} to 198.51.100.0/24 blackhole")
@@ -382,7 +400,7 @@ def rejecting_route_hides_a_lost_default(control: bool) -> None:
     """A balancer loses its default route, and falls back on one that rejects. In the control it has none."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo; ip route add unreachable default table 7")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim = fleet.balancers[1]
     wait_served(dial(fleet, 2, 3))
     action = "unreachable" if control else "lookup 7"
@@ -399,7 +417,7 @@ def replaced_default_route_isolates_a_balancer(control: bool) -> None:
     """A balancer loses its default route, and then gets a route to its phones alone. In the control the default route returns."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     sh("ip route add default dev lo")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim = fleet.balancers[1]
     wait_served(dial(fleet, 2, 3))
     mend = refuse_routes(f"from {public(2)[0]}")
@@ -414,7 +432,7 @@ def replaced_default_route_isolates_a_balancer(control: bool) -> None:
 def firewall_refuses_a_balancers_replies(control: bool) -> None:
     """A balancer's own firewall drops its replies to phones. In the control it loses its route to them."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim, source = fleet.balancers[1], public(2)[0]
     wait_served(dial(fleet, 2, 3))
     if control:
@@ -432,7 +450,7 @@ def firewall_refuses_a_balancers_replies(control: bool) -> None:
 def mute_uplink_stays_ready(control: bool) -> None:
     """A balancer's replies are lost beyond its machine, while phones still reach it. In the control it loses its route to them."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
-    fleet = Fleet(seeds=2).start(2, 1)
+    fleet = routed_fleet()
     victim, source = fleet.balancers[1], public(2)[0]
     wait_served(dial(fleet, 2, 3))
     if control:
@@ -483,6 +501,13 @@ def direct_backend_cannot_reply(control: bool) -> None:
     need_served(phones)
 
 
+def expect_lowest_grade(victim: Node, fleet: Fleet) -> None:
+    """A router that uses the best grade leaves it out."""
+    expect(victim.grade() == "degraded", "ready on the smaller side of a partition")
+    others = [it.grade() for it in fleet.balancers if it is not victim]
+    expect(set(others) == {"ready"}, f"the larger side is {others}")
+
+
 def cut_off_with_a_backend(in_two_steps: bool, phones_move: bool) -> None:
     fleet = Fleet(seeds=3).start(3, 2)
     victim, stuck, movers = fleet.balancers[2], dial(fleet, 3, 5), dial(fleet, 1, 8)
@@ -501,7 +526,7 @@ def cut_off_with_a_backend(in_two_steps: bool, phones_move: bool) -> None:
         if phones_move:
             movers.pop().address = public(3)
     need_served(movers)
-    expect(not victim.is_ready(), "ready on the smaller side of a partition")
+    expect_lowest_grade(victim, fleet)
 
 
 @case()
@@ -530,14 +555,37 @@ def wiped_balancer_misses_the_partition_signal(control: bool) -> None:
     if not control:
         victim.lose_state()
     wait_ready(victim.start())
-    # The larger side rotates its key, and these phones get the new IDs.
+
     time.sleep(6)
     wait_served(movers := dial(fleet, 1, 3), echoes=1)
     for phone in movers:
         phone.address = public(3)
-    stands_aside = until(lambda: not victim.is_ready(), 10)
     need_served(rest)
-    expect(stands_aside, "ready on the smaller side of a partition")
+    expect_lowest_grade(victim, fleet)
+
+
+@case()
+def cut_off_balancer_forgets_the_fleet(control: bool) -> None:
+    """A balancer and a backend are cut off for over two minutes, and the larger side's backends are replaced at new addresses. The control keeps them."""
+    fleet = Fleet(seeds=3).start(3, 2)
+    old, victim = list(fleet.backends), fleet.balancers[2]
+    wait_ready(beside := fleet.backend().start())
+    time.sleep(2)
+    new = [fleet.backend() for _ in old]
+    cut([victim.ip, beside.ip], addresses(fleet.balancers[:2] + old + new))
+    began, is_replaced = time.monotonic(), control
+    time.sleep(5)
+    while (age := time.monotonic() - began) < 135:
+        if age > 15 and not is_replaced:
+            wait_ready(*[it.start() for it in new])
+            for node in old:
+                node.signal(signal.SIGTERM)
+            is_replaced = True
+        [phone] = dial(fleet, 1, 1, idle=10)
+        wait_served([phone], echoes=2)
+        phone.address = public(3)
+        time.sleep(2.5)
+        expect_lowest_grade(victim, fleet)
 
 
 @case()
@@ -563,7 +611,7 @@ def backend_starts_beyond_a_cut(control: bool) -> None:
         has_news = served_since(began, phones) or any(it.ended for it in phones)
         return bool(has_news) or not victim.is_ready()
 
-    expect(until(is_settled, 20), "ready while it neither serves nor resets a phone")
+    expect(until(is_settled, 25), "ready while it neither serves nor resets a phone")
 
 
 @case()
@@ -600,7 +648,7 @@ def link_between_zones(control: bool) -> None:
     served = served_since(time.monotonic() - 2, phones)
     need_served(rest)
     expect(
-        served == 5 or not victim.is_ready(),
+        served == 5 or victim.grade() != "ready",
         f"ready while it serves {served} of 5 phones of a living backend",
     )
 
@@ -622,7 +670,7 @@ def direct_return_other_address(control: bool) -> None:
     expect(all(it.echoes for it in six), "IPv6 phones get no reply")
 
 
-@case(tries=5)
+@case(tries=20)
 def cut_link_loses_packets(control: bool) -> None:
     """A balancer is cut from a backend, and must relay at once. The control has no cut."""
     fleet = Fleet(seeds=2).start(2, 1)

@@ -5,7 +5,12 @@ import socket
 import time
 from pathlib import Path
 
-from faults.cases.closes import expect_resets, expect_rotation, lose_every_disk
+from faults.cases.closes import (
+    expect_resets,
+    expect_rotation,
+    lose_every_disk,
+    state_quorum,
+)
 from faults.cases.isolation import expect_service_or_withdrawal
 from rig.case import case, expect, need, until
 from rig.fleet import ECHO, Fleet, Node, addresses, drain, setting, wait_ready
@@ -48,7 +53,8 @@ def restart_beside_a_newcomer(control: bool) -> tuple[Node, list[Stock]]:
     balancer.process.kill()
     network = WIDE if control else NARROW
     newcomer = ipv6_node(fleet, "backend", "fd00:1:2::2", ECHO)
-    wait_ready(balancer.start(*network), newcomer.start(*network))
+    balancer.start(*network)
+    wait_ready(newcomer.start(*network))
     return balancer, phones
 
 
@@ -86,7 +92,8 @@ def namesake_resets_an_outsiders_sessions(control: bool) -> None:
     balancer.process.kill()
     ip = "fd00:1:2:1::2" if control else "fd00:1:2:1::1"
     newcomer = ipv6_node(fleet, "backend", ip, ECHO).start(*NARROW)
-    wait_ready(balancer.start(*NARROW), newcomer)
+    balancer.start(*NARROW)
+    wait_ready(newcomer)
     expect_to_live(phones, 10)
 
 
@@ -210,7 +217,7 @@ def survivors_reset_no_stranger(control: bool) -> None:
 
 @case(tries=3)
 def new_backends_get_no_majority(control: bool) -> None:
-    """A fleet starts again with one balancer of two, and new backends in place of the old. The control keeps the old."""
+    """A fleet starts again with one balancer of two, a quorum of 1, and new backends in place of the old. The control keeps the old."""
     fleet = Fleet(seeds=2).start(2, 3)
     time.sleep(3)
     old = list(fleet.backends)
@@ -218,6 +225,7 @@ def new_backends_get_no_majority(control: bool) -> None:
     drain(*old)
     kept = fleet.balancers[:1] + (old if control else [fleet.backend() for _ in old])
     cut(addresses(it for it in fleet.nodes if it not in kept), addresses(kept))
+    state_quorum(kept[:1], 1)
     wait_ready(*[it.start() for it in kept])
     time.sleep(20)
     expect_rotation(fleet)

@@ -132,11 +132,18 @@ impl Control {
         }
         self.next_look_at_routes = now + LOOK_AT_ROUTES;
         let public = self.shared.sockets.lock().public_addr().ip();
-        let unrouted = self
-            .routes_to
-            .iter()
-            .copied()
-            .find(|it| lacks_route(public, *it));
+        // Rules may choose a route by its source, and a wildcard socket has many.
+        let sources = || {
+            homing_host::public_ips(public)
+                .unwrap_or_default()
+                .into_iter()
+        };
+        let is_unrouted = |to: &IpAddr| {
+            lacks_route(public, *to)
+                && (sources().filter(|it| it.to_canonical().is_ipv4() == to.is_ipv4()))
+                    .all(|it| lacks_route(it, *to))
+        };
+        let unrouted = self.routes_to.iter().copied().find(is_unrouted);
         self.core.set_lacks_route(unrouted.is_some());
         match (std::mem::replace(&mut self.unrouted, unrouted), unrouted) {
             (None, Some(to)) => {
@@ -175,7 +182,9 @@ impl Control {
                 xdp.lock().update(view).map_err(io::Error::other)?;
             }
         }
-        if self.shared.sockets.lock().set_ready(self.core.is_ready())? {
+        // Balancers on one machine are unfit together, and must still reset the phones of dead backends.
+        let has_grade = self.core.state().grade().is_some();
+        if self.shared.sockets.lock().set_ready(has_grade)? {
             self.shared.announce_change();
             self.shared.wake_all();
         }

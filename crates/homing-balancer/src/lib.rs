@@ -63,7 +63,7 @@ pub struct Config {
     /// phones of an earlier one. The balancer removes it once it has caught up.
     pub new_fleet_file: Option<PathBuf>,
     /// Other balancers on this machine listen on the same address, so this one leaves the traffic
-    /// to them whenever it is not ready. Otherwise that is the router's job, and it forwards
+    /// to them while it starts or drains. Otherwise that is the router's job, and it forwards
     /// whatever arrives.
     pub shared_address: bool,
     /// An interface to forward on in the kernel.

@@ -20,6 +20,8 @@ pub const CATCH_UP: Duration = Duration::from_millis(500);
 pub const THREE_BEATS: Duration = Duration::from_millis(750);
 /// A longer gap in a balancer's own work is a pause, in which a sign of life may have been lost.
 pub const PAUSE: Duration = Duration::from_millis(800);
+/// A balancer that has reached no backend for this long is unfit.
+pub const NO_BACKEND: Duration = Duration::from_secs(1);
 /// A node is not heard once nothing has gone to it and back for this long.
 pub const UNHEARD: Duration = Duration::from_secs(2);
 /// A message counts only if it echoes a reading of its receiver's clock that is at most this old.

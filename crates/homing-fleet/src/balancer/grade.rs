@@ -6,7 +6,7 @@ use std::num::NonZeroU16;
 use homing_quic::Time;
 
 use super::Balancer;
-use crate::timing::{CATCH_UP, UNHEARD};
+use crate::timing::{CATCH_UP, NO_BACKEND, UNHEARD};
 use crate::{Event, State};
 
 impl Balancer {
@@ -41,7 +41,8 @@ impl Balancer {
     }
 
     pub(super) fn reaches_a_backend(&self, now: Time) -> bool {
-        self.reached_a_backend.is_some_and(|at| now - at < UNHEARD)
+        self.reached_a_backend
+            .is_some_and(|at| now - at < NO_BACKEND)
     }
 
     /// Runs every tick.
@@ -53,7 +54,8 @@ impl Balancer {
                 self.node.emit(Event::QuorumTooLow(heard));
             }
         }
-        let hears_a_node = !self.peers.heard.is_empty() || self.reaches_a_backend(now);
+        let hears_a_node = !self.peers.heard.is_empty()
+            || self.reached_a_backend.is_some_and(|at| now - at < UNHEARD);
         self.counting_since =
             (self.has_quorum() && hears_a_node).then(|| self.counting_since.unwrap_or(now));
     }

@@ -237,7 +237,12 @@ impl FaultLog {
             };
             let (apart, mut outside): (Vec<_>, Vec<_>) =
                 self.nodes().partition(|&it| has(it, &[Fault::Apart]));
-            outside.retain(|&it| !has(it, &[Fault::Stopping, Fault::Dead]));
+            outside.retain(|&it| {
+                !has(
+                    it,
+                    &[Fault::Stopping, Fault::Dead, Fault::Paused, Fault::Cut],
+                )
+            });
             let has_a_balancer = outside.iter().any(|it| matches!(it, Node::Balancer(_)));
             let balancers = apart
                 .iter()
