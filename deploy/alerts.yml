@@ -102,10 +102,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} gets tunnel packets that it cannot authenticate"}
 
-      - alert: HomingRetiredSecret
-        expr: rate(homing_dropped_packets_total{reason="retired_secret"}[5m]) > 0
+      - alert: HomingNoQuorum
+        expr: homing_quorum == 0 or homing_balancers_heard < homing_quorum
+        for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} hears from a node that holds only a retired fleet secret"}
+        annotations: {summary: "{{ $labels.instance }} hears no quorum, so stock clients of a silent backend get no reset"}
+
+      - alert: HomingQuorumTooLow
+        expr: homing_balancers_heard >= 2 * (homing_quorum > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} hears twice fleet.quorum balancers"}
 
       - alert: HomingEpochBehind
         expr: homing_key_epoch < scalar(max(homing_key_epoch))
