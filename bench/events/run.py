@@ -11,10 +11,12 @@ with no stream in order.
 import argparse
 import json
 import os
+import resource
 import socket
 import threading
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from rig import config, nats
 from rig.case import expect, need, until
@@ -34,6 +36,13 @@ VALUES (('driver-' || :driver)::bytea, :delivery::text::bytea, sha256(''), 25000
 RELAYING = "publishing photos' events"
 
 
+class Heard(NamedTuple):
+    seq: int
+    committed: float
+    wait: float
+    is_hot: bool
+
+
 class Subscriber:
     """It only notes when bytes come, so that its own work adds no delay."""
 
@@ -49,14 +58,20 @@ class Subscriber:
             if b"PING\r\n" in chunk:
                 self.link.sendall(b"PONG\r\n")
 
-    def events(self) -> list[tuple[int, float, float]]:
-        """Each one's number, when it was committed and when it came."""
+    def events(self) -> list[Heard]:
         events, rest = [], b""
         for came, chunk in self.chunks[:]:
             *lines, rest = (rest + chunk).split(b"\r\n")
-            bodies = (json.loads(it) for it in lines if it.startswith(b"{"))
-            events += [(it["seq"], it["time_ms"] / 1000, came) for it in bodies]
+            for body in (json.loads(it) for it in lines if it.startswith(b"{")):
+                at, is_hot = body["time_ms"] / 1000, int(body["driver"][7:]) <= 8
+                events.append(Heard(body["seq"], at, came - at, is_hot))
         return events
+
+
+def percentiles(events: list[Heard]) -> str:
+    waits = sorted(it.wait for it in events)
+    p50, p99 = (1000 * waits[int(len(waits) * it)] for it in (0.5, 0.99))
+    return f"p50 {p50:.0f} ms, p99 {p99:.0f} ms"
 
 
 def cpu_seconds(node: Node) -> float:
@@ -70,13 +85,22 @@ def start_backends(fleet: Fleet, count: int) -> list[Node]:
         tunnel = f"127.0.1.{n % 200 + 1}:{5000 + n // 200}"
         nodes.append(Node(fleet.home, f"backend{n}", tunnel, HOMING, "backend"))
         nodes[-1].start()
-    for node in nodes:
-        need(until(lambda: "connected to NATS" in node.process.log(), 60), "no NATS")  # noqa: B023
+    is_joined = until(
+        lambda: all("connected to NATS" in it.process.log() for it in nodes), 60
+    )
+    need(is_joined, "a backend has no NATS")
     return nodes
 
 
 def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
-    ledger, servers = Ledger(standby=True), nats.cluster(jetstream=has_stream)
+    ledger, servers = (
+        Ledger(standby=True),
+        [nats.Nats(n, "", has_stream) for n in range(3)],
+    )
+    for broker in servers:
+        # As deploy/nats.conf advises for a busy server.
+        broker.argv[1:2] = "GOMAXPROCS=4", "GOGC=2000", "GOMEMLIMIT=1GiB"
+    nats.join(*servers)
     for name, value in (
         ("max_connections", 600),
         ("shared_buffers", "2GB"),
@@ -108,7 +132,7 @@ def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
         until(lambda: any(RELAYING in it.process.log() for it in nodes), 60), "no relay"
     )
     Path("commit.sql").write_text(COMMIT)
-    pace = "-n", "-f", "commit.sql", "-c", 64, "-j", 4, "-R", rate, "-T", seconds
+    pace = "-n", "-f", "commit.sql", "-c", 128, "-j", 4, "-R", rate, "-T", seconds
     load = threading.Thread(target=run, args=(program("pgbench"), *pace, ledger.url()))
     first, began = relay(), time.time()
     used = cpu_seconds(first)
@@ -122,21 +146,22 @@ def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
     expect(until(lambda: ledger.sql(unpublished) == "0", 120), "events still wait")
     total = int(ledger.sql("SELECT numbered FROM homing.relay"))
     until(lambda: len({it[0] for it in subscriber.events()}) == total, 10)
-    events, firsts = subscriber.events(), dict[int, tuple[float, float]]()
-    for seq, committed, came in events:
-        firsts.setdefault(seq, (committed, came - committed))
+    events, firsts = subscriber.events(), dict[int, Heard]()
+    for event in events:
+        firsts.setdefault(event.seq, event)
     expect(sorted(firsts) == [*range(1, total + 1)], f"{len(firsts)} of {total} came")
     if has_stream:
         kept = servers[0].api("STREAM.INFO.E")["state"]["messages"]
         expect(kept == total, f"the stream has {kept} of {total}")
     else:
         expect([*firsts] == sorted(firsts), "events are out of order")
-    steady = sorted(wait for at, wait in firsts.values() if began + 2 < at < killed - 1)
-    p50, p99 = (1000 * steady[int(len(steady) * it)] for it in (0.5, 0.99))
+    steady = [it for it in firsts.values() if began + 2 < it.committed < killed - 1]
+    longest = max(it.wait for it in firsts.values() if not it.is_hot)
     print(
-        f"{backends} backends, {'a stream' if has_stream else 'no stream'}: {total / seconds:.0f} events/s,",
-        f"p50 {p50:.0f} ms, p99 {p99:.0f} ms, the relay's backend {cores:.2f} cores;",
-        f"its death: {max(it[1] for it in firsts.values()):.1f} s, {len(events) - total} repeats",
+        f"{backends} backends, {'a stream' if has_stream else 'no stream'}: {total / seconds:.0f} events/s;",
+        f"{percentiles([it for it in steady if not it.is_hot])};",
+        f"the eight drivers {percentiles([it for it in steady if it.is_hot])};",
+        f"the relay's backend {cores:.2f} cores; its death {longest:.1f} s and {len(events) - total} repeats",
     )
 
 
@@ -146,4 +171,6 @@ parser.add_argument("--rate", type=int, default=8300)
 parser.add_argument("--seconds", type=int, default=30)
 parser.add_argument("--stream", action="store_true", help="of three replicas")
 options = parser.parse_args()
+most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 measure(options.backends, options.rate, options.seconds, options.stream)
