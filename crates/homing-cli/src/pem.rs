@@ -173,6 +173,26 @@ pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) 
     Ok(())
 }
 
+/// Whom a client's certificate names, as its subject's common name or an alternative one, and when
+/// it became valid, in Unix time.
+pub fn holder(certificate: &CertificateDer<'_>) -> Result<(Vec<String>, i64)> {
+    let leaf = parse(certificate)?;
+    let common = leaf.subject().iter_common_name().map(|name| {
+        let value = name.attr_value();
+        (value.as_any_str()).or_else(|_| value.clone().bmpstring().map(|it| it.string()))
+    });
+    let mut names: Vec<String> = common.collect::<Result<_, _>>()?;
+    let others = leaf.subject_alternative_name()?;
+    for other in others.iter().flat_map(|it| &it.value.general_names) {
+        if let GeneralName::DNSName(name) | GeneralName::RFC822Name(name) | GeneralName::URI(name) =
+            *other
+        {
+            names.push(name.into());
+        }
+    }
+    Ok((names, leaf.validity().not_before.timestamp()))
+}
+
 fn parse<'a>(der: &'a CertificateDer<'_>) -> Result<X509Certificate<'a>> {
     let parsed = x509_parser::parse_x509_certificate(der);
     Ok(parsed.context("not an X.509 certificate")?.1)

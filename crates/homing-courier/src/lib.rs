@@ -17,16 +17,15 @@ mod token;
 
 #[cfg(feature = "client")]
 pub use client::*;
-#[cfg(feature = "server")]
 pub use name::{InvalidName, Name};
 pub use protocol::{
-    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Refusal, UpdateAnswer,
-    UpdateError, UpdateId, UpdateOutcome,
+    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Refusal, UpdateError,
+    UpdateId, UpdateOutcome,
 };
 #[cfg(feature = "server")]
 pub use server::{
     Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
-    Visit,
+    Tunnel, Visit,
 };
 #[cfg(feature = "server")]
 pub use standing::Standing;

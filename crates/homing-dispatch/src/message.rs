@@ -116,14 +116,15 @@ impl Push {
     }
 
     /// What the phone knows it by, once it has a sequence. An update without an order is its own
-    /// sender, so the phone shows it once, and compares it with no other.
+    /// sender, so the phone shows it once, and compares it with no other. The sequence 0 makes it the
+    /// first that the phone forgets.
     pub fn id(&self) -> Option<UpdateId> {
         let sequence = self.sequence?;
-        let own = if self.is_ordered() { 0 } else { mix(sequence) };
-        Some(UpdateId {
-            sender: self.sender ^ own,
-            sequence,
-        })
+        let (sender, sequence) = match self.is_ordered() {
+            true => (self.sender, sequence),
+            false => (self.sender ^ mix(sequence), 0),
+        };
+        Some(UpdateId { sender, sequence })
     }
 
     /// About how much memory it holds.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use homing::Session;
+use homing_courier::Tunnel;
 use homing_gateway::{HTTP3_ALPN, HttpGateway, TCP_ALPN, TcpGateway};
 
 use super::courier::{CourierService, CourierSlot};
@@ -85,7 +86,7 @@ impl Applications {
                     tcp: Some(gateway), ..
                 },
             ) if may_forward() => {
-                tokio::spawn(gateway.clone().serve(session));
+                self.spawn_gateway(&session.clone(), gateway.clone().serve(session));
             }
             (
                 HTTP3_ALPN,
@@ -94,7 +95,7 @@ impl Applications {
                     ..
                 },
             ) => {
-                tokio::spawn(gateway.clone().serve(session));
+                self.spawn_gateway(&session.clone(), gateway.clone().serve(session));
             }
             (TCP_ALPN, Self { tcp: Some(_), .. }) => {
                 session.close(REFUSED, "forwarding needs a client certificate")
@@ -102,6 +103,24 @@ impl Applications {
             // A reload removed it during the handshake.
             _ => session.close(REFUSED, "this application is no longer served"),
         }
+    }
+
+    /// A session whose certificate names a driver is refused or closed if that driver is revoked.
+    fn spawn_gateway(&self, session: &Session, serve: impl Future<Output = ()> + Send + 'static) {
+        let (Some(service), Some(certificate)) = (&self.courier, session.client_certificate())
+        else {
+            return drop(tokio::spawn(serve));
+        };
+        let Ok((names, since_s)) = pem::holder(&certificate) else {
+            return session.close(REFUSED, UNREADABLE);
+        };
+        let tunnel = Tunnel {
+            session: session.clone(),
+            drivers: names.iter().filter_map(|name| name.parse().ok()).collect(),
+            since_s: since_s.try_into().unwrap_or(0),
+            close_code: REFUSED,
+        };
+        tokio::spawn(service.courier.guard(tunnel, serve));
     }
 }
 

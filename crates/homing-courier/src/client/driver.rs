@@ -240,8 +240,7 @@ impl Driver {
             if !self.updates.is_occupied()
                 && let Some((id, update)) = self.phone.next_update(&mut self.links)
             {
-                let update = update.to_vec();
-                (self.updates).offer((id, self.phone.next_update_chooser(), update));
+                self.updates.offer((id, update.to_vec()));
             }
             let now_us = self.now_us();
             let events = self.phone.advance(&mut self.links, now_us);

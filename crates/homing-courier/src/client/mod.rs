@@ -282,7 +282,6 @@ impl CourierClient {
                     true => phone.doubt_update(update.id),
                     false => phone.remember_update(update.id),
                 }
-                phone.mark_update(update.chooser);
             }
             let sender = folder.queue.clone().send_all(commands.clone());
             tasks.push(tokio::spawn(sender).abort_handle());

@@ -10,10 +10,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::UpdateId;
-use crate::protocol::{Chooser, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+use crate::protocol::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 
-/// A record is a `u64` that counts the updates from 1, an update's ID, padding, a byte for its
-/// [`Chooser`] or 0, and a last byte that is 1 while the update is being handed over.
+/// A record is a `u64` that counts the updates from 1, an update's ID, unused bytes, and a last
+/// byte that is 1 while the update is being handed over.
 /// Its size keeps it inside one sector, so a loss of power cannot tear it.
 const RECORD_BYTES: usize = 32;
 const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * RECORD_BYTES;
@@ -24,7 +24,6 @@ type Record = [u8; RECORD_BYTES];
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Logged {
     pub id: UpdateId,
-    pub chooser: Option<Chooser>,
     /// The application may have got it, but never confirmed it.
     pub is_doubtful: bool,
 }
@@ -94,7 +93,7 @@ impl UpdateLog {
     }
 
     /// Says that the application is about to get this update, so that no later run shows it.
-    pub fn begin(&mut self, id: UpdateId, chooser: Option<Chooser>) {
+    pub fn begin(&mut self, id: UpdateId) {
         let offset = self.free.pop().unwrap_or(self.end);
         self.end = self.end.max(offset + RECORD_BYTES as u64);
         self.count = self.count.saturating_add(1);
@@ -102,7 +101,6 @@ impl UpdateLog {
         let mut record = [0; RECORD_BYTES];
         let fields = [&self.count.to_be_bytes()[..], &id.encode()].concat();
         record[..fields.len()].copy_from_slice(&fields);
-        record[RECORD_BYTES - 2] = chooser.map_or(0, |it| it as u8);
         self.handing_over = Some(HandOver {
             offset,
             record,
@@ -149,7 +147,6 @@ fn decode(record: &Record) -> Option<(u64, Logged)> {
     let count = u64::from_be_bytes(*count);
     let logged = Logged {
         id: UpdateId::decode(id).ok()?,
-        chooser: Chooser::decode(record[RECORD_BYTES - 2]),
         is_doubtful: record[RECORD_BYTES - 1] != 0,
     };
     (count > 0).then_some((count, logged))
@@ -170,19 +167,15 @@ mod tests {
             sender: 1,
             sequence: 2,
         };
-        log.begin(id, Some(Chooser::Sender));
+        log.begin(id);
         log.confirm();
         assert_eq!(UpdateLog::open(&path).unwrap().1, []);
         log.file = writable;
         log.close();
-        let (chooser, is_doubtful) = (Some(Chooser::Sender), false);
+        let is_doubtful = false;
         assert_eq!(
             UpdateLog::open(&path).unwrap().1,
-            [Logged {
-                id,
-                chooser,
-                is_doubtful
-            }]
+            [Logged { id, is_doubtful }]
         );
     }
 
@@ -201,7 +194,7 @@ mod tests {
             for run in ids.chunks(900) {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
-                    log.begin(id, Some(Chooser::Sender));
+                    log.begin(id);
                     log.confirm();
                     unbroken.remember(id);
                 }

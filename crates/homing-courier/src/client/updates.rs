@@ -10,10 +10,9 @@ use super::folder::Folder;
 use super::gate::Gate;
 use super::update_log::UpdateLog;
 use crate::UpdateId;
-use crate::protocol::Chooser;
 
-/// An update's ID, who chose its sequence, and its bytes.
-type Offer = (Option<UpdateId>, Option<Chooser>, Vec<u8>);
+/// An update's ID and its bytes.
+type Offer = (Option<UpdateId>, Vec<u8>);
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
@@ -124,8 +123,8 @@ impl Updates {
         Some(())
     }
 
-    fn record(&mut self, (id, chooser, update): Offer) -> Option<()> {
-        self.log(|log| id.into_iter().for_each(|id| log.begin(id, chooser)))?;
+    fn record(&mut self, (id, update): Offer) -> Option<()> {
+        self.log(|log| id.into_iter().for_each(|id| log.begin(id)))?;
         self.next = Some(Next {
             update,
             ..Next::default()

@@ -19,8 +19,7 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{
-    Chooser, Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, UpdateAnswer,
-    UpdateId,
+    Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, UpdateId, UpdateOutcome,
 };
 use crate::token::KeyId;
 use crate::{Name, TokenError, TokenKey, token};
@@ -122,7 +121,7 @@ pub enum Report {
     /// Offer it to [`BackendSession::take_ping`] before passing it on.
     Ping(Arc<[u8]>, Option<Mark>),
     /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
-    Answer(UpdateAnswer),
+    Answer(UpdateOutcome),
     /// A delivery's photo, of this size, is durable.
     Photo(Name, u64),
 }
@@ -337,17 +336,6 @@ impl BackendSession {
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
-        self.send_marked_update(session, (id, None), update, now_us)
-    }
-
-    /// Like [`Self::send_update`], but it also tells the phone who chose the sequence.
-    pub fn send_marked_update(
-        &mut self,
-        session: &mut Connection,
-        (id, chooser): (UpdateId, Option<Chooser>),
-        update: &[u8],
-        now_us: u64,
-    ) -> Result<bool, UpdateError> {
         if update.len() > MAX_MESSAGE_BYTES {
             return Err(UpdateError::TooLarge);
         }
@@ -365,8 +353,7 @@ impl BackendSession {
         self.answer_pings(true);
         let answers = self.origin.is_some();
         if answers {
-            let body = [&id.encode(), chooser.map(|it| it as u8).as_slice()].concat();
-            self.outbox.push_message(kind::UPDATE_ID, &body);
+            self.outbox.push_message(kind::UPDATE_ID, &id.encode());
         }
         self.outbox.push_message(kind::UPDATE, update);
         let end = (!answers).then_some(self.outbox.end());
@@ -436,6 +423,13 @@ impl BackendSession {
     fn tell(&mut self, (below, outcome): (u64, PingOutcome)) {
         let body = [below.to_be_bytes().as_slice(), &[outcome as u8]].concat();
         self.outbox.push_message(kind::PINGS_SETTLED, &body);
+    }
+
+    /// The oldest photo that has no outcome yet, though its header may not have come. A later one must
+    /// not get its receipt first.
+    pub fn oldest_photo(&self) -> Option<StreamId> {
+        let oldest = self.uploads.iter().find(|upload| !upload.has_outcome());
+        oldest.map(|upload| upload.stream)
     }
 
     /// Sends the receipt of a photo that is durable, or refuses one, whole or not.
@@ -540,7 +534,7 @@ impl BackendSession {
                 self.reports.push(Report::Ping(piece.bytes.into(), mark));
             }
             (kind::UPDATE_ANSWER, ..) => {
-                let answer = UpdateAnswer::decode(piece.bytes)?;
+                let answer = UpdateOutcome::decode(piece.bytes)?;
                 if !self.unanswered.answered() {
                     return Err(Fault::Malformed);
                 }

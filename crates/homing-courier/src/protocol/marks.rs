@@ -64,32 +64,6 @@ pub enum UpdateOutcome {
     Unknown = 2,
 }
 
-/// A phone's word on an update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UpdateAnswer {
-    pub outcome: UpdateOutcome,
-    /// The sender's highest sequence that the phone has read, if that kept it from showing this
-    /// update and a backend may pick one above it. A phone of release 0.2 does not say.
-    pub highest: Option<u64>,
-}
-
-/// Who chose an update's sequence. A backend of release 0.2 does not say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Chooser {
-    /// A backend picked it, since the sender gave none.
-    Backend = 1,
-    /// The sender gave it. In a retry, it may be one that a backend once picked.
-    Sender = 2,
-}
-
-impl Chooser {
-    pub(crate) fn decode(byte: u8) -> Option<Self> {
-        [Self::Backend, Self::Sender]
-            .into_iter()
-            .find(|&it| it as u8 == byte)
-    }
-}
-
 impl Origin {
     pub(super) const BYTES: usize = 12;
 
@@ -123,26 +97,12 @@ impl UpdateId {
     }
 }
 
-impl UpdateAnswer {
-    pub(super) fn encode(self) -> Vec<u8> {
-        let highest = self.highest.into_iter().flat_map(u64::to_be_bytes);
-        [self.outcome as u8].into_iter().chain(highest).collect()
-    }
-
+impl UpdateOutcome {
     pub(super) fn decode(mut body: &[u8]) -> Result<Self, Fault> {
-        let outcome = match body.try_get_u8()? {
-            0 => UpdateOutcome::Read,
-            1 => UpdateOutcome::Overtaken,
-            _ => UpdateOutcome::Unknown,
-        };
-        let highest = body.try_get_u64().ok();
-        Ok(Self { outcome, highest })
-    }
-}
-
-impl From<UpdateOutcome> for UpdateAnswer {
-    fn from(outcome: UpdateOutcome) -> Self {
-        let highest = None;
-        Self { outcome, highest }
+        Ok(match body.try_get_u8()? {
+            0 => Self::Read,
+            1 => Self::Overtaken,
+            _ => Self::Unknown,
+        })
     }
 }

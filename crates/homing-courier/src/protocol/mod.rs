@@ -20,7 +20,7 @@ mod wire;
 
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
-pub use marks::{Chooser, Mark, Origin, PingOutcome, UpdateAnswer, UpdateId, UpdateOutcome};
+pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
     End, Memory, Persistence, Phone, PhoneEvent, Photo, PingBacklog, REMEMBERED_SENDERS,

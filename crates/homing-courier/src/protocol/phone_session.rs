@@ -8,9 +8,7 @@ use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
 use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
 };
-use super::{
-    Chooser, Fault, LoadPlan, Origin, Owner, PingOutcome, Refusal, UpdateAnswer, UpdateId,
-};
+use super::{Fault, LoadPlan, Origin, Owner, PingOutcome, Refusal, UpdateId, UpdateOutcome};
 use crate::{Name, token};
 
 /// The bytes of a ping or a photo.
@@ -43,8 +41,6 @@ pub enum Event {
     Welcomed(Option<Owner>),
     /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order.
     Update(Option<UpdateId>, Vec<u8>),
-    /// Who chose the sequence of the update just given.
-    ChosenBy(Chooser),
     /// This became of the pings below this number, that have had no outcome yet.
     PingsSettled(u64, PingOutcome),
     /// The backend wants again every ping that has no outcome.
@@ -90,7 +86,6 @@ pub struct PhoneSession {
     next_ping: u64,
     /// The ID of the update that comes next.
     update_id: Option<UpdateId>,
-    chooser: Option<Chooser>,
     probes: Probes,
     photos: Vec<Photo>,
 }
@@ -134,7 +129,6 @@ impl PhoneSession {
             stamp_us: 0,
             next_ping: 0,
             update_id: None,
-            chooser: None,
             probes: Probes {
                 outbox: Outbox::default(),
                 to_send: pattern(Flow::Probe),
@@ -160,12 +154,8 @@ impl PhoneSession {
     }
 
     /// Returns the offset at which the answer ends, for comparing with [`Self::acknowledged`].
-    pub fn answer_update(
-        &mut self,
-        session: &mut Connection,
-        answer: impl Into<UpdateAnswer>,
-    ) -> u64 {
-        self.send_message(session, kind::UPDATE_ANSWER, &answer.into().encode());
+    pub fn answer_update(&mut self, session: &mut Connection, outcome: UpdateOutcome) -> u64 {
+        self.send_message(session, kind::UPDATE_ANSWER, &[outcome as u8]);
         self.control.end()
     }
 
@@ -353,19 +343,8 @@ impl PhoneSession {
                 match kind {
                     kind::WELCOME if bytes.is_empty() => emit(Event::Welcomed(None)),
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
-                    kind::UPDATE_ID => {
-                        self.update_id = Some(UpdateId::decode(bytes)?);
-                        self.chooser = bytes
-                            .get(UpdateId::BYTES)
-                            .copied()
-                            .and_then(Chooser::decode);
-                    }
-                    kind::UPDATE => {
-                        emit(Event::Update(self.update_id.take(), bytes.to_vec()));
-                        if let Some(chooser) = self.chooser.take() {
-                            emit(Event::ChosenBy(chooser));
-                        }
-                    }
+                    kind::UPDATE_ID => self.update_id = Some(UpdateId::decode(bytes)?),
+                    kind::UPDATE => emit(Event::Update(self.update_id.take(), bytes.to_vec())),
                     kind::PINGS_SETTLED => {
                         let below = bytes.try_get_u64()?;
                         emit(Event::PingsSettled(below, PingOutcome::decode(bytes)))

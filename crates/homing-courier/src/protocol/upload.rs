@@ -58,6 +58,10 @@ impl Upload {
         matches!(self.stage, Stage::Done)
     }
 
+    pub fn has_outcome(&self) -> bool {
+        matches!(self.stage, Stage::Confirming(_) | Stage::Done)
+    }
+
     pub fn receive(&mut self, session: &mut Connection, desk: &mut impl Desk, sender: &Sender<'_>) {
         if let Err(refusal) = self
             .read_header(session, desk, sender)

@@ -13,7 +13,7 @@ use crate::{Fault, Name, Refusal};
 pub(super) struct Clerk {
     shared: Arc<Shared>,
     session: ConnectionId,
-    token_expiry_s: u64,
+    pub token_expiry_s: u64,
     photos: Vec<Photo>,
     pub met_revocation: bool,
 }
@@ -40,9 +40,13 @@ impl Clerk {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
-        // A session's photos are committed in the order of their streams.
-        let first = self.photos.iter().map(|photo| photo.stream).min();
+    /// A session's photos are committed in the order of their streams, and `oldest` says whose turn it is.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context<'_>,
+        oldest: impl FnOnce() -> Option<StreamId>,
+    ) -> Poll<(StreamId, Progress)> {
+        let first = self.photos.first().and_then(|_| oldest());
         for Photo { stream, upload } in &mut self.photos {
             upload.allow_commit(Some(*stream) == first);
             let (stream, Poll::Ready(progress)) = (*stream, upload.poll(cx)) else {

@@ -13,8 +13,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::{Courier, Departure};
-use crate::protocol::{BackendSession, Chooser};
-use crate::{Fault, UpdateAnswer, UpdateError, UpdateId, UpdateOutcome};
+use crate::protocol::BackendSession;
+use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
 
 pub(super) struct Line {
     pub session: Session,
@@ -27,7 +27,7 @@ pub(super) struct Line {
 pub(super) struct State {
     pub protocol: BackendSession,
     /// Those who wait for the phone's answers, in the order of their updates.
-    waiting: ThinVec<oneshot::Sender<UpdateAnswer>>,
+    waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
     /// When the first update went that the phone has not been heard since, and the bytes heard by then.
     unheard: Option<Box<(u64, u64)>>,
     /// Why this end closed the session.
@@ -40,7 +40,7 @@ pub(super) struct State {
 #[derive(Debug)]
 pub struct PendingUpdate {
     id: UpdateId,
-    outcome: oneshot::Receiver<UpdateAnswer>,
+    outcome: oneshot::Receiver<UpdateOutcome>,
 }
 
 impl PendingUpdate {
@@ -51,7 +51,7 @@ impl PendingUpdate {
 
     /// The phone's own word, or `None` if the session ends without it. The phone may then still
     /// show the update.
-    pub async fn answer(self) -> Option<UpdateAnswer> {
+    pub async fn answer(self) -> Option<UpdateOutcome> {
         self.outcome.await.ok()
     }
 }
@@ -67,7 +67,7 @@ impl Future for PendingUpdate {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<UpdateOutcome> {
         let outcome = Pin::new(&mut self.outcome).poll(cx);
-        outcome.map(|answer| answer.map_or(UpdateOutcome::Unknown, |it| it.outcome))
+        outcome.map(|answer| answer.unwrap_or(UpdateOutcome::Unknown))
     }
 }
 
@@ -110,17 +110,13 @@ impl Line {
     pub fn send_update(
         &self,
         id: impl FnOnce() -> UpdateId,
-        chooser: Option<Chooser>,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
         let (id, now_us) = (id(), self.clock.now_us());
         let heard = self.bytes_heard();
-        let answers = (self.session).with_connection(|session| {
-            state
-                .protocol
-                .send_marked_update(session, (id, chooser), update, now_us)
-        })?;
+        let answers = (self.session)
+            .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
         if state.unheard.as_ref().is_none_or(|it| it.1 != heard) {
             state.unheard = Some(Box::new((now_us, heard)));
         }
@@ -141,7 +137,7 @@ impl Line {
         (self.session).with_connection(|session| session.stats().bytes_received)
     }
 
-    pub fn answer(&self, answer: UpdateAnswer) {
+    pub fn answer(&self, answer: UpdateOutcome) {
         let State {
             waiting, unheard, ..
         } = &mut *self.state.lock();

@@ -6,6 +6,7 @@ mod line;
 mod pings;
 mod roster;
 mod task;
+mod tunnels;
 mod vetting;
 
 use std::sync::Arc;
@@ -26,8 +27,8 @@ use self::pings::Outlet;
 pub use self::pings::{Ping, PingOwner, PingTicket};
 use self::roster::Roster;
 use self::task::SessionTask;
+pub use self::tunnels::Tunnel;
 use self::vetting::Vetting;
-use crate::protocol::Chooser;
 use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
@@ -136,7 +137,7 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.line(driver)?.send_update(id, None, update)
+        self.line(driver)?.send_update(id, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -146,23 +147,11 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, None, update)
-    }
-
-    /// Like [`Self::send_numbered_update`], but it says who chose the sequence. A phone gives
-    /// [its highest](crate::UpdateAnswer::highest) only for a sender that does not choose its own.
-    pub fn send_marked_update(
-        &self,
-        driver: &Name,
-        id: UpdateId,
-        chooser: Chooser,
-        update: &[u8],
-    ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, Some(chooser), update)
+        self.line(driver)?.send_update(|| id, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
-    /// sessions that rest on them. Returns how many it closed. A later call replaces this one.
+    /// sessions that rest on them, and the driver's [`Tunnel`]s. Returns how many it closed. A later call replaces this one.
     ///
     /// A token does not say when it was signed. To void all that exist and allow later ones, give
     /// the present time plus their lifetime.
@@ -170,10 +159,22 @@ impl Courier {
         let mut roster = self.0.roster.lock();
         roster.revoke(driver, until_s);
         let mut sessions = roster.sessions(driver).to_vec();
+        let tunnels = roster.tunnels.covered(driver, until_s);
         drop(roster);
+        tunnels.iter().for_each(|tunnel| tunnel.revoke());
         sessions.retain(|(_, line)| line.state.lock().protocol.expiry_s() <= until_s);
         sessions.iter().for_each(|(_, line)| line.revoke());
-        sessions.len()
+        sessions.len() + tunnels.len()
+    }
+
+    /// Runs `serve` for a session of another application, such as a gateway, unless a revocation
+    /// covers it. [`Self::revoke`] closes the session from then on.
+    pub fn guard<F: Future<Output = ()>>(
+        &self,
+        tunnel: Tunnel,
+        serve: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        tunnel.guard(self.0.clone(), serve)
     }
 
     /// Says until when every revocation is sure to have been passed to [`Self::revoke`]. From then

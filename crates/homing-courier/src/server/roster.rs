@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use super::Visit;
 use super::line::Line;
+use super::tunnels::Tunnels;
 use crate::Name;
 
 #[derive(Default)]
 pub(super) struct Roster {
     /// Each driver's sessions. The newest is last.
     present: HashMap<Name, Vec<(Visit, Arc<Line>)>>,
+    pub tunnels: Tunnels,
     /// A driver's tokens are refused if they expire at or before this Unix time.
     revoked: HashMap<Name, u64>,
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use homing::Session;
 use homing::quic::Event;
+use homing::{Session, StreamId};
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
@@ -98,7 +98,7 @@ impl SessionTask {
                     }
                     _ => self.handle(event)?,
                 }
-            } else if let Poll::Ready((stream, progress)) = self.clerk.poll(cx) {
+            } else if let Poll::Ready((stream, progress)) = self.poll_photos(cx) {
                 match progress {
                     Progress::Room => self.handle(Event::Readable(stream))?,
                     Progress::Done(outcome) => {
@@ -116,6 +116,10 @@ impl SessionTask {
         }
     }
 
+    fn poll_photos(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
+        (self.clerk).poll(cx, || self.line.state.lock().protocol.oldest_photo())
+    }
+
     fn handle(&mut self, mut event: Event) -> Result<(), Fault> {
         while let Some(next) = self.handle_part(event)? {
             event = next;
@@ -127,6 +131,7 @@ impl SessionTask {
         let config = self.shared.config.load();
         let (outcome, reports) = self.line.act(|protocol, session, now_us| {
             let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
+            self.clerk.token_expiry_s = protocol.expiry_s();
             (outcome, protocol.take_reports())
         });
         if self.clerk.met_revocation {

@@ -221,13 +221,20 @@ fn receipts_come_in_the_order_of_their_photos_through_loss_and_a_drain() {
         let mut world = connected(seed);
         world.loss_percent = 15;
         (0..40).for_each(|delivery| world.send_photo(delivery, 20, Persistence::Brief));
-        world.backends[0].store_hangs = true;
         world.run(seed * 100);
+        world.backends[0].store_hangs = true;
         world.drain(0, Duration::from_secs(30));
         world.run(3000);
         world.backends[0].store_hangs = false;
         world.send_photo(40, 20, Persistence::Brief);
         world.run(60_000);
+        let mut stored = BTreeSet::new();
+        let commits = world
+            .seen
+            .commits
+            .iter()
+            .map(|it| it.as_str().parse::<u64>().unwrap());
+        assert!(commits.filter(|&it| stored.insert(it)).eq(0..41));
         let tickets = Vec::from_iter(world.outcomes().iter().map(|it| it.0));
         assert!(
             tickets.iter().copied().eq(0..41),

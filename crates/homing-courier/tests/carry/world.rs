@@ -57,6 +57,7 @@ pub struct Seen {
     /// What any backend has said of each ping.
     pub ping_outcomes: Vec<(u64, PingOutcome)>,
     pub stored: BTreeMap<Name, Vec<u8>>,
+    pub commits: Vec<Name>,
     pub faults: Vec<Fault>,
     /// How many the phone has sent.
     pub datagrams: u64,
@@ -391,10 +392,19 @@ impl Backend {
             connection.close(now, fault.code(), "");
             seen.faults.push(fault);
         }
-        for stream in served.photos.whole.extract_if(.., |_| !self.store_hangs) {
+        while let Some(stream) = served.protocol.oldest_photo()
+            && !self.store_hangs
+            && served
+                .photos
+                .whole
+                .extract_if(.., |it| *it == stream)
+                .count()
+                > 0
+        {
             let (delivery, photo) = served.photos.partial.remove(&stream).unwrap();
             let fails = self.store_fails || self.unstorable.contains(&delivery);
-            let outcome = (!fails).then(|| _ = seen.stored.insert(delivery, photo));
+            let outcome = (!fails).then(|| _ = seen.stored.insert(delivery.clone(), photo));
+            seen.commits.extend(outcome.map(|()| delivery));
             (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
         }
         let now_us = now.as_micros();
@@ -412,7 +422,7 @@ impl Backend {
                 }
                 Report::Answer(answer) => {
                     let id = served.unanswered.pop_front().unwrap();
-                    seen.outcomes.push((id, answer.outcome));
+                    seen.outcomes.push((id, answer));
                 }
                 Report::Photo(..) => {}
             }

@@ -465,3 +465,36 @@ async fn a_folder_of_the_last_release_opens_whole() {
         assert_eq!(fs::read_dir(layout.join("photos")).unwrap().count(), 0);
     }
 }
+
+/// Later releases add checksums, the phone's number, and two bytes at the end of each record.
+#[tokio::test]
+async fn a_folder_with_checksums_and_marked_records_opens_whole() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let layout = folder.path().join("v1");
+    fs::create_dir_all(layout.join("photos")).unwrap();
+    let records = [[1_u64, 0, 5, 0x0100], [2, 0, 6, 0x0201]].concat();
+    let records = Vec::from_iter(records.into_iter().flat_map(u64::to_be_bytes));
+    for (name, bytes) in [
+        ("driver", &b"ann"[..]),
+        ("phone", &[0, 0, 0, 9]),
+        ("updates", &records),
+        ("photos/0-31-e3b0c44298fc1c14.0", b""),
+        ("photos/1-32-a7937b64b8caa58f", b"first"),
+    ] {
+        fs::write(layout.join(name), bytes).unwrap();
+    }
+
+    let (courier, _updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+    for delivery in [1, 2] {
+        let outcome = soon(courier.next_outcome()).await;
+        assert_eq!(outcome, Ok((delivery.into(), Ok(()))));
+    }
+    assert_eq!(depot.stored(2).unwrap(), b"first");
+    let origin = depot.courier.visit(&driver()).unwrap().origin;
+    assert_eq!(origin.unwrap().instance >> 32, 9);
+    for (sequence, outcome) in [(5, UpdateOutcome::Read), (6, UpdateOutcome::Unknown)] {
+        let retry = (depot.courier).send_numbered_update(&driver(), id(sequence), b"route");
+        assert_eq!(soon(retry.unwrap()).await, outcome);
+    }
+}

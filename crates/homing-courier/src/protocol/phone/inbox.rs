@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::Sessions;
 use super::link::Link;
 use super::memory::Memory;
-use crate::protocol::{Chooser, UpdateAnswer, UpdateId, UpdateOutcome};
+use crate::protocol::{UpdateId, UpdateOutcome};
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
@@ -31,7 +31,6 @@ struct Update {
     session: Option<u32>,
     /// A backend that gives no ID wants no answer.
     id: Option<UpdateId>,
-    chooser: Option<Chooser>,
     bytes: Vec<u8>,
 }
 
@@ -40,20 +39,8 @@ impl Inbox {
         self.unread.push_back(Update {
             session: Some(session),
             id,
-            chooser: None,
             bytes,
         });
-    }
-
-    /// Notes who chose the sequence of the update that came last.
-    pub fn mark(&mut self, chooser: Chooser) {
-        if let Some(last) = self.unread.back_mut() {
-            last.chooser = Some(chooser);
-        }
-    }
-
-    pub fn next_chooser(&self) -> Option<Chooser> {
-        self.unread.front()?.chooser
     }
 
     pub fn is_full(&self, session: u32) -> bool {
@@ -95,24 +82,21 @@ impl Inbox {
 
     pub fn finish(&mut self, sessions: &mut impl Sessions, links: &mut [Link], was_read: bool) {
         if !was_read {
-            return self.answer(sessions, links, UpdateOutcome::Unknown.into());
+            return self.answer(sessions, links, UpdateOutcome::Unknown);
         }
         if let Some(id) = self.unread.front().and_then(|update| update.id) {
             self.read.remember(id);
-            self.read.mark(self.next_chooser());
         }
-        self.answer(sessions, links, UpdateOutcome::Read.into());
+        self.answer(sessions, links, UpdateOutcome::Read);
     }
 
-    fn recall(&self, id: UpdateId) -> Option<UpdateAnswer> {
+    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
         let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
-        let outcome = doubt.or_else(|| self.read.recall(id))?;
-        let highest = (self.read.highest_to_pass(id)).filter(|_| outcome != UpdateOutcome::Read);
-        Some(UpdateAnswer { outcome, highest })
+        doubt.or_else(|| self.read.recall(id))
     }
 
     /// Removes the first update, and tells its backend.
-    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], answer: UpdateAnswer) {
+    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], answer: UpdateOutcome) {
         if let Some(update) = self.unread.pop_front()
             && update.id.is_some()
             && let Some(link) = (links.iter_mut()).find(|it| Some(it.session) == update.session)

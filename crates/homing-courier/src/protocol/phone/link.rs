@@ -4,7 +4,7 @@ use homing::quic::Connection;
 
 use super::Sessions;
 use crate::Name;
-use crate::protocol::{PhoneSession, UpdateAnswer};
+use crate::protocol::{PhoneSession, UpdateOutcome};
 
 /// Without a balancer's doubt, the transport reports a silence only once it has lasted this long.
 const UNDOUBTED_SILENCE_US: u64 = 900_000;
@@ -55,7 +55,7 @@ impl Link {
         (self.session, number)
     }
 
-    pub fn answer_update(&mut self, sessions: &mut impl Sessions, answer: UpdateAnswer) {
+    pub fn answer_update(&mut self, sessions: &mut impl Sessions, answer: UpdateOutcome) {
         self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, answer));
     }
 

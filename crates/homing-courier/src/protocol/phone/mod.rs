@@ -18,8 +18,8 @@ pub use self::photos::{Persistence, Photo};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
 use super::{
-    CONTROL_STREAM, Chooser, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome,
-    Refusal, UpdateId,
+    CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome, Refusal,
+    UpdateId,
 };
 use crate::Name;
 
@@ -232,11 +232,6 @@ impl Phone {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
-    /// Who chose the next update's sequence. Keep this with its ID for later runs.
-    pub fn next_update_chooser(&self) -> Option<Chooser> {
-        self.inbox.as_deref()?.next_chooser()
-    }
-
     /// The application has read the next update, or has thrown it away.
     pub fn finish_update(&mut self, sessions: &mut impl Sessions, was_read: bool) {
         if let Some(inbox) = &mut self.inbox {
@@ -254,11 +249,6 @@ impl Phone {
     pub fn doubt_update(&mut self, id: UpdateId) {
         self.remember_update(id);
         self.inbox.get_or_insert_default().doubted.push(id);
-    }
-
-    /// Says who chose the sequence of the update that was last remembered or doubted.
-    pub fn mark_update(&mut self, chooser: Option<Chooser>) {
-        self.inbox.get_or_insert_default().read.mark(chooser);
     }
 
     /// Whether a probe waits for its echo, or a photo for its receipt.
@@ -303,7 +293,6 @@ impl Phone {
                 self.inbox.get_or_insert_default().push(session, id, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
-            Event::ChosenBy(chooser) => return self.inbox.get_or_insert_default().mark(chooser),
             Event::PingsWanted => return self.pings.repeat(session),
             Event::PingsSettled(below, outcome) => {
                 return self.pings.settle(below, outcome, &mut self.events);

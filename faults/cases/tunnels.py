@@ -1,0 +1,86 @@
+"""A gateway's sessions end with the driver whom their certificate names."""
+
+import asyncio
+import json
+import socket
+import time
+from pathlib import Path
+
+import nats
+from nats.aio.client import Client
+
+from rig import gateway
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.nats import Nats
+from rig.process import HOMING, Process, run
+
+
+def connect_as(fleet: Fleet, port: int, subject: str, *extensions: str) -> int:
+    """Starts `homing connect` at this port, with a certificate that lasts a year."""
+    certificate, key = Path(f"{port}.pem").absolute(), Path(f"{port}.key").absolute()
+    issuer = "-CA", fleet.ca, "-CAkey", fleet.home / "ca.key", "-days", "365"
+    new = "-newkey", "ed25519", "-noenc", "-keyout", key, "-out", certificate
+    added = (f"-addext={it}" for it in ("basicConstraints=CA:FALSE", *extensions))
+    run("openssl", "req", "-x509", "-subj", f"/CN={subject}", *new, *issuer, *added)
+    files = "--ca", fleet.ca, "--cert", certificate, "--key", key
+    place = "--name", "localhost", "--listen", f"127.0.0.1:{port}"
+    process = Process("connect", HOMING, "connect", PUBLIC, *place, *files)
+    need(process.line(60), "homing connect did not start")
+    return port
+
+
+def dial(port: int) -> socket.socket:
+    return socket.create_connection(("127.0.0.1", port), 30)
+
+
+def echoes(link: socket.socket) -> bool:
+    try:
+        link.sendall(b"x")
+        return link.recv(1) == b"x"
+    except ConnectionError:
+        return False
+
+
+async def revoke(dispatcher: Client, until_s: str) -> None:
+    body, headers = until_s.encode(), {"Homing-Sequence": str(time.time_ns() // 1000)}
+    for _ in range(60):
+        answer = await dispatcher.request(
+            "homing.revoke.ann", body, 30, headers=headers
+        )
+        if json.loads(answer.data)["result"] == "revoked":
+            return
+        await asyncio.sleep(0.5)
+    need(False, "the revocation is not confirmed")
+
+
+@case()
+def revoked_driver_keeps_a_tunnel(control: bool) -> None:
+    """Ann is revoked for good, and then for an hour, while tunnels are open. In the control they are all Bob's."""
+    Nats().start()
+    service = f'forward.to="{gateway.serve(gateway.Echo)}"'
+    settings = service, 'dispatch.nats="nats://127.0.0.1:4222"'
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING, settings)
+    name = "bob" if control else "ann"
+    anns = [
+        connect_as(fleet, 8001, name),
+        connect_as(fleet, 8002, "van-7", f"subjectAltName=DNS:{name}"),
+    ]
+    bobs = dial(connect_as(fleet, 8003, "bob"))
+
+    async def story() -> None:
+        dispatcher = await nats.connect("nats://127.0.0.1:4222")
+        for until_s in "", str(int(time.time()) + 3600):
+            is_admitted = until(lambda: all(echoes(dial(it)) for it in anns), 60)
+            expect(is_admitted, "a driver who is not revoked has no tunnel")
+            links = [dial(port) for port in anns]
+            need(all(map(echoes, [*links, bobs])), "there is no echo")
+            await revoke(dispatcher, until_s)
+            for link in links:
+                expect(echoes(link) == control, "a tunnel stays open after `revoked`")
+            for port in anns:
+                expect(echoes(dial(port)) == control, "a revoked driver opens a tunnel")
+            expect(echoes(bobs), "another driver's tunnel is closed")
+            await revoke(dispatcher, "0")
+
+    asyncio.run(story())
