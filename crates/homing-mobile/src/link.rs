@@ -97,7 +97,10 @@ impl Link {
     pub fn use_networks(&self, up: &[Reported], standby: bool) {
         let Ok(client) = self.client() else { return };
         let mut paths = self.paths.lock();
-        let mut gone = std::mem::take(&mut *paths);
+        let roles = |paths: &[(String, PathId)]| {
+            [0, usize::from(standby)].map(|place| Some(paths.get(place)?.1))
+        };
+        let (former, mut gone) = (roles(&paths), std::mem::take(&mut *paths));
         for network in up {
             paths.push(
                 match gone.iter().position(|(name, _)| *name == network.name) {
@@ -109,11 +112,12 @@ impl Link {
                 },
             );
         }
-        if let Some((_, best)) = paths.first() {
-            client.switch_to(*best);
-        }
-        if let Some((_, second)) = paths.get(1).filter(|_| standby) {
-            client.stand_by(*second);
+        // A report that changes no role must not undo a move that the client made by itself.
+        if let [Some(best), second] = roles(&paths)
+            && roles(&paths) != former
+        {
+            client.switch_to(best);
+            _ = (second.filter(|_| standby)).map(|path| client.stand_by(path));
         }
         gone.into_iter()
             .for_each(|(_, path)| client.path_lost(path));

@@ -11,25 +11,30 @@ use parking_lot::Mutex;
 
 use crate::HomingError;
 use crate::link::Link;
+use crate::runtime::RUNTIME;
+
+/// Past this, the oldest network that cannot be bound to is forgotten.
+const MOST_NETWORKS: usize = 16;
 
 /// The platform's way onto one network. Its methods must not call this library.
 #[uniffi::export(with_foreign)]
 pub trait NetworkAccess: Send + Sync {
     /// Ties a new UDP socket to the network. It must be quick, and must leave the descriptor open.
+    /// If it throws, the network is passed over until the next report or `Networks.wake`.
     fn bind(&self, descriptor: i32) -> Result<(), HomingError>;
     /// The IP addresses of `host` on the network, as text. It may block.
     fn resolve(&self, host: String) -> Result<Vec<String>, HomingError>;
 }
 
-/// The networks that are up. Every client that is given this uses the most preferred one.
+/// The networks that are up. Every client that is given this uses the system's choice among them, or
+/// else the most preferred. If it may use none of them, as under a VPN, it uses the default route.
 #[derive(uniffi::Object)]
-pub struct Networks {
-    standby: bool,
-    state: Mutex<State>,
-}
+pub struct Networks(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
+    standby: bool,
+    chosen: Option<String>,
     /// The most preferred is first. Among equals the oldest is, so that a newcomer causes no move.
     up: Vec<Reported>,
     links: Vec<Weak<Link>>,
@@ -40,12 +45,15 @@ pub(crate) struct Reported {
     pub name: String,
     preference: i32,
     access: Access,
+    all: Weak<Mutex<State>>,
 }
 
 #[derive(Clone)]
 enum Access {
     Platform(Arc<dyn NetworkAccess>),
-    Interface(Interface),
+    /// The one with the network's name, which may return under another index.
+    Interface,
+    DefaultRoute,
 }
 
 #[uniffi::export]
@@ -55,8 +63,11 @@ impl Networks {
     /// application reports it down.
     #[uniffi::constructor(default(standby = true))]
     pub fn new(standby: bool) -> Self {
-        let state = Mutex::default();
-        Self { standby, state }
+        let state = State {
+            standby,
+            ..State::default()
+        };
+        Self(Arc::new(state.into()))
     }
 
     /// A network is up. For a name that is up already, only the preference changes.
@@ -67,9 +78,15 @@ impl Networks {
     /// Like `up`, for the network behind an interface with a name such as `en0`.
     pub fn interface_up(&self, name: String, preference: i32) -> Result<(), HomingError> {
         let missing = |_| HomingError::invalid(format!("there is no interface named {name:?}"));
-        let interface = Interface::named(&name).map_err(missing)?;
-        self.report(name, preference, Access::Interface(interface));
+        Interface::named(&name).map_err(missing)?;
+        self.report(name, preference, Access::Interface);
         Ok(())
+    }
+
+    /// The system has made this network its default, so it comes first, whatever its preference.
+    /// It need not be up yet.
+    pub fn system_chose(&self, name: String) {
+        self.change(|state| state.chosen = Some(name));
     }
 
     /// A network is gone. With none left, sessions wait for up to three minutes.
@@ -79,7 +96,8 @@ impl Networks {
 
     /// The phone or the application has woken, so sessions may have expired or lost their sockets.
     pub fn wake(&self) {
-        let links = self.state.lock().links.clone();
+        self.change(|_| ());
+        let links = self.0.lock().links.clone();
         (links.iter().filter_map(Weak::upgrade)).for_each(|link| link.wake());
     }
 }
@@ -97,6 +115,7 @@ impl Networks {
                     name,
                     preference,
                     access,
+                    all: Arc::downgrade(&self.0),
                 }),
             }
             up.sort_by_key(|network| Reverse(network.preference));
@@ -104,34 +123,91 @@ impl Networks {
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
+        let mut state = self.0.lock();
         change(&mut state);
-        state.links.retain(|link| link.strong_count() > 0);
-        for link in state.links.iter().filter_map(Weak::upgrade) {
-            link.use_networks(&state.up, self.standby);
+        state.apply();
+    }
+}
+
+impl State {
+    fn apply(&mut self) {
+        self.links.retain(|link| link.strong_count() > 0);
+        if self.up.len() > MOST_NETWORKS
+            && let Some(oldest) = self.up.iter().position(|it| !it.may_be_used())
+        {
+            self.up.remove(oldest);
         }
+        let ranked = self.ranked();
+        for link in self.links.iter().filter_map(Weak::upgrade) {
+            link.use_networks(&ranked, self.standby);
+        }
+    }
+
+    /// The networks to use, best first. The system is asked only about those that would get a role.
+    fn ranked(&self) -> Vec<Reported> {
+        let mut up = self.up.clone();
+        up.sort_by_key(|network| Some(&network.name) != self.chosen.as_ref());
+        let (mut ranked, roles) = (Vec::new(), 1 + usize::from(self.standby));
+        for network in up {
+            if ranked.len() >= roles || network.may_be_used() {
+                ranked.push(network);
+            }
+        }
+        if ranked.is_empty() && !self.up.is_empty() {
+            ranked.push(Reported {
+                name: String::new(),
+                preference: 0,
+                access: Access::DefaultRoute,
+                all: Weak::new(),
+            });
+        }
+        ranked
+    }
+}
+
+impl Reported {
+    /// False if the network is gone unreported, or the system forbids it.
+    fn may_be_used(&self) -> bool {
+        match &self.access {
+            Access::Platform(access) => (DefaultRoute.socket(([0; 4], 0).into()))
+                .map_or(true, |socket| access.bind(socket.as_raw_fd()).is_ok()),
+            Access::Interface => Interface::named(&self.name).is_ok(),
+            Access::DefaultRoute => true,
+        }
+    }
+
+    /// This is called under a client's lock, so the ranking is left to the library's thread.
+    fn rank_again(&self) {
+        let all = self.all.clone();
+        RUNTIME.spawn(async move { all.upgrade().map(|all| all.lock().apply()) });
     }
 }
 
 impl Network for Reported {
     fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
         match &self.access {
-            Access::Interface(interface) => interface.socket(server),
             Access::Platform(access) => {
                 let socket = DefaultRoute.socket(server)?;
-                access.bind(socket.as_raw_fd()).map_err(io::Error::other)?;
+                let bound = access.bind(socket.as_raw_fd());
+                (bound.inspect_err(|_| self.rank_again())).map_err(io::Error::other)?;
                 Ok(socket)
             }
+            Access::Interface => {
+                let interface = Interface::named(&self.name).inspect_err(|_| self.rank_again());
+                interface?.socket(server)
+            }
+            Access::DefaultRoute => DefaultRoute.socket(server),
         }
     }
 
     fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
         match &self.access {
-            Access::Interface(interface) => interface.resolve(host),
             Access::Platform(access) => {
                 let found = access.resolve(host.into()).map_err(io::Error::other)?;
                 Ok(found.iter().filter_map(|ip| ip.parse().ok()).collect())
             }
+            Access::Interface => Interface::named(&self.name)?.resolve(host),
+            Access::DefaultRoute => DefaultRoute.resolve(host),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -86,8 +86,8 @@ impl TokenProvider for NoToken {
 async fn a_stream_follows_the_most_preferred_network() {
     let ((_server, settings), networks) = (start_server(), Arc::new(Networks::new(false)));
     let [wifi, cell] = [(); 2].map(|()| Arc::new(Loopback::default()));
-    networks.up("cell".into(), 1, cell.clone());
     networks.up("wifi".into(), 2, wifi.clone());
+    networks.up("cell".into(), 1, cell.clone());
     let client = StreamClient::new(settings, "test".into(), Some(networks.clone())).unwrap();
     let stream = client.open_stream().await.unwrap();
     assert_eq!(
@@ -99,11 +99,12 @@ async fn a_stream_follows_the_most_preferred_network() {
     let first = client.next_event().await;
     assert!(matches!(first, Ok(LinkEvent::Connected { network, .. }) if network == "wifi"));
 
-    let moves: [(&str, &dyn Fn()); 4] = [
+    let moves: [(&str, &dyn Fn()); 5] = [
         ("cell", &|| networks.up("cell".into(), 3, cell.clone())),
         ("wifi", &|| networks.down("cell".into())),
         ("cell", &|| networks.up("cell".into(), 3, cell.clone())),
         ("wifi", &|| networks.up("cell".into(), 1, cell.clone())),
+        ("cell", &|| networks.system_chose("cell".into())),
     ];
     for (network, report) in moves {
         report();
@@ -116,6 +117,43 @@ async fn a_stream_follows_the_most_preferred_network() {
     }
     stream.finish().await.unwrap();
     assert_eq!(stream.read().await, Ok(None));
+}
+
+/// A network that is gone, or that a VPN forbids, while this is true.
+struct Barred(AtomicBool);
+
+impl NetworkAccess for Barred {
+    fn bind(&self, _: i32) -> Result<(), HomingError> {
+        match self.0.load(Ordering::Relaxed) {
+            true => Err(HomingError::ShutDown),
+            false => Ok(()),
+        }
+    }
+
+    fn resolve(&self, _: String) -> Result<Vec<String>, HomingError> {
+        Ok(vec!["127.0.0.1".into()])
+    }
+}
+
+#[tokio::test]
+async fn networks_that_cannot_be_bound_to_are_passed_over_for_the_next_or_the_default_route() {
+    for (barred, expected) in [(2, "cell"), (3, "")] {
+        let ((_server, settings), networks) = (start_server(), Arc::new(Networks::new(true)));
+        let names = ["old wifi", "wifi", "cell"];
+        let access = names.map(|_| Arc::new(Barred(false.into())));
+        (0..3).for_each(|it| networks.up(names[it].into(), 1, access[it].clone()));
+        let client = StreamClient::new(settings, "test".into(), Some(networks.clone())).unwrap();
+        (access[..barred].iter()).for_each(|it| it.0.store(true, Ordering::Relaxed));
+        client.open_stream().await.unwrap();
+        let first = client.next_event().await;
+        assert!(matches!(first, Ok(LinkEvent::Connected { network, .. }) if network == expected));
+
+        access[1].0.store(false, Ordering::Relaxed);
+        networks.wake();
+        let network = "wifi".into();
+        let moved = LinkEvent::Moved { network };
+        while client.next_event().await.unwrap() != moved {}
+    }
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ mod waiters;
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 pub use client::network::Interface;
 #[cfg(feature = "client")]
+pub use client::network::resolve_through;
+#[cfg(feature = "client")]
 pub use client::{Client, ClientEvent, DefaultRoute, Destination, Network, PathId};
 pub use error::StreamError;
 /// Secrets, the backend range and a worker's settings, for [`FleetConfig`].

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use homing_mobile::{Courier, HomingError, NetworkAccess, Networks, Settings, TokenProvider};
@@ -21,6 +22,9 @@ impl TokenProvider for Login {
     }
 }
 
+/// A VPN is on that may not be bypassed.
+static HAS_VPN: AtomicBool = AtomicBool::new(false);
+
 /// An interface, with a resolver that takes 30 ms to give the same address for any name.
 struct Device {
     name: String,
@@ -29,6 +33,10 @@ struct Device {
 
 impl NetworkAccess for Device {
     fn bind(&self, descriptor: i32) -> Result<(), HomingError> {
+        if HAS_VPN.load(Ordering::Relaxed) {
+            let reason = "the VPN may not be bypassed".into();
+            return Err(HomingError::Callback { reason });
+        }
         // SAFETY: The caller keeps the socket open during this call.
         let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
         let bound = SockRef::from(&socket).bind_device(Some(self.name.as_bytes()));
@@ -61,6 +69,11 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                 networks.up(device.name.clone(), preference.parse()?, device.clone());
                 devices.insert(device.name.clone(), device);
             }
+            ["interface", name, preference] => {
+                networks.interface_up(name.into(), preference.parse()?)?
+            }
+            ["down", name] => networks.down(name.into()),
+            ["vpn"] => HAS_VPN.store(true, Ordering::Relaxed),
             ["resolve", name, answer] => *devices[name].answer.lock() = answer.into(),
             ["open"] => {
                 let (login, networks) = (Arc::new(Login(token.into())), Some(networks.clone()));

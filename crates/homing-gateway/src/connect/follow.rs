@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use homing::{Client, ClientEvent, DefaultRoute, Network, PathId};
@@ -123,13 +123,13 @@ impl Fallback {
 
 impl Uplink {
     fn to(servers: &[SocketAddr]) -> io::Result<Self> {
-        let routes = servers.iter().map(|server| HostRoute::to(server.ip()));
+        let routes = servers.iter().map(|server| HostRoute::to(*server));
         let routes: io::Result<_> = routes.filter_map(Result::transpose).collect();
         routes.map(Self)
     }
 
     fn route_for(&self, server: SocketAddr) -> Option<HostRoute> {
-        let newest = HostRoute::to(server.ip()).ok().flatten();
+        let newest = HostRoute::to(server).ok().flatten();
         let mut routes = self.0.iter().copied();
         let of_family = routes.find(|route| route.source.is_ipv6() == server.is_ipv6());
         newest.filter(|route| self.0.contains(route)).or(of_family)
@@ -151,5 +151,9 @@ impl Network for Uplink {
             Some(route) => route.socket(server),
             None => DefaultRoute.socket(server),
         }
+    }
+
+    fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        homing::resolve_through(self, host)
     }
 }

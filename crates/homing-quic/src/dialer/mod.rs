@@ -187,6 +187,9 @@ impl Dialer {
         if was_dialed || is_chosen {
             self.dial_afresh(now);
         }
+        if self.choice.standby == Some(path) {
+            self.give_turn(now, Some(path));
+        }
     }
 
     /// Says that no datagram has left by the path of this name, as when it has no route. Nobody has

@@ -102,7 +102,7 @@ impl Client {
     /// never skipped. It is returned once, even if it has ended or been followed by another.
     ///
     /// # Errors
-    /// If TLS fails or the server breaks the protocol, as soon as every path has been tried;
+    /// If TLS fails, or the server refuses the client or breaks the protocol, as soon as every path has been tried;
     /// otherwise the last failure, after the handshake timeout. The client goes on dialling either way.
     pub async fn session(&self) -> Result<Session, CloseReason> {
         let mut events = self.events();
@@ -286,6 +286,7 @@ fn is_passing(failure: &CloseReason) -> bool {
                 | ErrorCode::APPLICATION_ERROR
                 | ErrorCode::NO_ERROR
         ),
+        CloseReason::Application { code: 1.., .. } => false,
         CloseReason::Transport(_) | CloseReason::VersionMismatch => false,
         _ => true,
     }

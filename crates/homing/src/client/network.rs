@@ -1,10 +1,17 @@
 //! How a client gets sockets and addresses on one network.
 
+#[cfg(target_vendor = "apple")]
+mod dns_service;
+#[cfg(not(target_vendor = "apple"))]
+mod nameservers;
+mod resolver;
+
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 pub use self::interface::Interface;
+pub use self::resolver::resolve_through;
 
 /// One of the device's networks, such as its Wi-Fi. The client asks it for a socket whenever it
 /// wants another port, and for the fleet's addresses there.
@@ -53,6 +60,10 @@ impl Network for Siblings {
         self.ties.apply(&socket, self.address)?;
         Ok(socket)
     }
+
+    fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+        resolve_through(self, host)
+    }
 }
 
 /// What holds a socket to a network, besides its address.
@@ -71,7 +82,7 @@ mod interface {
 
     use super::*;
 
-    /// The network behind one interface, whatever the default route is. It uses the system's resolver.
+    /// The network behind one interface, whatever the default route is.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct Interface {
         pub index: NonZeroU32,
@@ -97,6 +108,10 @@ mod interface {
             };
             ties.apply(&socket, server)?;
             Ok(socket)
+        }
+
+        fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
+            resolve_through(self, host)
         }
     }
 

@@ -47,6 +47,8 @@ struct Attachment {
     has_ports: bool,
     addresses: Addresses,
     lookup: LookupState,
+    /// Where its latest port sends.
+    sent_to: Option<SocketAddr>,
     heard_from: Option<SocketAddr>,
     /// A session has validated it. A wrong server or a narrow path is only heard.
     has_answered: bool,
@@ -119,6 +121,7 @@ impl PathSockets {
                 Host::Name(_) => LookupState::Wanted,
                 Host::Address(_) => LookupState::Idle,
             },
+            sent_to: None,
             heard_from: None,
             has_answered: false,
             unanswered: 0,
@@ -282,8 +285,12 @@ impl PathSockets {
             Ok(false) => {}
             Ok(true) => {
                 self.latest.replace(path.addresses.in_turn());
-                // What the dialer has sent here went nowhere, and it should not wait for a timeout.
-                if path.is_stranded && path.routed_address().is_ok() {
+                // What the dialer has sent here went nowhere, or to another network's address, and it
+                // should not wait for a timeout.
+                let is_misled = path.has_ports
+                    && path.heard_from.is_none()
+                    && path.sent_to.is_some_and(|it| !path.addresses.lists(it));
+                if (path.is_stranded || is_misled) && path.routed_address().is_ok() {
                     self.start_afresh(dialer, now, index);
                 }
             }
@@ -357,6 +364,7 @@ impl Attachment {
         };
         if let Ok(port) = &port {
             self.addresses.tried(port.server);
+            self.sent_to = Some(port.server);
         }
         (port, is_routed)
     }
