@@ -11,7 +11,9 @@ a backend that gets heartbeats and requests. It drops one only when a write to i
 | Ask the server to drop the client | It needs NATS 2.10 and the system account. Not built |
 | **Fill the socket** | Chosen. Requests were swallowed for 5.0 s, with `deploy/nats.conf` |
 
-When a backend has missed three heartbeats, or its lease lapses, the next backend in order of ID sends it 480 KiB every 100 ms. That stops when NATS says that nobody listens, when the backend is heard again, or after 15 MiB.
+When a backend has missed two heartbeats, or its lease lapses, one other backend sends it 480 KiB every 100 ms. That stops when NATS says that nobody listens, when the backend is heard again, or after 15 MiB.
 A backend that was killed costs one such message. One that was only slow reads the filler and drops it, so a wrong guess costs bytes and nothing else.
 
-With 400 backends, heartbeats are 3 s apart, so the filling starts after about 11 s and ends 3 s later. With NATS's default `write_deadline` of 10 s, add 8 s. Neither was measured.
+With 400 backends, heartbeats are 3 s apart. At first the filling began after three and a half of those, and fell to the next backend in order of ID, one at a time. When 133 of 400 hung at once in the simulation,
+that missed the 15 s. With two heartbeats, a sender chosen by rendezvous hashing, and up to four at a time, NATS had dropped them all after 9.3 s, and answers were exact after 10.7 s. Those three changes were tried only together.
+NATS's default `write_deadline` of 10 s would add 8 s.

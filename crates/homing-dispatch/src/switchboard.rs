@@ -136,7 +136,8 @@ impl Switchboard {
             }
             Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
                 .map(|request| {
-                    tracing::info!(request.driver, request.until_s, "revoking a driver");
+                    let (driver, until_s) = (&request.driver, request.until_s);
+                    tracing::info!(driver, until_s, "revoking a driver");
                     self.agent
                         .revoke(self.started.elapsed(), request, reply.map(str::to_owned));
                 }),

@@ -352,11 +352,10 @@ impl<H: Host> Agent<H> {
         (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());
         // NATS gives a hung backend its share of all requests until a write to it stalls. So one of
         // the others fills its socket. `journal/hung-backends.md` has the alternatives.
-        if is_connected
-            && self.pauses.is_clear(now)
-            && let Some(silent) = self.roster.next_to_fill()
-        {
-            self.send(silent, Message::Filler(vec![0; FILLER_BYTES].into()));
+        if is_connected && self.pauses.is_clear(now) {
+            for silent in self.roster.next_to_fill() {
+                self.send(silent, Message::Filler(vec![0; FILLER_BYTES].into()));
+            }
         }
     }
 

@@ -9,6 +9,12 @@ use crate::message::{BackendId, Heartbeat, hash, mix};
 pub const SHARDS: usize = 64;
 /// So many messages of filler are more than the buffers of a socket hold.
 const FILLS: u32 = 32;
+/// The most silent backends that one backend fills at a time.
+const MAX_FILLED: usize = 4;
+/// A silent backend is remembered for this long, in case the one that should fill it is lost too.
+const SILENCE: Duration = Duration::from_secs(30);
+/// A backend is silent once two of its heartbeats are this late.
+const LATENESS: Duration = Duration::from_millis(1500);
 
 pub fn shard(driver: &str) -> usize {
     hash(driver.as_bytes()) as usize % SHARDS
@@ -17,14 +23,19 @@ pub fn shard(driver: &str) -> usize {
 pub struct Roster {
     own: BackendId,
     members: BTreeMap<BackendId, Member>,
-    /// Those that fell silent, and that NATS may still be sending to, with the filler left for each.
-    silent: BTreeMap<BackendId, u32>,
+    /// Those that NATS may still be sending to.
+    silent: BTreeMap<BackendId, Silent>,
     keepers: [BackendId; SHARDS],
 }
 
 struct Member {
     expires: Duration,
     leaving: bool,
+}
+
+struct Silent {
+    since: Duration,
+    fills: u32,
 }
 
 impl Roster {
@@ -40,7 +51,7 @@ impl Roster {
     /// Says whether the backend is new.
     pub fn hear(&mut self, now: Duration, id: BackendId, heartbeat: &Heartbeat) -> bool {
         let member = Member {
-            expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 7 / 2,
+            expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
         };
         self.silent.remove(&id);
@@ -71,23 +82,35 @@ impl Roster {
         let expired = self
             .members
             .extract_if(.., |_, member| now >= member.expires);
-        self.silent.extend(expired.map(|(id, _)| (id, FILLS)));
+        self.silent.extend(expired.map(|(id, _)| {
+            (
+                id,
+                Silent {
+                    since: now,
+                    fills: 0,
+                },
+            )
+        }));
+        (self.silent).retain(|_, it| now < it.since + SILENCE && it.fills < FILLS);
         if self.members.len() != before {
             self.choose_keepers();
         }
     }
 
-    /// A silent backend that it falls to this one to fill. Each falls to the next in order of ID.
-    pub fn next_to_fill(&mut self) -> Option<BackendId> {
-        let next = |id: BackendId| self.members.range(id..).chain(&self.members).next();
-        let own = self
-            .silent
-            .iter_mut()
-            .filter(|(id, _)| next(**id).is_some_and(|it| *it.0 == self.own));
-        let (&id, fills) = own.max_by_key(|(_, fills)| **fills)?;
-        *fills -= 1;
-        self.silent.retain(|_, fills| *fills > 0);
-        Some(id)
+    /// The silent backends that it falls to this one to fill now, by rendezvous hashing.
+    pub fn next_to_fill(&mut self) -> Vec<BackendId> {
+        let rank = |silent: &BackendId, member: &BackendId| mix(silent.0 ^ mix(member.0));
+        let is_own = |id: &BackendId| {
+            self.members
+                .keys()
+                .all(|it| rank(id, it) <= rank(id, &self.own))
+        };
+        let own = self.silent.iter_mut().filter(|(id, _)| is_own(id));
+        let filled = own.take(MAX_FILLED).map(|(&id, silent)| {
+            silent.fills += 1;
+            id
+        });
+        filled.collect()
     }
 
     pub fn forget_silent(&mut self) {

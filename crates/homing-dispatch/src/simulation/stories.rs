@@ -412,3 +412,40 @@ fn a_request_without_a_sequence_refuses_no_less_at_a_backend_that_has_missed_a_r
     world.run(10);
     assert_eq!(standing(&mut world.ledger)["ann"].until_s, u64::MAX);
 }
+
+#[test]
+#[ignore = "takes a minute, and prints figures"]
+fn a_fleet_of_400_is_exact_within_fifteen_seconds_of_losing_a_zone() {
+    let mut world = World::new(15, 400, None);
+    world.run(12);
+    let began = world.now;
+    assert_eq!(world.ask("absent"), Some(Verdict::Offline));
+    println!("`offline` takes {:?}", world.now - began);
+
+    let (mut hung, began) = (world.ids(), world.now);
+    world.rng.shuffle(&mut hung);
+    hung.truncate(133);
+    hung.iter().for_each(|&id| world.pause(id, LONG));
+    let first = world.checker.requests.len();
+    let (mut exact_after, mut dropped_after) = (None, None);
+    for step in 0..3000 {
+        if step % 10 == 0 {
+            world.push("absent", step, Some(step), None);
+        }
+        world.step();
+        let mut requests = world.checker.requests[first..].iter();
+        if requests.any(|it| it.verdict() == Some(Verdict::Offline)) {
+            exact_after.get_or_insert(world.now - began);
+        }
+        if !hung
+            .iter()
+            .any(|it| world.backends[it].agent.host.is_connected)
+        {
+            dropped_after.get_or_insert(world.now - began);
+        }
+    }
+    println!("exact after {exact_after:?}; NATS has dropped them all after {dropped_after:?}");
+    assert_eq!(world.checker.violations, [].into());
+    let limit = Duration::from_secs(15);
+    assert!(exact_after.unwrap() <= limit && dropped_after.unwrap() <= limit);
+}
