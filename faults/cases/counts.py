@@ -32,7 +32,9 @@ class Zones:
 
     def wait_for_verdict(self) -> None:
         log = self.fleet.balancers[0].process.log
-        need(until(lambda: "is gone" in log(), 60), "the backend is not declared dead")
+        need(
+            until(lambda: "is silent:" in log(), 60), "the backend is not declared dead"
+        )
 
 
 def ask_after(fault: Callable[[Zones], None], seeds: int, seconds: int) -> None:

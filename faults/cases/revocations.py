@@ -174,7 +174,9 @@ async def ask_across_a_cut(starts_later: bool, is_cut: bool) -> None:
         need(until(lambda: "now ready" in far.process.log(), 30), "it did not join")
         await asyncio.sleep(4)
     elif is_cut:
-        has_verdict = until(lambda: "is gone" in fleet.balancers[0].process.log(), 40)
+        has_verdict = until(
+            lambda: "is silent:" in fleet.balancers[0].process.log(), 40
+        )
         need(has_verdict, "the backend is not declared dead")
         await asyncio.sleep(4)
     app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
