@@ -93,22 +93,20 @@ def dead_process(record: Record, verdict: Verdict) -> None:
 
 
 def outvoted(record: Record, loss: Event) -> bool:
-    """Whether those left could not tell this loss from being the smaller side of a partition."""
+    """Whether the balancers that this loss left are no quorum."""
     lost = {
         fault.node
         for fault in record["fault"]
         if fault.what == "vanish" and fault.since < loss.since + 1 < fault.t
     }
-    return 2 * len(lost) >= len(record["survivor"]) and bool(
-        lost & record.public.keys()
-    )
+    return 2 * len(lost & record.public.keys()) >= len(record.public)
 
 
 def lost_machine(record: Record, verdict: Verdict) -> None:
     """P2: a silent machine's sessions end within 15 s of sending, or 25 s with a stock client"""
     for session, fault, ended in bereaved(record, verdict, "vanish"):
         if outvoted(record, fault):
-            verdict.outside["half of the fleet was lost, a balancer among them"] += 1
+            verdict.outside["no quorum was left"] += 1
             back = record.next_status(fault.node, fault.t, ready=True)
             if packet := next(answerable(record, session, back), None):
                 reset_promptly(record, verdict, session, packet)

@@ -2,7 +2,6 @@
 
 import json
 from itertools import pairwise
-from types import SimpleNamespace as Event
 
 from ..record.plan import KEYS_KEPT, ROTATE_SECONDS, ROTATIONS
 from . import ids
@@ -68,6 +67,8 @@ def secret_replacement(record: Record, verdict: Verdict) -> None:
     verdict.require(
         early.code == 1, "the old secret was retired before the new was installed"
     )
+    too_soon = record.commands("keys use-secret")[0]
+    verdict.require(too_soon.code == 1, "the new secret was used before nodes had it")
     verdict.require(last.code == 0, f"the old secret was never retired: {last.output}")
     for session in record.sessions:
         old = (
@@ -121,56 +122,18 @@ def epoch_starts(record: Record) -> dict[int, float]:
     return starts
 
 
-def silences(fault: Event, balancers: set[str]) -> bool:
-    """Whether a backend's fault keeps its heartbeats from one of these balancers, with no goodbye."""
-    if fault.what == "sever":
-        return fault.peer in balancers
-    return fault.what in ("pause", "cut", "mute", "vanish", "kill")
-
-
-def signals(record: Record) -> set[int]:
-    """The epochs that tell of a cut. A balancer that goes missing brings one, and so does each
-    backend that falls silent meanwhile. The repeats, 100 s apart, are slower than the story's schedule."""
-    news = record.logged(r"balancer (\S+) is (missing|back)", record.public)
-    backends = [fault for fault in record["fault"] if fault.node not in record.public]
-    epochs = set()
-    for (_, before), (epoch, t) in pairwise(epoch_starts(record).items()):
-        latest = {(node, it[1]): (at, it[2]) for at, node, it in news if at < t + 0.5}
-        losses = [at for at, what in latest.values() if what == "missing"]
-        watchers = {
-            node for (node, _), (_, what) in latest.items() if what == "missing"
-        }
-        failed = [
-            fault
-            for fault in backends
-            if fault.since < t < fault.t and silences(fault, watchers)
-        ]
-        # Balancers notice one loss at slightly different times.
-        if any(at > before + 1 for at in losses):
-            epochs.add(epoch)
-        elif losses and failed:
-            backends.remove(failed[0])
-            epochs.add(epoch)
-    return epochs
-
-
 def rotates_by_itself(record: Record, verdict: Verdict) -> None:
-    """Rotation: the epoch rises at `fleet.rotate_every`, and sooner only once for each node that falls silent"""
-    starts = epoch_starts(record)
-    period, causes, early = ROTATE_SECONDS * 0.95, signals(record), []
+    """Rotation: the epoch rises at `fleet.rotate_every`, and never sooner"""
+    starts, period = epoch_starts(record), ROTATE_SECONDS * 0.95
     for (_, before), (epoch, t) in pairwise(starts.items()):
-        if t - before < period and epoch in causes:
-            early.append(epoch)
-        else:
-            verdict.require(
-                t - before + record.lateness(before - 1, before + 1) >= period,
-                f"epoch {epoch} began {record.at(t)}, {t - before:.1f} s after the last",
-            )
+        verdict.require(
+            t - before + record.lateness(before - 1, before + 1) >= period,
+            f"epoch {epoch} began {record.at(t)}, {t - before:.1f} s after the last",
+        )
     first_seen = {m.epoch: record.issued[wire] for wire, m in record.meanings.items()}
     for epoch, t in first_seen.items():
-        scheduled = epoch - sum(it <= epoch for it in early)
         verdict.require(
-            t - starts[0] > scheduled * period, f"epoch {epoch} came {record.at(t)}"
+            t - starts[0] > epoch * period, f"epoch {epoch} came {record.at(t)}"
         )
     # Later ones may have to wait for a phone that is out of reach.
     verdict.require(max(first_seen) >= 3, f"the epoch got only to {max(first_seen)}")

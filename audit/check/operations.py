@@ -79,7 +79,8 @@ def nodes_stay_up(record: Record, verdict: Verdict) -> None:
 def bad_settings(record: Record, verdict: Verdict) -> None:
     """Reloads: `homing check` names a bad key's file and line, and every node refuses it aloud"""
     for event in record.commands("check"):
-        named = all(word in event.output for word in (BAD_KEY, "homing.toml", "14"))
+        words = BAD_KEY, "homing.toml", str(record["bad_key"][0].line)
+        named = all(word in event.output for word in words)
         verdict.require(event.code == 2 and named, f"homing check said: {event.output}")
     for event in record["survivor"]:
         lines = record.logs[event.node].splitlines()

@@ -3,7 +3,6 @@
 import hashlib
 import re
 from collections import defaultdict
-from itertools import pairwise, zip_longest
 from math import inf
 from types import SimpleNamespace as Event
 from typing import NamedTuple
@@ -12,10 +11,11 @@ from ..record.plan import photo_key
 from .record import Record
 from .verdict import Verdict
 
-STORE = "fleet/photos/v1/photos"
+NAMED, WRITTEN = "fleet/photos/v1/photos", "fleet/photos/v2/photos"
+LEDGER = "fleet/photos/v2/ledger.sqlite-wal"
 CONFLICT = "code 18"
-LOOK_S = 0.02  # from a writer's look at a name to its rename
 SYNC = re.compile(r"(\S+) f(?:data)?sync\(\d+<.*/(fleet/photos/.*)>\) += 0 .*<(\S+)>")
+MKDIR = re.compile(r'(\S+) mkdir\w*\(.*/(fleet/photos/\S+)".*\) += 0')
 RENAME = re.compile(
     r'(\S+) (?:rename|link)\w*\(.*/(fleet/photos/\S+)",.*/(fleet/photos/\S+)".*\) += 0'
 )
@@ -25,22 +25,17 @@ def stored_name(event: Event) -> str:
     return f"fleet/photos/{photo_key(event.driver, event.delivery)}"
 
 
-class Rename(NamedTuple):
+class Naming(NamedTuple):
     t: float
     source: str
-    confirmed: (
-        float  # when its writer, two calls later, went on to sync the store's folder
-    )
 
 
-def renames(record: Record) -> dict[str, list[Rename]]:
-    """How each photo got its name, in order."""
-    found: dict[str, list[Rename]] = defaultdict(list)
-    for line, later in zip_longest(record.syscalls, record.syscalls[2:], fillvalue=""):
-        if (match := RENAME.match(line)) and match[3].startswith(STORE):
-            sync = SYNC.match(later)
-            confirmed = float(sync[1]) if sync and sync[2] == STORE else inf
-            found[match[3]].append(Rename(float(match[1]), match[2], confirmed))
+def namings(record: Record) -> dict[str, list[Naming]]:
+    """How each file got its name, by a rename or a link, in order."""
+    found: dict[str, list[Naming]] = defaultdict(list)
+    for match in filter(None, map(RENAME.match, record.syscalls)):
+        if match[3].startswith((NAMED, WRITTEN)):
+            found[match[3]].append(Naming(float(match[1]), match[2]))
     return {name: sorted(all) for name, all in found.items()}
 
 
@@ -63,47 +58,50 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     sent = {file.read_bytes() for file in record.folder.glob("sent/*")}
     for name, photo in record.stored.items():
         verdict.require(photo in sent, f"{name} is no photo that was sent")
-    receipted = {stored_name(event): event.t for event in record["receipt"][::-1]}
-    for name, writes in renames(record).items():
-        # Only a name that was not confirmed when the next writer looked is written again.
-        verdict.require(
-            all(
-                earlier.source != later.source
-                and later.t < min(earlier.confirmed + LOOK_S, receipted.get(name, inf))
-                for earlier, later in pairwise(writes)
-            ),
-            f"{name} was replaced",
-        )
+    for name, writes in namings(record).items():
+        verdict.require(len(writes) == 1, f"{name} was replaced")
     for event in record["refused"]:
         conflict = event.file.endswith("-other") and event.error == CONFLICT
         verdict.require(conflict, f"{event.file} was refused: {event.error}")
 
 
 def synced_before_receipt(record: Record, verdict: Verdict) -> None:
-    """Courier: the photo is synced, then renamed, then both its folders are synced, before a receipt"""
+    """Courier: the photo is synced and renamed, its folders are synced, and the ledger commits, before a receipt"""
     syncs: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for line in record.syscalls:
         if match := SYNC.match(line):
             syncs[match[2]].append((float(match[1]), float(match[1]) + float(match[3])))
-    named = renames(record)
-    for name, writes in named.items():
-        verdict.require(
-            all(any(end <= it.t for _, end in syncs[it.source]) for it in writes),
-            f"{name} was renamed unsynced",
+
+    def next_sync(file: str, after: float) -> float:
+        """When the first sync that began after a time had ended."""
+        return min((end for start, end in syncs[file] if start > after), default=inf)
+
+    made = {it[2]: float(it[1]) for it in map(MKDIR.match, record.syscalls) if it}
+
+    def folders_synced(file: str, area: str, after: float) -> float:
+        """When its name was durable, and so was its driver's folder."""
+        folder = file.rpartition("/")[0]
+        is_old = folder not in made
+        return max(
+            next_sync(folder, after), 0 if is_old else next_sync(area, made[folder])
         )
+
+    named = namings(record)
     for event in record["receipt"]:
         name = stored_name(event)
-        # A write that was finished counts, or else the latest. A racing one may be under way.
-        earlier = [it for it in named.get(name, []) if it.t < event.t]
-        finished = [it for it in earlier if it.confirmed < event.t]
-        renamed = max((it.t for it in finished or earlier), default=inf)
-        for folder in (name.rpartition("/")[0], STORE):
-            synced = any(
-                renamed < start and end < event.t for start, end in syncs[folder]
-            )
-            verdict.require(
-                synced, f"{name} got its receipt before {folder} was synced"
-            )
+        link = named.get(name, [Naming(inf, "")])[0]
+        write = named.get(link.source, [Naming(inf, "")])[0]
+        verdict.require(
+            next_sync(write.source, 0) <= write.t, f"{name} was renamed unsynced"
+        )
+        durable = folders_synced(link.source, WRITTEN, write.t)
+        # With IPv6 the ledger is a server, whose syncs are not traced.
+        committed = durable if record.layout.ipv6 else next_sync(LEDGER, durable)
+        verdict.require(committed <= link.t, f"{name} was named before its commit")
+        verdict.require(
+            folders_synced(name, NAMED, link.t) < event.t,
+            f"{name} got its receipt before its folders were synced",
+        )
 
 
 def nothing_left_over(record: Record, verdict: Verdict) -> None:

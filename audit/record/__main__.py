@@ -62,7 +62,10 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         Path("tokens", driver).write_text(token)
 
     def announce() -> None:
-        router.order(serving=[n.public for n in fleet.balancers if n.status == "ready"])
+        """The router uses the best grade present."""
+        fit = [node for node in fleet.balancers if node.status == "ready"]
+        best = [node for node in fit if node.grade == "ready"] or fit
+        router.order(serving=[node.public for node in best])
 
     async with counting_replies(), asyncio.TaskGroup() as group:
         jobs = [watch.readiness(node, announce) for node in fleet.nodes]

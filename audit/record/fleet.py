@@ -74,8 +74,13 @@ class Fleet:
         note("secrets", file=Path("fleet/fleet.secret").read_text())
 
     async def add_secret(self) -> None:
+        """Takes the stages up to the file that uses the new secret, and tries each next one too early."""
         await self.command("keys new-secret")
         self.note_secrets()
+        await self.command("keys use-secret")
+        await self.reload()
+        await self.repeat("keys use-secret", 15)
+        await self.command("keys retire-secret")
 
     async def repeat(self, words: str, patience: float) -> bool:
         """Repeats a command that is not safe yet. It is due within `patience`, unless a session

@@ -20,7 +20,7 @@ CONFIG = "fleet/homing.toml"
 # Each sync is held back, so that a receipt sent without waiting for it would arrive first.
 TRACE = (
     "strace -D -f --seccomp-bpf -qq -ff -ttt -T -y -s 512 -e signal=none"
-    " -e trace=fsync,fdatasync,rename,renameat,renameat2,link,linkat"
+    " -e trace=fsync,fdatasync,rename,renameat,renameat2,link,linkat,mkdir,mkdirat"
     " -e inject=fsync,fdatasync:delay_enter=80ms"
 )
 # Every start reads the same wall clock, a year in the past.
@@ -53,7 +53,7 @@ class Node:
         self.tunnel = text((layout.inside(self.name), 4434 if balancer else 5000))
         self.public = public_name(number) if balancer else None
         self.state = Path("state", self.name)
-        self.status = "down"
+        self.status, self.grade = "down", ""
         self.traced = False
         self.binary = binary
         self.environment: dict[str, str] = {}

@@ -18,9 +18,10 @@ async def readiness(node: Node, changed: Callable[[], None]) -> None:
         process = node.process
         code, body = await node.get("/ready")
         status = "ready" if code == 200 else body if code else "down"
-        if status != node.status and process is node.process:
-            node.status = status
-            note("status", node=node.name, status=status)
+        if (status, body) != (node.status, node.grade) and process is node.process:
+            if status != node.status:
+                note("status", node=node.name, status=status)
+            node.status, node.grade = status, body
             changed()
         await asyncio.sleep(0.1)
 

@@ -29,6 +29,11 @@ def photo_is_not_synced(record: Record) -> None:
 
 
 @caught_by(photos.synced_before_receipt)
+def ledger_is_not_synced(record: Record) -> None:
+    record.syscalls = [line for line in record.syscalls if photos.LEDGER not in line]
+
+
+@caught_by(photos.synced_before_receipt)
 def receipt_overtakes_the_last_sync(record: Record) -> None:
     delay(record, "receipt", -0.16)
 

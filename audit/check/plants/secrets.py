@@ -2,11 +2,10 @@
 
 import json
 from datetime import UTC, datetime
-from types import SimpleNamespace as Event
 
 from .. import admission, identity, keys, photos
 from ..frames import INITIAL, RETRY, Frame
-from ..record import NEVER, Record
+from ..record import Record
 from ..sessions import each
 from .tools import caught_by, delay, healthy_session
 
@@ -88,29 +87,13 @@ def epoch_runs_ahead(record: Record) -> None:
         record.meanings[wire] = meaning._replace(epoch=meaning.epoch * 2)
 
 
-def add_rotations(record: Record) -> None:
-    """They come within the half second after a loss's own, and outnumber the backends' faults."""
-    starts = keys.epoch_starts(record)
-    t, node = starts[min(keys.signals(record))], min(record.public)
-    for n in range(1, 9):
-        timestamp = datetime.fromtimestamp(t + n / 20, UTC).isoformat()
-        message = f"now in key epoch {max(starts) + n}"
-        line = json.dumps({"timestamp": timestamp, "message": message})
-        record.logs[node] += f"{line}\n"
-
-
 @caught_by(keys.rotates_by_itself)
-def one_loss_brings_many_rotations(record: Record) -> None:
-    add_rotations(record)
-
-
-@caught_by(keys.rotates_by_itself, "partitions")
-def drains_bring_rotations(record: Record) -> None:
-    add_rotations(record)
-    node = next(event.node for event in record["started"] if not event.public)
-    record["fault"].extend(
-        Event(node=node, what="drain", since=0, t=NEVER) for _ in range(8)
-    )
+def rotation_comes_early(record: Record) -> None:
+    starts = keys.epoch_starts(record)
+    timestamp = datetime.fromtimestamp(starts[max(starts)] + 0.5, UTC).isoformat()
+    message = f"now in key epoch {max(starts) + 1}"
+    line = json.dumps({"timestamp": timestamp, "message": message})
+    record.logs[min(record.public)] += f"{line}\n"
 
 
 @caught_by(keys.state_is_kept, "upgrade")
@@ -126,7 +109,7 @@ def damage_passes_in_silence(record: Record) -> None:
 
 @caught_by(admission.bad_tokens)
 def photo_stored_before_the_hello_is_checked(record: Record) -> None:
-    record.stored[f"{photos.STORE}/driver-{record['turned_away'][0].phone}/p"] = b"x"
+    record.stored[f"{photos.NAMED}/driver-{record['turned_away'][0].phone}/p"] = b"x"
 
 
 @caught_by(admission.certificates_demanded)

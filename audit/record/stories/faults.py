@@ -59,7 +59,6 @@ def cast(full: bool) -> list[Phone]:
 async def replace_secret(fleet: Fleet, tell_router: Orders) -> None:
     shutil.copytree("fleet", "old-fleet", ignore=shutil.ignore_patterns("photos"))
     await fleet.add_secret()
-    await fleet.command("keys retire-secret")
     note("secret_installing")
     tell_router(deaf=True)
     await asyncio.sleep(0.5)
@@ -85,6 +84,7 @@ async def replace_secret(fleet: Fleet, tell_router: Orders) -> None:
 
 async def bad_reload(fleet: Fleet) -> None:
     Path(CONFIG).write_text(fleet.settings + "no_such_key = 1\n")
+    note("bad_key", line=fleet.settings.count("\n") + 1)
     await fleet.command("check")
     await fleet.reload()
     await asyncio.sleep(0.5)

@@ -45,7 +45,6 @@ async def replace_secret(fleet: Fleet, after: float) -> None:
     await asyncio.sleep(after)
     shutil.copytree("fleet", "old-fleet", ignore=shutil.ignore_patterns("photos"))
     await fleet.add_secret()
-    await fleet.command("keys retire-secret")
     note("secret_installing")
     await fleet.reload()
     await fleet.repeat("keys retire-secret", 40)
