@@ -16,6 +16,7 @@ import time
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from time import monotonic as now
 from typing import Any, TypeVar
 
@@ -246,6 +247,21 @@ class Events:
             await patiently(lambda: self.link.request(step_down))
             await asyncio.sleep(0.5)
 
+    async def fetch_photos(self) -> None:
+        """Asks for every photo's event, as a program does that was away from the start."""
+        place: dict[str, int] = {}
+        while True:
+            ask = partial(
+                self.link.request, "homing.photos", json.dumps(place).encode(), 5
+            )
+            answer = json.loads((await patiently(ask)).data)
+            if answer["result"] == "unknown":
+                continue
+            for event in answer["events"]:
+                log("fetched", **event)
+            if (place := answer["next"])["after"] == answer["last"]:
+                return
+
     async def read_stream(self) -> None:
         """Writes out all that the stream has kept."""
         js, stream, at = self.js, self.stream, 0
@@ -276,6 +292,7 @@ async def main(url: str, store: str, ledger: str, stream: str, *drivers: str) ->
                 await events.lead(server)
             case ["quiet"]:
                 requests.is_quiet = True
+    await events.fetch_photos()
     if stream:
         await events.read_stream()
     sys.stdout.flush()

@@ -31,7 +31,7 @@ APPS = {
     "queue": (2000, 80),
     "racer": (3000, 36),
 }
-KINDS = "ping", "arrived", "departed", "photo"
+KINDS = "ping", "arrived", "departed", "photo", "gone"
 STREAM = "E"
 SERVICES = "nats", "store", "ledger"
 

@@ -31,6 +31,8 @@ CHECKS = [
     events.numbering,
     events.sessions,
     events.losses,
+    events.fetched,
+    events.deaths,
     operations.drains,
     operations.recovery,
 ]
@@ -50,6 +52,8 @@ def report(folders: Iterable[Path], every: bool) -> bool:
         print(f"== {folder.name}")
         record = judge(load(folder))
         cases += record.cases
+        for cause, count in record.uncovered.items():
+            print(f"  outside the promises: {count} events {cause}")
         for rule, found in sorted(record.violations.items()):
             broken[rule] += len(found)
             notes = [

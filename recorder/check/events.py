@@ -2,7 +2,8 @@
 
 from itertools import pairwise
 
-from recorder.check.pings import answers_to
+from recorder.check.photos import name
+from recorder.check.pings import ELECTION, LOST_BY_NATS, was_acknowledged
 from recorder.check.record import NEVER, Record, by, driver_of
 
 KINDS = "arrived", "departed", "photo"
@@ -72,7 +73,54 @@ def losses(r: Record) -> None:
                 times = {it["number"]: r.clock(it["time_ms"]) for it in known}
                 t = times[max(times)]
                 for number in range(min(max(times), len(times) + 100_000), 0, -1):
-                    if (t := times.get(number, t)) < r.over - 1:
-                        said = answers_to(copies.get((backend, number), []), acks)
-                        what = f"{r.node_of[backend]}'s number {number} is missing; NATS said {said}"
-                        r.holds(rule, (backend, number) in got, t, what)
+                    t, event = times.get(number, t), (backend, number)
+                    is_missing, node = event not in got, r.node_of[backend]
+                    if (
+                        is_missing
+                        and events is kept
+                        and was_acknowledged(copies.get(event, []), acks)
+                    ):
+                        r.uncovered[LOST_BY_NATS] += 1
+                    elif is_missing and kind != "photo" and died_holding(r, backend, t):
+                        r.uncovered[
+                            "died with a backend that could not reach NATS"
+                        ] += 1
+                    elif t < r.over - 1:
+                        r.holds(rule, not is_missing, t, f"{node}'s number {number}")
+
+
+def died_holding(r: Record, backend: str, t: float) -> bool:
+    """Whether a backend was killed before the stream could have acknowledged what it announced at `t`."""
+    died, node = r.lives[backend][1], r.node_of[backend]
+    outages = r.during(t, died, {"cut-nats", "pause"}, node) + r.during(
+        t - ELECTION, died, node="nats"
+    )
+    return died < t + 0.1 or any(
+        it.since < t + 0.1 and died < it.until + ELECTION for it in outages
+    )
+
+
+def fetched(r: Record) -> None:
+    for seq, it in enumerate(r["fetched"], 1):
+        rule = "E2 photos' events are fetched in order, with no gap"
+        r.holds(rule, it["seq"] == seq, r.over, f"{it['seq']} came in place of {seq}")
+    events = by(r["fetched"], name)
+    for photo in {*r["store"][-1]["photos"], *events}:
+        is_one = len(events[photo]) == 1 and photo in r["store"][-1]["photos"]
+        r.holds("E3 each receipt has one event in the ledger", is_one, r.over, photo)
+
+
+def deaths(r: Record) -> None:
+    """Only a backend that lived for a while is sure to have had a lease."""
+    gone = by(r["on_gone"], "backend")
+    for backend, (born, died) in r.lives.items():
+        had_lease = not r.during(born, born + 2, node="ledger") and born + 2 < died
+        if (
+            had_lease
+            and died < r.over - 30
+            and not r.during(born, born + 2, {"cut-ledger"})
+        ):
+            what = f"{r.node_of[backend]} ({backend})"
+            r.holds(
+                "E4 a killed backend is announced as gone", gone[backend], died, what
+            )

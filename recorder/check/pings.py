@@ -1,5 +1,6 @@
 """Pings, from the phone's call to the subscriber and the stream."""
 
+import json
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -16,6 +17,9 @@ from recorder.check.record import (
 )
 
 SAVED, SENT = "Ok(Saved)", "Ok(Sent)"
+LOST_BY_NATS = "were acknowledged by the stream, which then lost them"
+# How long a stream may need for a leader after a fault of its servers has ended.
+ELECTION = 20
 RESENT = "C9 pings are resent until they are confirmed"
 KEEPS_ITS_ID = "D4 a ping keeps its driver and its Nats-Msg-Id"
 
@@ -66,8 +70,13 @@ def is_any_whole(r: Record, role: str, a: float, b: float) -> bool:
 
 def waits(r: Record) -> None:
     delays = defaultdict[str, list[tuple[float, float, str]]](list)
+    heard = by(r["on_ping"], "name")
     for name, t, end in confirmed(r):
         phone = phone_of(name)
+        # While the stream may have no leader, a ping rightly waits. What is timed then is its way to a backend.
+        if r.during(t - ELECTION, end, node="nats"):
+            taken = (r.clock(it["ms"]) + rtt(phone) / 2 for it in heard[name])
+            end = min([end, *taken])
         if (
             not is_revocable(phone)
             and not r.during(t - 14, end, {"dark"})
@@ -98,9 +107,13 @@ def copies(r: Record) -> None:
         r.holds(KEEPS_ITS_ID, len({it["name"] for it in each}) == 1, each[0]["t"], each)
 
 
-def answers_to(copies: list[Event], acks: dict[str, list[Event]]) -> list[str]:
-    """What NATS said of an event, since a stream can lose what it has acknowledged."""
-    return [ack["said"] for it in copies for ack in acks.get(it["reply"], [])]
+def was_acknowledged(copies: list[Event], acks: dict[str, list[Event]]) -> bool:
+    answers = (
+        json.loads(a["said"] or "{}")
+        for it in copies
+        for a in acks.get(it["reply"], [])
+    )
+    return any(it.get("seq") and "error" not in it for it in answers)
 
 
 def stream(r: Record) -> None:
@@ -109,8 +122,10 @@ def stream(r: Record) -> None:
     kept, heard = by(r["kept_ping"], "name"), by(r["on_ping"], "name")
     acks = by(r["acked"], "reply")
     for name, _, t in confirmed(r):
-        if t < r.over - 1:
-            what = f"ping {name} is kept {len(kept[name])} times; NATS said {answers_to(heard[name], acks)}"
+        if not kept[name] and was_acknowledged(heard[name], acks):
+            r.uncovered[LOST_BY_NATS] += 1
+        elif t < r.over - 1:
+            what = f"ping {name} is kept {len(kept[name])} times"
             rule = "J1 the stream keeps each confirmed ping once"
             r.holds(rule, len(kept[name]) == 1, t, what)
     times, last = {it["name"]: it["t"] for it in r["ping"]}, defaultdict[str, int](int)

@@ -122,6 +122,10 @@ def of_events(r: Record) -> Iterator[Plant]:
         lost = pick(r, kind)
         remove(r[kind], lambda it: it["id"] == lost["id"])
 
+    def lose_unacknowledged(kind: str) -> None:
+        r[kind].remove(pick(r, kind))
+        r["acked"].clear()
+
     arrival, ping = pick(r, "on_arrived"), pick(r, "pinged", is_first_phones)
     yield "C9/D7", lambda: remove(r["on_ping"], is_first_phones)
     yield "C9 pings", lambda: r["pinged"].remove(ping)
@@ -131,8 +135,14 @@ def of_events(r: Record) -> Iterator[Plant]:
     yield "D4 a session", lambda: r["on_arrived"].append(arrival | {"number": 1 << 30})
     yield "D4 a ping", lambda: r["on_ping"].append(pick(r, "on_ping") | {"id": "x"})
     yield "E1", lambda: lose("on_arrived")
-    yield "J1", lambda: r["kept_ping"].remove(pick(r, "kept_ping"))
-    yield "J2", lambda: r["kept_departed"].remove(pick(r, "kept_departed"))
+    yield "E2", lambda: r["fetched"].remove(pick(r, "fetched"))
+    yield "E3", lambda: r["fetched"].pop()
+    yield (
+        "E4",
+        lambda: r["kill"].append({"t": r["start"][0]["t"] + 5, "node": "backend0"}),
+    )
+    yield "J1", lambda: lose_unacknowledged("kept_ping")
+    yield "J2", lambda: lose_unacknowledged("kept_departed")
     yield "J3", lambda: r["kept_ping"].reverse()
 
 

@@ -5,6 +5,7 @@ import json
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import datetime
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -81,6 +82,8 @@ class Record:
         self.t0: float = self.plan["t"]
         self.over: float = events["over"][0]["t"]
         self.cases = Counter[str]()
+        # Losses that no promise covers, by cause.
+        self.uncovered = Counter[str]()
         self.violations = defaultdict[str, list[tuple[float, str]]](list)
         ends = {it["number"]: it["t"] for it in events["end"]}
         self.spans = [
@@ -170,6 +173,19 @@ class Record:
             self.sessions[name] = it | facts | {"end": close["t"], "why": close["why"]}
         self.by_id = {it["id"]: it for it in self.sessions.values()}
         self.of_phone = by(self.sessions.values(), "phone")
+
+    @cached_property
+    def lives(self) -> dict[str, tuple[float, float]]:
+        """By a backend's identifier, when its process started, and when it was killed."""
+        found = {}
+        for node, log in self.logs.items():
+            starts = [it["t"] for it in self["start"] if it["node"] == node]
+            for line in (it for it in log if it["message"] == "connected to NATS"):
+                born = max(it for it in starts if it < self.logged(line))
+                reborn = min([NEVER, *(it for it in starts if it > born)])
+                died = min([NEVER, *self.killed(node, born, reborn)])
+                found[line["backend"]] = born, died
+        return found
 
     def cause(self, session: Event) -> str:
         """Why it ended, as its backend logged."""

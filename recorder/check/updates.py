@@ -4,6 +4,9 @@ from collections import Counter
 
 from recorder.check.record import Event, Record, by, is_steady
 
+# After these, answers are exact again within 15 s.
+STOP_LEASES = {"down", "pause", "cut-ledger"}
+
 
 def identity(event: Event) -> tuple[str, str, int]:
     """An update's driver, sender and sequence. Its head also says which try it is."""
@@ -72,7 +75,11 @@ def online(r: Record) -> None:
     for it in r["online"]:
         since, t = it["since"], it["t"]
         counts = [page["backends"] for page in it["pages"]]
-        if since > started + 12.5 and not r.during(since - 8, t):
+        if (
+            since > started + 12.5
+            and not r.during(since - 8, t)
+            and not r.during(since - 15, t, STOP_LEASES)
+        ):
             is_whole = counts == [backends] * backends
             r.holds("D5 every backend answers online", is_whole, t, counts)
         if set(counts) == {len(counts)}:
