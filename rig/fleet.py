@@ -108,6 +108,7 @@ class Fleet:
     For nodes elsewhere, give the balancers' tunnel addresses as `seeds`, and the backends' `network`.
     `endpoints` are those of a bucket that runs already, and `folder` is a store outside the fleet's files.
     `balancers` may run at once, which gives the quorum. By default they are the seeds, or all that start first.
+    `program` may be the last release, which then makes the files and runs the commands.
     """
 
     def __init__(
@@ -121,7 +122,9 @@ class Fleet:
         endpoints: Sequence[str] = (),
         folder: Path | None = None,
         balancers: int | None = None,
+        program: Path = HOMING,
     ) -> None:
+        self.program = program
         self.home = Path(name).absolute()
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
         self.balancers: list[Node] = []
@@ -132,12 +135,13 @@ class Fleet:
             seeds = [f"127.0.0.{n}:{self.port}" for n in range(1, seeds + 1)]
         init: list[Word] = ["--dir", self.home, "--backend-network", network]
         self.stated, self.is_stated = balancers or len(seeds), bool(balancers)
-        init += ["--balancers", self.stated]
+        if program == HOMING:
+            init += ["--balancers", self.stated]
         for seed in seeds:
             init += ["--balancer", seed]
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
-        run(HOMING, "init", *init)
+        run(program, "init", *init)
         if folder:
             config.put(self.config, "courier.photos", folder)
         if on_minio:
@@ -162,7 +166,7 @@ class Fleet:
     def homing(
         self, *words: str, check: bool = True
     ) -> subprocess.CompletedProcess[str]:
-        return run(HOMING, *words, "--config", self.config, check=check)
+        return run(self.program, *words, "--config", self.config, check=check)
 
     def token(self, driver: str = "ann") -> str:
         return self.homing("token", driver).stdout.strip()

@@ -8,6 +8,8 @@ from .store import conflicts
 from .verdict import Verdict
 
 PING = 0.5
+# For a backend to find NATS again, and pass on the pings that waited.
+RECONNECTS = 2
 # A backend without NATS waits 10 s. It must then hear that the others have it, and ask each phone.
 WITHOUT_NATS = 10 + 3
 
@@ -36,11 +38,20 @@ def sessions_outlive_shared_outages(record: Record, verdict: Verdict) -> None:
 
 
 def pings_outlive_shared_outages(record: Record, verdict: Verdict) -> None:
-    """Store, dispatch: through those outages everything else goes on, and a ping takes 500 ms at most"""
+    """Store, dispatch: a ping takes 500 ms at most while the store fails, and is confirmed soon after NATS is back"""
     start, end = shared_outages(record)
     for ping in (event for event in record["pinged"] if start < event.since < end):
         answered = NEVER if ping.error else ping.t
-        verdict.in_time(ping.since, answered, PING, f"ping {ping.text}")
+        due = [ping.since + PING] + [
+            outage.t + RECONNECTS
+            for outage in record["outage"]
+            if outage.service == "nats"
+            and outage.since - PING < ping.since
+            and ping.since < outage.t + RECONNECTS
+        ]
+        verdict.in_time(
+            ping.since, answered, max(due) - ping.since, f"ping {ping.text}"
+        )
 
 
 def stranded(record: Record, fault: Event) -> list[Session]:

@@ -122,8 +122,8 @@ def closes_are_logged(record: Record, verdict: Verdict) -> None:
             verdict.require(count == 1, f"{session} has {count} lines in the log")
 
 
-def mixed_fleet_is_whole(record: Record, verdict: Verdict) -> None:
-    """Upgrade: `homing status` of either version lists every node, during the upgrade and after it"""
+def upgraded_fleet_is_whole(record: Record, verdict: Verdict) -> None:
+    """Upgrade: `homing status` then lists every node"""
     for event in record.commands("status"):
         for node in (survivor.node for survivor in record["survivor"]):
             listed = event.code == 0 and f"{node}:" in event.output

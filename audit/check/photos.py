@@ -89,6 +89,9 @@ def synced_before_receipt(record: Record, verdict: Verdict) -> None:
     named = namings(record)
     for event in record["receipt"]:
         name = stored_name(event)
+        if any("/v1/incoming/" in it.source for it in named.get(name, [])):
+            verdict.outside["the last release stored it"] += 1
+            continue
         link = named.get(name, [Naming(inf, "")])[0]
         write = named.get(link.source, [Naming(inf, "")])[0]
         verdict.require(

@@ -5,7 +5,8 @@ No story covers:
 - scale, speed, XDP, or overload of a processor or a balancer;
 - power cuts, since the audit sees the order of a folder's syncs and not the disk;
 - any S3 service but Garage, a bucket restored from a backup, or a disk cloned block by block;
-- JetStream, `Homing-Sender`, NATS's TLS, or the order of arrivals and departures;
+- faults of the ledger, JetStream and `Homing-Sender`, which the recorder covers;
+- NATS's TLS, or the order of arrivals and departures;
 - that moves wait last in an overload, or that a phone syncs its record of an update before it answers;
 - Kotlin, Swift, real phones, or the library's plain streams and server;
 - forged heartbeats.
@@ -189,7 +190,7 @@ SUITES: dict[str, list[Check]] = {
         delivery.web_requests,
         keys.state_is_kept,
         photos.earlier_photos_are_known,
-        operations.mixed_fleet_is_whole,
+        operations.upgraded_fleet_is_whole,
     ],
     "depot": [
         *TRANSPORT,

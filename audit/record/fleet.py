@@ -64,6 +64,7 @@ class Fleet:
             ledger=Ledger() if self.layout.ipv6 else None,
             network=self.layout.backend_network(),
             endpoints=endpoints,
+            program=Path(self.binary),
         )
         for name, value in SETTINGS.items():
             config.put(self.files.config, name, value)

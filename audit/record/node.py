@@ -201,9 +201,8 @@ class Node:
         await self.start(disk)
         await self.until_ready()
 
-    async def drain(self, next_binary: str | None = None) -> None:
+    async def drain(self) -> None:
         async with self.fault("drain"):
             await self.end(signal.SIGTERM)
-            self.binary = next_binary or self.binary
             await self.start()
         await self.until_ready()

@@ -118,7 +118,7 @@ def close_is_logged_twice(record: Record) -> None:
         record.logs[node] *= 2
 
 
-@caught_by(operations.mixed_fleet_is_whole)
+@caught_by(operations.upgraded_fleet_is_whole)
 def upgraded_node_is_a_stranger(record: Record) -> None:
     status = record.commands("status")[0]
     status.output = status.output.replace(record["fault"][0].node, "")

@@ -1,13 +1,20 @@
-"""Planned restarts with a short grace period: from the last release to this code, and then again."""
+"""The upgrade from the last release to this code, and then planned restarts with a short grace period."""
 
 import asyncio
 import random
+import signal
+from contextlib import AsyncExitStack
 from dataclasses import replace
+from pathlib import Path
 
-from ..node import copy_old_state
+from rig import config
+
+from ..fleet import Fleet
+from ..node import CONFIG, copy_old_state
 from ..notes import note
 from ..plan import Phone
-from .story import LONG, Stage, Story
+from ..shell import must
+from .story import Stage, Story
 
 
 def cast(full: bool) -> list[Phone]:
@@ -30,27 +37,40 @@ def cast(full: bool) -> list[Phone]:
     ]
 
 
+async def upgrade(fleet: Fleet, binary: str) -> None:
+    """The two versions make no fleet together, so every node stops before any starts."""
+    async with AsyncExitStack() as faults:
+        for node in fleet.nodes:
+            await faults.enter_async_context(node.fault("kill"))
+        await asyncio.gather(*(node.end(signal.SIGKILL) for node in fleet.nodes))
+        fleet.binary = binary
+        config.put(Path(CONFIG), "fleet.quorum", len(fleet.balancers) // 2 + 1)
+        await must(binary, "photos", "create", "--config", CONFIG)
+        for node in fleet.nodes:
+            node.binary = binary
+            await node.start()
+    for node in fleet.nodes:
+        await node.until_ready()
+
+
 async def play(stage: Stage) -> None:
     fleet = stage.fleet
     stage.tell_router(attack=True)
     for _ in range(2):
         await asyncio.sleep(1)
         await fleet.command("keys rotate")
-    await fleet.add_secret()
+    await fleet.command("keys new-secret")
+    fleet.note_secrets()
     await fleet.reload()
     await asyncio.sleep(2)
     copy_old_state()
 
-    balancers = random.sample(fleet.balancers, len(fleet.balancers))
-    backends = await fleet.by_sessions()
-    for node in (backends.pop(0), balancers.pop(), backends.pop(0)):
-        await node.drain(stage.newest_binary)
-    # Long enough for nodes that misunderstood one another to give a verdict.
-    await asyncio.gather(asyncio.sleep(LONG), fleet.command("status"))
-    for node in (*balancers, *backends):
-        await node.drain(stage.newest_binary)
-    fleet.binary = stage.newest_binary
+    await upgrade(fleet, stage.newest_binary)
+    await asyncio.sleep(5)
     await fleet.command("status")
+    for node in (*await fleet.by_sessions(), *fleet.balancers):
+        await asyncio.sleep(1)
+        await node.drain()
 
     for _ in range(24 if stage.full else 3):
         await asyncio.sleep(1)

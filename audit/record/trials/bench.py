@@ -60,7 +60,7 @@ class Bench:
     async def start(self) -> None:
         Path("phones.json").write_text("[]")
         STORE.mkdir()
-        await must("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", str(STORE))
+        await must("mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", str(STORE))
         await asyncio.gather(self.tcp.listen(), self.web.listen())
         self.up = Up(
             *("--listen", PUBLIC, "--threads", "1"),

@@ -1,4 +1,4 @@
-"""The courier application's refusals, on a store of 1 MiB."""
+"""The courier application's refusals, on a store of 4 MiB."""
 
 import asyncio
 import random
@@ -47,11 +47,16 @@ async def disk_is_full(bench: Bench) -> str:
     answers = [await upload(link, b"first", photo)]
     filler = STORE / "filler"
     with filler.open("wb", buffering=0) as file:
-        file.write(bytes(1 << 20))
+        file.write(bytes(4 << 20))
     answers += [await upload(link, name, photo) for name in (b"second", b"first")]
     answers.append(stored())
     filler.unlink()
-    return ", ".join([*answers, await upload(link, b"second", photo)])
+    for name in b"second", b"first":
+        # A backend finds the room by itself, at its next trial.
+        while (answer := await upload(link, name, photo)) == answers[1]:
+            await asyncio.sleep(0.2)
+        answers.append(answer)
+    return ", ".join(answers)
 
 
 async def token_key_is_replaced(bench: Bench) -> str:
