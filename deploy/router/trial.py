@@ -1,7 +1,8 @@
 """Tries the BIRD and BFD recipe against a Linux ECMP router, in network namespaces of its own.
 
 Stock clients (aioquic) echo through three balancers while one after another fails. It fails unless
-every session survives with every byte right, and it prints the longest that any of them waited.
+the router uses the best grade that is present and every session survives with every byte right. It prints
+the longest that any of them waited.
 Run it with `rig/run`. It needs Debian's bird2 and socat.
 """
 
@@ -26,6 +27,9 @@ HERE = Path(__file__).resolve().parent
 PUBLIC = "203.0.113.7"
 BALANCERS = {f"balancer{n}": f"10.0.0.{n}" for n in (1, 2, 3)}
 BACKEND = "10.0.0.100"
+# It joins once the sessions are open, and is cut off together with one balancer.
+LATE_BACKEND = "10.0.0.101"
+PHONES = "10.1.0.1"
 SESSIONS = 36
 PATIENCE_S = 60
 ECHO_SERVICE = "socat TCP-LISTEN:7,bind=127.0.0.1,fork,backlog=64,nodelay PIPE"
@@ -46,17 +50,20 @@ class Site:
         self.machines: dict[str, Device] = {}
         self.nodes: dict[str, Node] = {}
         start_bird("router", self.router, (HERE / "router.conf").read_text())
-        forward = setting("forward.to=127.0.0.1:7", "forward.anonymous=true")
-        machine = self.start_node("backend", f"{BACKEND}:5000", "backend", *forward)
-        Process("echo", *machine.enter, *ECHO_SERVICE.split())
+        self.start_backend("backend", BACKEND)
         for host, ip in BALANCERS.items():
-            drain = setting("balancer.drain=2s")
-            machine = self.start_node(host, f"{ip}:4434", "balancer", *drain)
+            more = setting("balancer.drain=2s", f'balancer.routes_to=["{PHONES}"]')
+            machine = self.start_node(host, f"{ip}:4434", "balancer", *more)
             machine.sh(f"ip address add {PUBLIC}/32 dev lo")
             recipe = (HERE / "balancer.conf").read_text()
             start_bird(host, machine, recipe.replace("OWN = 10.0.0.1", f"OWN = {ip}"))
             announce = HERE / "homing-announce", f"127.0.0.1:{self.nodes[host].admin}"
             Process("announce", *machine.enter, *announce, "-s", f"{host}.ctl")
+
+    def start_backend(self, host: str, ip: str) -> None:
+        forward = setting("forward.to=127.0.0.1:7", "forward.anonymous=true")
+        machine = self.start_node(host, f"{ip}:5000", "backend", *forward)
+        Process("echo", *machine.enter, *ECHO_SERVICE.split())
 
     def start_node(self, host: str, tunnel: str, *words: str) -> Device:
         machine = self.machines[host] = self.switch.plug(host, tunnel.split(":")[0])
@@ -64,6 +71,29 @@ class Site:
         node = Node(self.fleet.home, host, tunnel, *machine.enter, HOMING, *words)
         self.nodes[host] = node.start()
         return machine
+
+    def lose_uplink(self, host: str) -> None:
+        """The router gets nothing from this machine, which still reaches the fleet and has its routes."""
+        link = json.loads(self.machines[host].sh("ip -json link show eth0"))[0]
+        drop(self.router, f"ether saddr {link['address']}")
+
+    def cut_zone(self, host: str) -> None:
+        """It reaches the router and the late backend, and those two machines reach no other node."""
+        others = {*BALANCERS.values(), BACKEND} - {BALANCERS[host]}
+        for name in host, "late":
+            listed = ", ".join(others)
+            drop(self.machines[name], f"ip saddr {{ {listed} }}")
+        for name, machine in self.machines.items():
+            if name not in (host, "late"):
+                drop(machine, f"ip saddr {{ {BALANCERS[host]}, {LATE_BACKEND} }}")
+
+    def heal(self, _: str) -> None:
+        for machine in self.router, *self.machines.values():
+            machine.sh("nft flush ruleset")
+
+    def grade(self, host: str) -> str:
+        url = f"http://127.0.0.1:{self.nodes[host].admin}/ready"
+        return self.machines[host].sh(f"curl --silent --noproxy '*' {url}").strip()
 
     def forwarded(self, host: str) -> float:
         url = f"http://127.0.0.1:{self.nodes[host].admin}/metrics"
@@ -76,6 +106,11 @@ class Site:
 
     def is_withdrawn(self, ip: str) -> bool:
         return ip not in self.next_hops()
+
+
+def drop(machine: Device, match: str) -> None:
+    chain = f"chain in {{ type filter hook prerouting priority 0; {match} drop; }}"
+    machine.sh(f"nft 'table inet fault {{ {chain}; }}'")
 
 
 def start_bird(name: str, machine: Device, settings: str) -> None:
@@ -127,6 +162,24 @@ async def all_echo(phones: list[Phone]) -> float:
     return longest
 
 
+async def use_the_best_that_is_left(site: Site, phones: list[Phone]) -> None:
+    """Of a dead balancer, one with no route to phones and one with no quorum, the last takes everything."""
+    dead, unfit, degraded = BALANCERS
+    site.nodes[dead].signal(signal.SIGKILL)
+    site.machines[unfit].sh("ip route delete default")
+    for near, far in (unfit, degraded), (degraded, unfit):
+        drop(site.machines[near], f"ip saddr {BALANCERS[far]}")
+    await until("one is degraded", lambda: site.grade(degraded) == "degraded")
+    await until("it alone is used", lambda: site.next_hops() == {BALANCERS[degraded]})
+    await all_echo(phones)
+    if any(site.next_hops() != {BALANCERS[degraded]} for _ in range(20)):
+        sys.exit("the degraded balancer did not keep the traffic")
+    site.nodes[degraded].signal(signal.SIGKILL)
+    await until("the unfit one is used", lambda: site.next_hops() == {BALANCERS[unfit]})
+    site.machines[unfit].sh(f"ip route add default via {site.switch.gateway}")
+    await all_echo(phones)
+
+
 async def trial(site: Site) -> None:
     everyone = set(BALANCERS.values())
     await until("all are announced", lambda: site.next_hops() == everyone)
@@ -136,11 +189,17 @@ async def trial(site: Site) -> None:
     if not all(site.forwarded(host) for host in BALANCERS):
         sys.exit("the ports of one address were not spread over all the balancers")
 
+    await asyncio.to_thread(site.start_backend, "late", LATE_BACKEND)
+
     def send(number: signal.Signals) -> Callable[[str], object]:
         return lambda host: site.nodes[host].signal(number)
 
     def plug(state: str) -> Callable[[str], object]:
         return lambda host: site.router.sh(f"ip link set {host} {state}")
+
+    def route(action: str) -> Callable[[str], object]:
+        command = f"ip route {action} default via {site.switch.gateway}"
+        return lambda host: site.machines[host].sh(command)
 
     def restart(host: str) -> None:
         site.nodes[host].process.child.wait()
@@ -151,6 +210,9 @@ async def trial(site: Site) -> None:
         "frozen": (send(signal.SIGSTOP), send(signal.SIGCONT)),
         "machine lost": (plug("nomaster"), plug("master switch")),
         "drained": (send(signal.SIGTERM), restart),
+        "dead uplink": (site.lose_uplink, site.heal),
+        "lost route": (route("delete"), route("add")),
+        "zone cut off": (site.cut_zone, site.heal),
     }
     for name, (make, mend) in faults.items():
         waits = []
@@ -166,6 +228,7 @@ async def trial(site: Site) -> None:
             ", ".join(f"{it * 1000:.0f}" for it in waits),
             "ms",
         )
+    await use_the_best_that_is_left(site, phones)
     if any(talk.done() for talk in talks):
         sys.exit("a session ended")
 
