@@ -30,8 +30,8 @@ GOALS: dict[str, dict[str, float | None]] = {
     "told-full": {f"{PING}.p99": 500},
     "stalling-balancers": {"handover.every_ms.p99": 200, STALL: 700},
     "silent-backends": {
-        f"{PING}.p99": 1600,
-        f"{PING}.p999": 2500,
+        f"{PING}.p99": 750,
+        f"{PING}.p999": 1000,
         "photo_ms.p999": 5000,
     },
     "silent-wifi": {"ping_ms.all.p999": 700},
