@@ -52,7 +52,7 @@ impl Standing {
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
             };
             let is_emptying = left_out_of.is_some();
-            let is_impaired = is_emptying || store != Condition::Well;
+            let is_impaired = is_emptying || comparison.is_impaired(store);
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }
@@ -68,10 +68,15 @@ impl Standing {
     }
 }
 
-/// How many looks in a row have shown that the store fails for this backend alone. Time is counted
-/// in looks, so a pause of the process counts for nothing.
+/// Time is counted in looks, so a pause of the process counts for nothing.
 #[derive(Default)]
-struct Comparison(u32);
+struct Comparison {
+    /// The looks in a row that have shown that the store fails for this backend alone.
+    alone: u32,
+    /// How many more looks must find a store well that has been slow. Backends that share a slow
+    /// store find it well in turn, and would otherwise add up to evidence.
+    probation: u32,
+}
 
 impl Comparison {
     /// Says whether to send the phones away. With no `others` the backend is cut off, and its
@@ -80,8 +85,17 @@ impl Comparison {
         // With fewer than half, the last few that work would get the whole fleet's phones.
         let others_do_well = others.is_some_and(|it| it.ready >= it.impaired.max(1));
         let goes_on = own == Condition::Failing && others_do_well;
-        self.0 = self.0.saturating_add(1) * u32::from(goes_on);
-        self.0 >= PERIOD
+        self.alone = self.alone.saturating_add(1) * u32::from(goes_on);
+        self.probation = match own {
+            Condition::Well => self.probation.saturating_sub(1),
+            Condition::Failing if self.probation == 0 => 0,
+            _ => PERIOD,
+        };
+        self.alone >= PERIOD
+    }
+
+    fn is_impaired(&self, own: Condition) -> bool {
+        own != Condition::Well || self.probation > 0
     }
 }
 
@@ -115,7 +129,7 @@ mod tests {
                 });
                 let is_left_out = comparison.look(own.unwrap_or(Failing), others);
                 if own.is_some() && (look % 4 == 0 || random.bool()) {
-                    impaired[backend] = own != Some(Well);
+                    impaired[backend] = comparison.is_impaired(own.unwrap_or(Failing));
                 }
                 first[backend] = first[backend].or(is_left_out.then_some(now));
             }

@@ -103,7 +103,12 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
         }
         PhotosCommand::List(photos) => list(&store, &photos.into()).await.with_context(fault),
         PhotosCommand::Read { driver, delivery } => {
-            let photo = store.read(driver.as_str(), delivery.as_str()).await;
+            let photo = match store.read(driver.as_str(), delivery.as_str()).await {
+                Err(lost) if lost.kind() == io::ErrorKind::InvalidData => {
+                    return Err(NotYet(lost.to_string()).into());
+                }
+                photo => photo,
+            };
             let none = || NotYet(format!("driver {driver} has no photo for {delivery}"));
             let (photo, mut output) = (photo.with_context(fault)?.ok_or_else(none)?, io::stdout());
             crate::written(output.write_all(&photo).and_then(|()| output.flush()))

@@ -50,6 +50,8 @@ impl Install {
                     .arg(&install.dir),
             )?,
         }
+        // It names the ledger that `init` made, and the run has a store of its own.
+        _ = fs::remove_file(install.dir.join("ledger.id"));
         let mut config: toml::Table = String::from_utf8(install.read("homing.toml")?)?.parse()?;
         let fleet = config.get_mut("fleet").and_then(toml::Value::as_table_mut);
         let fleet = fleet.context("homing.toml has no [fleet] table")?;

@@ -74,7 +74,8 @@ impl PhotoStore {
         (self.0.expect_own_ledger().map_ok(|()| photos)).try_flatten_stream()
     }
 
-    /// Gives `None` if the delivery has no receipt or its photo is erased, and fails if that is missing or damaged.
+    /// Gives `None` if the delivery has no receipt or its photo is erased, and fails with
+    /// `InvalidData` if that is missing or damaged.
     pub async fn read(&self, driver: &str, delivery: &str) -> io::Result<Option<Bytes>> {
         self.0.expect_own_ledger().await?;
         match self.0.row(driver, delivery).await? {
@@ -86,7 +87,10 @@ impl PhotoStore {
 
 impl Inner {
     pub(super) async fn whole(&self, photo: &Photo) -> io::Result<Bytes> {
-        let fault = |what| io::Error::other(format!("the photo at {} is {what}", photo.key));
+        let fault = |what| {
+            let text = format!("the photo at {} is {what}", photo.key);
+            io::Error::new(io::ErrorKind::InvalidData, text)
+        };
         let bytes = [(self.shelf.get(&photo.key).await?).ok_or_else(|| fault("missing"))?];
         if photo.digest.is_some_and(|it| it != shelf::digest(&bytes)) {
             return Err(fault("damaged"));
