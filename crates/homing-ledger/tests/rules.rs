@@ -492,12 +492,24 @@ async fn events_have_no_gap_and_stay_until_published(mut ledger: Subject) {
     ledger.run(mark(1, 3, 5)).await;
     assert_eq!(ledger.run(trim(u64::MAX, 9)).await, 2);
     ledger.run(claim("last", 1, "last")).await;
+    assert_eq!(ledger.run(trim(u64::MAX, 9)).await, 0);
     ledger.run(SetState(State::Restored)).await;
     assert_eq!(ledger.events().await, []);
     let epoch = ledger.run(AcceptLoss).await;
     assert!(
         matches!(&ledger.events().await[..], [event] if (event.number, event.epoch) == (6, epoch))
     );
+}
+
+async fn events_that_no_relay_has_ever_come_for_can_be_trimmed(mut ledger: Subject) {
+    for name in ["a", "b", "c"] {
+        ledger.run(claim(name, 1, name)).await;
+    }
+    let trim = |before_us, limit| TrimEvents { before_us, limit };
+    let trims = vec![trim(0, 9), trim(u64::MAX, 2)];
+    assert_eq!(ledger.run(trims).await, [0, 2]);
+    let events = ledger.events().await;
+    assert!(matches!(&events[..], [event] if (event.number, &*event.delivery) == (1, "c")));
 }
 
 async fn the_greatest_revocation_stands(mut ledger: Subject) {
@@ -784,6 +796,7 @@ suite!(
     a_good_copy_replaces_a_missing_photo,
     pages_list_each_photo_once,
     events_have_no_gap_and_stay_until_published,
+    events_that_no_relay_has_ever_come_for_can_be_trimmed,
     the_greatest_revocation_stands,
     revocations_come_in_pages,
     a_lease_lapses_only_at_the_count_that_was_watched,

@@ -106,10 +106,12 @@ impl Events {
     pub fn serve(self: &Arc<Self>, courier: &Courier) {
         courier.set_ping_owner(self.clone());
         let events = Arc::clone(self);
-        courier.set_admission(move |driver| {
-            let state = events.state.lock();
-            state.queue.has_room_for(Class::Sessions, driver)
-        });
+        courier.set_admission(move |driver| events.admits(driver));
+    }
+
+    fn admits(&self, driver: &Name) -> bool {
+        let state = self.state.lock();
+        state.queue.has_room_for(Class::Sessions, driver)
     }
 
     /// Runs on a session's own thread, and never waits for NATS.

@@ -227,7 +227,8 @@ impl Operation for ReadEvents {
 }
 
 /// Removes the oldest events, up to the first whose photo is not older than `before_us`. Gives how
-/// many it removed, so repeat it until that is 0.
+/// many it removed, so repeat it until that is 0. Once there has been a relay, it removes only
+/// what was published.
 #[derive(Clone, Copy, Debug)]
 pub struct TrimEvents {
     pub before_us: u64,
@@ -257,11 +258,20 @@ impl Operation for TrimEvents {
             script,
             "DELETE FROM events WHERE number <= (SELECT trimmed FROM relay)"
         );
+        // A fleet with no dispatch never has a relay, so nothing else would remove its events.
+        sql!(
+            script,
+            "DELETE FROM pending WHERE (SELECT version FROM relay) = 0 AND at_us < :before
+                 AND id IN (SELECT id FROM pending ORDER BY id LIMIT :limit)
+             RETURNING 1",
+            before = self.before_us,
+            limit = self.limit.min(u32::MAX.into()),
+        );
     }
 
     fn read(&self, results: &mut Results) -> u64 {
         let (before, after) = (results.one().count(), results.one().count());
         results.skip(1);
-        after - before
+        after - before + results.rows().count() as u64
     }
 }

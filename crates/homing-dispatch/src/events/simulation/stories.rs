@@ -101,6 +101,25 @@ fn full_backends_leave_pings_on_their_phones_and_lose_none() {
 }
 
 #[test]
+fn a_driver_who_keeps_arriving_while_nats_is_away_is_turned_away_alone_and_loses_nothing() {
+    on_a_virtual_clock(async {
+        let mut world = world(true, 2);
+        world.cluster.lock().troubles = [Trouble::Down; BACKENDS];
+        let events = world.backends[0].events.clone();
+        let [restless, other] = [0, 1].map(|it| world.phones[it].driver.clone());
+        let sessions = (0..10_000).take_while(|_| {
+            world.connect(0, 0);
+            events.admits(&restless)
+        });
+        assert!((5000..10_000).contains(&sessions.count()));
+        assert!(events.admits(&other));
+        world.heal();
+        world.settle().await.unwrap();
+        assert!(events.admits(&restless));
+    });
+}
+
+#[test]
 fn photos_events_go_on_in_order_within_seconds_of_any_backends_end() {
     for is_killed in [false, true] {
         on_a_virtual_clock(async {
