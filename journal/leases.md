@@ -32,7 +32,7 @@ Fencing itself would make `revoked` absolute, and would let a database outage st
 a backend serves for 8 s from the start of its last *finished* renewal, whether that worked or not. In an outage, renewals keep finishing. After a pause none has, so the backend asks before it serves.
 
 A backend that NATS does not reach used to make `revoked` unknown for as long as it ran. Each renewal now says which revision the backend has enforced, so it confirms within 3 s.
-The same row carries one byte for whether NATS works there, which used to travel in the balancers' heartbeats. A backend that has lost both NATS and the ledger therefore keeps its phones, since it cannot know that others do better.
+The same row carries one byte for whether NATS works there, which used to travel in the balancers' heartbeats. A backend that has lost the ledger too learns nothing that way, but its store then fails, which sends its phones away by another rule.
 
 ## The order of revocations
 

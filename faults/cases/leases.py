@@ -14,7 +14,7 @@ from faults.cases.revocations import is_admitted
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, Node, drain, setting, wait_ready
 from rig.nats import Nats
-from rig.network import cut_tcp, drop
+from rig.network import cut, cut_tcp, drop
 from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
@@ -166,7 +166,9 @@ def cut_off_backend_is_named_and_catches_up(control: bool) -> None:
         await dispatcher.flush()
         _ann, eve = start_app(fleet), start_app(fleet, "eve")
         far = json.loads((await arrivals.next_msg(30)).data)["backend"]
-        wait_ready(add_backend(fleet))
+        wait_ready(near := add_backend(fleet))
+        # The far backend would send its phones to one that the balancer hears.
+        cut([near.ip], [fleet.balancers[0].ip])
         mends = [] if control else [ledger.cut_off(1), cut_tcp([4222], "127.0.2.1")]
         revoked = await comes(dispatcher, "revoke.eve", "revoked", 60)
         expect(revoked, "the revocation is not confirmed")

@@ -62,7 +62,9 @@ impl Deliveries {
                 && courier.visit(&driver) == Some(visit)
                 && !goes_elsewhere(&courier, &driver, &push)
             {
-                outcome = timeout(READ_PATIENCE - Courier::SILENCE, pending).await;
+                // One that was sent before has waited out a silence already.
+                let waited = Courier::SILENCE * (1 + u32::from(push.sent));
+                outcome = timeout(READ_PATIENCE - waited, pending).await;
             }
             let verdict = match outcome {
                 Ok(UpdateOutcome::Read) => Verdict::Read,

@@ -167,8 +167,7 @@ impl Dispatch {
     /// Whether a rolling restart may go on. That is once this backend knows the revocations, and has
     /// reached the NATS that the others have. Where none has, waiting would protect nothing.
     pub fn is_ready(&self) -> bool {
-        self.is_caught_up()
-            && (self.0.client.connections() > 0 || !self.0.figures.lock().others_have_nats)
+        self.is_caught_up() && self.0.figures.lock().has_joined
     }
 
     /// Whether the revocations are known, from the ledger or from another backend. After a long

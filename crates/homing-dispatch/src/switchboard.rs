@@ -68,7 +68,6 @@ impl Switchboard {
             }
             let until = self.started + self.agent.serves_until();
             if until != *shared.serves_until.borrow() {
-                *shared.figures.lock() = self.agent.figures(now);
                 self.agent.host.courier.serve_until(Some(until));
                 shared.serves_until.send_replace(until);
             }

@@ -35,6 +35,8 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Heartbeats slow down past this many backends, so that each backend hears 200 a second at most.
 const BACKENDS_PER_HEARTBEAT: usize = 200;
 const REVIEW: Duration = Duration::from_millis(100);
+/// How long a new backend waits for a NATS that no other backend has.
+const FIRST_DIAL: Duration = Duration::from_secs(2);
 const SWEEP: Duration = Duration::from_secs(60);
 /// A silent backend is sent this much at each review.
 const FILLER_BYTES: usize = 480 << 10;
@@ -73,6 +75,8 @@ pub struct Agent<H> {
     pauses: Pauses,
     /// The time from which the latest sequence was picked.
     picked_us: u64,
+    /// NATS has brought back a heartbeat, so it has all of this backend's subscriptions.
+    has_heard_itself: bool,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
     told: [Option<BackendId>; SHARDS],
@@ -97,7 +101,8 @@ pub struct Figures {
     pub roll_calls: u64,
     pub reach: Reach,
     pub is_left_out: bool,
-    pub others_have_nats: bool,
+    /// NATS has worked for this backend, or has had its time and works for no other either.
+    pub has_joined: bool,
 }
 
 impl<H: Host> Agent<H> {
@@ -115,6 +120,7 @@ impl<H: Host> Agent<H> {
             outranked: Outranked::default(),
             pauses: Pauses::default(),
             picked_us: 0,
+            has_heard_itself: false,
             leaving: false,
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
@@ -202,7 +208,8 @@ impl<H: Host> Agent<H> {
             roll_calls: self.calls.made(),
             reach: self.lease.reach(),
             is_left_out: self.lease.is_left_out(now),
-            others_have_nats: (self.lease.others_reach(now)).any(|it| it > Reach::Nothing),
+            has_joined: self.has_heard_itself
+                || now >= FIRST_DIAL && self.lease.others_reach(now).all(|it| it == Reach::Nothing),
         }
     }
 
@@ -287,6 +294,7 @@ impl<H: Host> Agent<H> {
 
     fn hear_heartbeat(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
         if from == self.id {
+            self.has_heard_itself = true;
             return self.pauses.hear_echo(now, heartbeat.sent_at);
         }
         if self.roster.hear(now, from, heartbeat) {

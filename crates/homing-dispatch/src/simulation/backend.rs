@@ -130,8 +130,7 @@ impl Host for SimulatedHost {
     }
 
     fn answer(&mut self, reply: Option<&str>, answer: Answer) {
-        let reply = reply.expect("every request has a subject for its answer");
-        self.outputs.push(Output::Answer(reply.to_owned(), answer));
+        (self.outputs).extend(reply.map(|reply| Output::Answer(reply.to_owned(), answer)));
     }
 
     fn deliver(&mut self, push: Push) {

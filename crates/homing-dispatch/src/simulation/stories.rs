@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use super::backend::{Input, Output};
 use super::checker::standing;
 use super::world::World;
-use crate::message::{BackendId, Verdict};
+use crate::message::{BackendId, Message, Verdict};
 
 const LONG: Duration = Duration::from_secs(3600);
 
@@ -448,4 +449,55 @@ fn a_fleet_of_400_is_exact_within_fifteen_seconds_of_losing_a_zone() {
     assert_eq!(world.checker.violations, [].into());
     let limit = Duration::from_secs(15);
     assert!(exact_after.unwrap() <= limit && dropped_after.unwrap() <= limit);
+}
+
+#[test]
+fn a_new_backend_has_joined_once_it_hears_itself_or_once_nobody_seems_to_have_nats() {
+    for (others_have_nats, has_nats, expected) in [
+        (true, true, [true, true]),
+        (true, false, [false, false]),
+        (false, false, [false, true]),
+    ] {
+        let mut world = World::new(16, 1, None);
+        let other = world.ids()[0];
+        world.backend(other).agent.host.is_connected = others_have_nats;
+        world.run(12);
+        let new = world.start();
+        world.backend(new).agent.host.is_connected = has_nats;
+        let has_joined = [1, 5].map(|seconds| {
+            world.run(seconds);
+            let backend = &world.backends[&new];
+            backend.agent.figures(backend.clock(world.now)).has_joined
+        });
+        assert_eq!(has_joined, expected);
+    }
+}
+
+#[test]
+fn no_damaged_message_panics_an_agent() {
+    let mut world = World::new(17, 1, None);
+    let (id, mut now, mut rng) = (world.ids()[0], world.now, world.rng.fork());
+    let (backend, mut decoded) = (world.backend(id), 0);
+    let mut known = vec![Message::WantRevocations.encode(BackendId(1))];
+    for _ in 0..200_000 {
+        let mut bytes = known[rng.usize(..known.len())].clone();
+        for _ in 0..rng.u32(1..4) {
+            let byte = [0, 1, 0xff, rng.u8(..16), rng.u8(..)][rng.usize(..5)];
+            bytes.insert(rng.usize(11..=bytes.len()), byte);
+        }
+        bytes.extend([0; 16]);
+        if let Some((from, message)) = Message::decode(&bytes) {
+            decoded += 1;
+            known.push(message.encode(BackendId(from.0 % 4)));
+            backend.take(now, Input::Mail(known[known.len() - 1].clone()));
+        }
+        now += Duration::from_millis(1);
+        backend.agent.poll(now);
+        for output in std::mem::take(&mut backend.agent.host.outputs) {
+            if let Output::Deliver(push) = output {
+                backend.agent.delivered(now, push, Verdict::Offline);
+            }
+        }
+    }
+    assert!(decoded > 10_000);
 }
