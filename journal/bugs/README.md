@@ -19,14 +19,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [With no reverse-path filter, a balancer whose public link is down stays ready](local-client-hides-a-downed-link.md)
-- [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
 - [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
 - [One client on its IPv6 subnet makes a balancer with no way out ready again](nearby-ipv6-client-ends-a-loss.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
-- [Behind a narrow policer, a sender never slows to the link's rate](policed-upload-wastes-most-bytes.md)
 - [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
 - [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
@@ -53,6 +51,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [The HTTP/3 gateway refused some requests and responses that its manual did not list](http3-resets-ordinary-urls.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
@@ -316,6 +315,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)
+- [Behind a narrow policer, a sender never slows to the link's rate](policed-upload-wastes-most-bytes.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)

@@ -1,6 +1,6 @@
 # On a narrow link, a lone upload takes its own queue for others', and fills it
 
-Status: open
+Status: partly fixed
 
 The independent test of the clients found it. One upload and an echo went through `homing connect`, over 100 to 155 kbit/s with a queue of 1 s. On 5 of 12 links the echoes took 1 s, where they otherwise take 0.2 s.
 Behind a queue that drops at its tail, 20 to 42% of the bytes were lost and sent again. Release 0.2 does the same.
@@ -23,4 +23,8 @@ That compared a debug build with a release build, on a busy machine. Why it stil
 
 A wider margin in the contest cured few links. Allowing a packet 400 ms as well cured about half of those at 32 and 64 kbit/s, and was not tried on shared links.
 
-**Test.** `a_lone_upload_does_not_overflow_the_queue_of_a_narrow_link` is an expected failure.
+**Fix.** Only a narrow link spreads out packets that were sent close together, so that is now the evidence ([narrow and changing links](../narrow-and-changing-links.md)).
+
+**What is left.** At 64 kbit/s or less, a queue of three packets or fewer drops the burst that would show the rate. A first photo there can still cost 1.8 times its bytes.
+
+**Tests.** `a_lone_upload_does_not_overflow_the_queue_of_a_narrow_link` and `a_link_that_narrows_in_mid_transfer_is_not_kept_full`.

@@ -18,6 +18,12 @@ pub struct Link {
     pub burst_ms: u64,
     /// The link alternates between its own rate and this one, and keeps each for this many ms.
     pub swing: Option<(u64, u64)>,
+    /// Nothing is queued, and what exceeds the rate by a burst of this many bytes is dropped.
+    pub policer: Option<u64>,
+    /// This percentage of the packets is held for this many ms more, and overtaken.
+    pub held: Option<(u64, u64)>,
+    /// The round trip until shortly before the photo that is measured.
+    pub former_rtt_ms: Option<u64>,
 }
 
 impl Link {
@@ -30,6 +36,9 @@ impl Link {
             loss_percent: 0.0,
             burst_ms: 0,
             swing: None,
+            policer: None,
+            held: None,
+            former_rtt_ms: None,
         }
     }
 
@@ -57,6 +66,23 @@ impl Link {
         Self { swing, ..self }
     }
 
+    pub fn policer(self, burst: u64) -> Self {
+        let policer = Some(burst);
+        Self { policer, ..self }
+    }
+
+    pub fn hold(self, percent: u64, ms: u64) -> Self {
+        let held = Some((percent, ms));
+        Self { held, ..self }
+    }
+
+    pub fn after_rtt(self, ms: u64) -> Self {
+        Self {
+            former_rtt_ms: Some(ms),
+            ..self
+        }
+    }
+
     pub fn name(&self) -> String {
         let mut name = format!("{} ms, {} Mbit", self.rtt_ms, self.kbit as f64 / 1000.0);
         if let Some((kbit, every_ms)) = self.swing {
@@ -71,6 +97,15 @@ impl Link {
         if self.jitter_ms > 0 {
             name += &format!(", jitter {}", self.jitter_ms);
         }
+        if let Some(burst) = self.policer {
+            name += &format!(", policed past {burst} B");
+        }
+        if let Some((percent, ms)) = self.held {
+            name += &format!(", {percent}% held {ms} ms");
+        }
+        if let Some(ms) = self.former_rtt_ms {
+            name += &format!(", {ms} ms before");
+        }
         if self.queue_ms != 200 {
             name += &format!(", queue {}", self.queue_ms);
         }
@@ -80,7 +115,7 @@ impl Link {
 
 /// One direction of a link.
 pub struct Lane {
-    link: Link,
+    pub link: Link,
     rng: StdRng,
     phase: u64,
     /// When the queue is next empty.
@@ -108,7 +143,8 @@ impl Lane {
     pub fn carry(&mut self, now: u64, len: usize) -> Option<u64> {
         let (link, bytes) = (self.link, len as u64 + IP_AND_UDP_HEADERS);
         let start = self.busy_until.max(now);
-        if bytes > MTU || start - now > link.queue_ms * 1000 {
+        let burst_time = link.policer.map(|burst| burst * 8000 / link.kbit);
+        if bytes > MTU || start - now > burst_time.unwrap_or(link.queue_ms * 1000) {
             return None;
         }
         let kbit = match link.swing {
@@ -120,9 +156,10 @@ impl Lane {
             return None;
         }
         let jitter = self.rng.random_range(0..=link.jitter_ms * 1000);
-        let arrival = self.busy_until + link.rtt_ms * 500 + jitter;
-        self.last_arrival = self.last_arrival.max(arrival);
-        Some(self.last_arrival)
+        let left = burst_time.map_or(self.busy_until, |_| now);
+        self.last_arrival = self.last_arrival.max(left + link.rtt_ms * 500 + jitter);
+        let held = (link.held).filter(|&(percent, _)| self.rng.random_range(0..100) < percent);
+        Some(self.last_arrival + held.map_or(0, |(_, ms)| ms * 1000))
     }
 
     fn is_lost(&mut self, at: u64) -> bool {

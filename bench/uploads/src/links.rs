@@ -36,6 +36,47 @@ pub fn rough() -> Vec<Link> {
     ]
 }
 
+/// Links that are narrow, are policed, reorder deeply or have just grown longer.
+pub fn odd() -> Vec<Link> {
+    vec![
+        Link::new(60, 5000).after_rtt(20),
+        Link::new(60, 5000).jitter(5).after_rtt(20),
+        Link::new(45, 5000).jitter(2).loss(0.5).after_rtt(25),
+        Link::new(150, 20_000).after_rtt(30),
+        Link::new(400, 2000).jitter(15).after_rtt(60),
+        Link::new(40, 20_000).hold(50, 50),
+        Link::new(40, 5000).hold(5, 100),
+        Link::new(30, 32).queue(3000),
+        Link::new(2, 64).queue(2000),
+        Link::new(30, 128).queue(1000),
+        Link::new(60, 200).queue(1000),
+        Link::new(2, 64).policer(1500),
+        Link::new(30, 64).policer(8000),
+        Link::new(60, 128).policer(3000),
+        Link::new(30, 1000).policer(8000),
+        Link::new(80, 2000).policer(100_000),
+    ]
+}
+
+/// The same troubles at random, which the controller was not tuned on.
+pub fn odd_held_out(seed: u64) -> Vec<Link> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let mut pick = |values: &[u64]| *values.choose(rng).unwrap();
+    let draw = |index| {
+        let rtt_ms = pick(&[5, 20, 45, 90, 180]);
+        let (narrow, wide) = (pick(&[48, 80, 110, 160, 250]), pick(&[1500, 8000, 25_000]));
+        let link = match index % 4 {
+            0 => Link::new(rtt_ms * pick(&[2, 3, 6]), wide).after_rtt(rtt_ms),
+            1 => Link::new(rtt_ms, wide).hold(pick(&[2, 20, 60]), pick(&[15, 40, 120])),
+            2 => Link::new(rtt_ms, narrow).queue(pick(&[600, 1500, 4000])),
+            _ => Link::new(rtt_ms, narrow).policer(pick(&[2000, 5000, 20_000])),
+        };
+        link.jitter(pick(&[0, 0, 3, 20]))
+            .loss(pick(&[0, 0, 5, 20]) as f64 / 10.0)
+    };
+    (0..24).map(draw).collect()
+}
+
 /// Links drawn at random, which the controller was not tuned on.
 pub fn held_out(seed: u64) -> Vec<Link> {
     let rng = &mut StdRng::seed_from_u64(seed);

@@ -28,6 +28,8 @@ enum Part {
     Grid,
     Rough,
     HeldOut,
+    Odd,
+    OddHeldOut,
     Fairness,
 }
 
@@ -64,6 +66,8 @@ fn main() -> ExitCode {
             Part::Grid => links::grid(),
             Part::Rough => links::rough(),
             Part::HeldOut => links::held_out(cli.draw),
+            Part::Odd => links::odd(),
+            Part::OddHeldOut => links::odd_held_out(cli.draw),
             Part::Fairness => links::shared(),
         };
         links.retain(|link| link.name().contains(&cli.only));

@@ -9,6 +9,8 @@ const SECOND: u64 = 1_000_000;
 pub const ECHO_EVERY: u64 = 100_000;
 /// A photo that takes longer counts as taking for ever.
 const PATIENCE: u64 = 600 * SECOND;
+/// Between a change of the round trip and the photo.
+const MOST_REQUESTS: u64 = 40;
 const EARLIER_PHOTO: usize = 250_000;
 
 #[derive(Clone, Copy)]
@@ -32,11 +34,27 @@ pub struct Outcome {
 
 impl Trial {
     pub fn run(self, seed: u64) -> Outcome {
-        let mut world = connect(self.link, &[self.stack], self.down, seed);
+        let rtt_ms = self.link.former_rtt_ms.unwrap_or(self.link.rtt_ms);
+        let mut world = connect(
+            Link {
+                rtt_ms,
+                ..self.link
+            },
+            &[self.stack],
+            self.down,
+            seed,
+        );
         if self.warm {
             world.flows[0].send_photo(EARLIER_PHOTO);
             world.run_until(PATIENCE, |flows| flows[0].has_receipt());
             world.run(10 * SECOND);
+        }
+        if self.link.former_rtt_ms.is_some() {
+            world.set_link(self.link);
+            for _ in 0..seed % MOST_REQUESTS {
+                world.flows[0].send_echo(world.now);
+                world.run_until(PATIENCE, |flows| flows[0].is_echoed());
+            }
         }
         let (start, flow) = (world.now, &mut world.flows[0]);
         (flow.sent, flow.echo_times) = Default::default();

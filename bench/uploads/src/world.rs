@@ -24,6 +24,10 @@ impl World {
         }
     }
 
+    pub fn set_link(&mut self, link: Link) {
+        self.lanes.iter_mut().for_each(|lane| lane.link = link);
+    }
+
     pub fn run(&mut self, micros: u64) {
         self.run_until(micros, |_| false);
     }
@@ -64,7 +68,8 @@ impl World {
                         flow.sent[side].0 += 1;
                         flow.sent[side].1 += datagram.len();
                         if let Some(at) = self.lanes[side].carry(now, datagram.len()) {
-                            self.flying[side].push_back((at, index, datagram));
+                            let place = self.flying[side].partition_point(|it| it.0 <= at);
+                            self.flying[side].insert(place, (at, index, datagram));
                         }
                     }
                 }

@@ -10,6 +10,7 @@ mod rtt;
 mod sent;
 mod spares;
 mod strays;
+mod suspects;
 
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ const TRICKLE_INTERVAL: u64 = 200_000;
 const TRICKLE_BURST: u64 = 3;
 /// Probe timeouts in a row after which the path is taken to be a new one (RFC 9002 §7.6).
 const PERSISTENT_TIMEOUTS: u8 = 3;
+/// On a short path they must also take this long, since a narrow link may pass no packet sooner.
+const PERSISTENT_SILENCE: u64 = 1_000_000;
 const TIMER_SLACK: u64 = 2_000;
 /// With this many packets in flight, one that the window does not bound replaces the oldest.
 const FULL_LOG: usize = 1024;
@@ -55,7 +58,10 @@ pub(crate) struct PacketSpace {
 #[cfg(feature = "server")]
 impl PacketSpace {
     pub fn allocated(&self) -> usize {
-        self.sent.packets.allocated() + self.sent.strays.allocated() + self.received.allocated()
+        self.sent.packets.allocated()
+            + self.sent.strays.allocated()
+            + self.sent.suspects.allocated()
+            + self.received.allocated()
     }
 }
 
@@ -158,7 +164,7 @@ impl Recovery {
         } else {
             0
         };
-        self.rtt.probe_timeout() + u64::from(peer_delay)
+        self.rtt.probe_timeout() + u64::from(peer_delay) + self.congestion.narrow_packet_time()
     }
 
     /// How long a packet's acknowledgement takes at most, on a steady path.
@@ -293,9 +299,9 @@ impl Recovery {
 
     pub fn on_sent(&mut self, space: Space, log: &mut SentLog, packet: SentPacket) {
         if space == Space::Data {
-            if self.in_flight == 0
-                && packet.time.micros_since(log.last_eliciting) > 4 * self.rtt.smoothed
-            {
+            // The pacer's own wait is no pause.
+            let free_at = log.last_eliciting.max(self.pacer.next_send(self.rate()));
+            if self.in_flight == 0 && packet.time.micros_since(free_at) > 4 * self.rtt.smoothed {
                 self.congestion.on_idle(packet.time);
             }
             self.in_flight += u64::from(packet.size);
@@ -319,6 +325,7 @@ impl Recovery {
         ack: &Ack<'_>,
         settled: &mut Settled,
     ) -> Result<(), TransportError> {
+        let silence = (log.packets.first()).map_or(0, |oldest| now.micros_since(oldest.time));
         let is_new_largest = log.largest_acked.is_none_or(|acked| acked < ack.largest);
         let newest = log
             .newest
@@ -341,9 +348,11 @@ impl Recovery {
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
         })?;
         let any_acked = last_acked.is_some();
-        if log.clears_suspects(ack) {
-            self.rtt.on_reordering();
-            self.congestion.undo_loss();
+        if let Some(reordering) = log.suspects.on_ack(now, ack) {
+            self.rtt.on_reordering(reordering.took);
+            if reordering.clears_cut {
+                self.congestion.undo_loss();
+            }
         }
         if let Some(sent) = largest_sent {
             log.loss_horizon = log.loss_horizon.max(ack.largest + 1);
@@ -376,7 +385,7 @@ impl Recovery {
         }
         self.on_loss_timer(now, space, log, settled);
         if any_acked {
-            if self.timeouts >= PERSISTENT_TIMEOUTS {
+            if self.timeouts >= PERSISTENT_TIMEOUTS && silence >= PERSISTENT_SILENCE {
                 self.congestion = Congestion::new(INITIAL_WINDOW);
                 self.answered_again = now;
             }
@@ -396,6 +405,7 @@ impl Recovery {
         log.detect_losses(now, self.rtt.loss_thresholds(), |packet| {
             let mut cut = false;
             self.packets_lost += 1;
+            self.rtt.on_loss();
             if space == Space::Data {
                 self.in_flight -= u64::from(packet.size);
                 if let Some(bulk) = &mut self.bulk {

@@ -12,7 +12,10 @@ const ACK_DELAY: u64 = 20_000;
 const ACK_DELAY_EXPONENT: u32 = 3;
 /// Bulk data is acknowledged three times a round trip, or every this many packets.
 const ACK_EVERY: u8 = 24;
-const MAX_RANGES: usize = 32;
+/// A packet that is older than this many gaps counts as a duplicate.
+const MAX_RANGES: usize = 256;
+/// Their count takes one byte of an ACK frame.
+const MAX_REPORTED_GAPS: usize = 63;
 /// A packet is "just seen" for between one and two of these. It covers a raced copy's lead over
 /// its original: half a slow round trip, and a link's queue.
 const RECENT: u64 = 600_000;
@@ -186,7 +189,11 @@ impl ReceivedLog {
                 .map(|left| room = left)
                 .is_some()
         };
-        let count = lower.clone().take_while(fits).count();
+        let count = lower
+            .clone()
+            .take(MAX_REPORTED_GAPS)
+            .take_while(fits)
+            .count();
         head[3] = count as u64;
         let fields = head
             .into_iter()

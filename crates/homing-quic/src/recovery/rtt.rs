@@ -8,6 +8,8 @@ const GRANULARITY: u64 = 1_000;
 /// A sample counts as this long at most, or as twice the estimate if that is more. A packet whose
 /// acknowledgement waited out a loss of coverage would otherwise stall the session for minutes.
 const LONGEST_SURPRISE: u64 = 8_000_000;
+/// The most that is allowed for reordering, unless a round trip is longer.
+const MAX_LATENESS: u64 = 250_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
@@ -19,7 +21,8 @@ pub(crate) struct Rtt {
     /// The least sample of the round trip before this one, and of this one.
     recent: [u64; 2],
     round_began: Time,
-    reorderings: u64,
+    /// How much longer than a round trip a packet may take, on a path that has reordered. Otherwise 0.
+    lateness: u64,
 }
 
 impl Rtt {
@@ -33,7 +36,7 @@ impl Rtt {
             least: u64::MAX,
             recent: [smoothed; 2],
             round_began: Time::ZERO,
-            reorderings: 0,
+            lateness: 0,
         }
     }
 
@@ -89,15 +92,22 @@ impl Rtt {
     /// How many packets, or how much time, a packet may fall behind before it is lost (RFC 9002
     /// §6.1). A path that has reordered gets longer, and is judged by time alone.
     pub fn loss_thresholds(&self) -> (u64, u64) {
-        let delay = self.smoothed.max(self.latest) * (9 + 2 * self.reorderings) / 8;
+        let delay = self.smoothed.max(self.latest) * 9 / 8 + self.lateness;
         (
-            if self.reorderings == 0 { 3 } else { u64::MAX },
+            if self.lateness == 0 { 3 } else { u64::MAX },
             delay.max(GRANULARITY),
         )
     }
 
-    pub fn on_reordering(&mut self) {
-        self.reorderings = (self.reorderings + 1).min(3);
+    /// A packet that was taken for lost has been acknowledged, this long after it was sent.
+    pub fn on_reordering(&mut self, took: u64) {
+        let late = (took.saturating_sub(self.least) * 9 / 8).max(self.smoothed / 4 + 1);
+        self.lateness = self.lateness.max(late.min(MAX_LATENESS.max(self.smoothed)));
+    }
+
+    /// Each loss has waited out the allowance for reordering, so that lapses unless it is needed again.
+    pub fn on_loss(&mut self) {
+        self.lateness -= self.lateness / 16;
     }
 }
 

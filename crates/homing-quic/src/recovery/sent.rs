@@ -1,16 +1,12 @@
 //! The packets of one space that await acknowledgement.
 
-use std::ops::Range;
-
 use smallvec::SmallVec;
 
 use super::flight::Flight;
 use super::strays::Strays;
+use super::suspects::Suspects;
 use crate::frame::Ack;
-use crate::range_set::RangeSet;
 use crate::{Dir, ErrorCode, StreamId, Time, TransportError};
-
-const MAX_SUSPECT_RANGES: usize = 16;
 
 /// What became of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,8 +87,7 @@ pub(crate) struct SentLog {
     pub loss_time: Option<Time>,
     /// Ack-eliciting packets owed to a probe timeout.
     pub probes_owed: u8,
-    /// The losses behind the last cut of the window, in case they arrive after all.
-    suspects: RangeSet,
+    pub(super) suspects: Suspects,
     /// A number that was left out, to catch a peer that acknowledges blindly (RFC 9000 §21.4).
     skipped: Option<u64>,
 }
@@ -132,19 +127,6 @@ impl SentLog {
         Ok(())
     }
 
-    /// Whether `ack` shows that every recent loss was only reordering.
-    pub fn clears_suspects(&mut self, ack: &Ack<'_>) -> bool {
-        let arrived = |lost: &Range<u64>| {
-            ack.ranges()
-                .any(|r| r.contains(&lost.start) && r.contains(&(lost.end - 1)))
-        };
-        let cleared = !self.suspects.is_empty() && self.suspects.iter().all(arrived);
-        if cleared {
-            self.suspects = RangeSet::default();
-        }
-        cleared
-    }
-
     /// Removes the packets that are lost (RFC 9002 §6.1): those that `overtakers` later ones have
     /// passed, or one has and `delay` is over. `on_lost` says whether each began a new episode.
     pub fn detect_losses(
@@ -158,13 +140,8 @@ impl SentLog {
             packet.number.saturating_add(overtakers) < horizon
                 || (packet.number < horizon && packet.time.after(delay) <= now)
         }) {
-            let number = packet.number;
-            if on_lost(packet) {
-                self.suspects = RangeSet::default();
-            }
-            if self.suspects.len() < MAX_SUSPECT_RANGES {
-                self.suspects.insert(number..number + 1);
-            }
+            let (number, sent) = (packet.number, packet.time);
+            self.suspects.push(number, sent, on_lost(packet));
         }
         let overtaken = self
             .packets
@@ -192,7 +169,7 @@ impl SentLog {
 
     pub fn take_flight(&mut self) -> Flight {
         (self.loss_time, self.newest, self.probes_owed) = (None, None, 0);
-        self.suspects = RangeSet::default();
+        self.suspects = Suspects::default();
         std::mem::take(&mut self.packets)
     }
 }

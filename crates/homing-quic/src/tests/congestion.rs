@@ -91,9 +91,7 @@ fn percent_sent(world: &mut World) -> u64 {
     (world.phone.session.stats().bytes_sent - before) * 100 / PHOTO as u64
 }
 
-/// An open bug: `journal/bugs/lone-upload-competes-with-itself.md`.
 #[test]
-#[should_panic(expected = "the queue overflowed")]
 fn a_lone_upload_does_not_overflow_the_queue_of_a_narrow_link() {
     assert!(percent_sent(&mut connect(1, 30, 1000, 0.0)) <= 110);
     for rtt_ms in [30, 60, 2] {
@@ -107,9 +105,7 @@ fn a_lone_upload_does_not_overflow_the_queue_of_a_narrow_link() {
     }
 }
 
-/// An open bug: `journal/bugs/policed-upload-wastes-most-bytes.md`.
 #[test]
-#[should_panic(expected = "most bytes were wasted")]
 fn an_upload_slows_to_the_rate_of_a_narrow_policer() {
     let sent = |kbit| {
         let mut world = connect(1, 30, kbit, 0.0);

@@ -105,3 +105,67 @@ fn an_upload_that_outlasts_dead_paths_sends_nothing_twice_that_had_arrived() {
     let (_, pause) = transfer.run(3000);
     assert!(pause <= 260, "{pause} ms");
 }
+
+#[test]
+fn a_transfer_regains_its_rate_soon_after_the_path_grows_longer() {
+    for (before, after, jitter_ms) in [(20, 60, 0), (25, 45, 1), (30, 150, 0), (60, 400, 0)] {
+        for (is_upload, requests) in [(true, 0), (false, 1), (true, 20), (false, 30), (true, 90)] {
+            let mut world = connect(requests, before, 5000);
+            (world.link().rtt_ms, world.link().reorder_ms) = (after, jitter_ms);
+            (0..requests).for_each(|_| _ = world.echo(200));
+            let mut transfer = Transfer::new(world, is_upload);
+            transfer.run(1000 + 15 * after);
+            let kbit = transfer.run(2000).0 * 8 / 2000;
+            assert!(
+                kbit > 4000,
+                "{kbit} kbit/s at {after} ms, after {requests} requests"
+            );
+        }
+        let mut transfer = Transfer::new(connect(1, before, 5000), true);
+        transfer.run(3000);
+        transfer.world.link().rtt_ms = after;
+        transfer.run(1000 + 10 * after);
+        let kbit = transfer.run(2000).0 * 8 / 2000;
+        assert!(kbit > 4000, "{kbit} kbit/s at {after} ms, in mid-transfer");
+    }
+}
+
+#[test]
+fn reordering_by_more_than_a_round_trip_costs_little() {
+    for (seed, is_upload) in [(1, true), (2, false), (3, true), (4, false)] {
+        let mut world = connect(seed, 40, 20_000);
+        world.link().reorder_ms = 80;
+        let mut transfer = Transfer::new(world, is_upload);
+        transfer.run(3000);
+        let before = end(&mut transfer.world, is_upload).stats().bytes_sent;
+        let read = transfer.run(3000).0;
+        let sent = end(&mut transfer.world, is_upload).stats().bytes_sent - before;
+        assert!(read * 8 / 3000 > 10_000, "{} kbit/s", read * 8 / 3000);
+        assert!(sent < read * 6 / 5, "{sent} bytes for {read}");
+    }
+}
+
+#[test]
+fn a_link_that_narrows_in_mid_transfer_is_not_kept_full() {
+    for (kbit, policed) in [(64, None), (128, None), (64, Some(3000)), (128, Some(8000))] {
+        let mut transfer = Transfer::new(connect(1, 30, 1000), true);
+        transfer.run(3000);
+        (transfer.world.link().kbit, transfer.world.link().policed) = (Some(kbit), policed);
+        transfer.run(15_000);
+        let before = transfer.world.phone.session.stats().bytes_sent;
+        let read = transfer.run(30_000).0;
+        let stats = transfer.world.phone.session.stats();
+        let (sent, case) = (stats.bytes_sent - before, (kbit, policed));
+        assert!(
+            read * 8 / 30_000 > kbit * 3 / 4,
+            "{read} bytes read: {case:?}"
+        );
+        assert!(sent < read * 3 / 2, "{sent} bytes for {read}: {case:?}");
+        assert!(stats.rtt.as_millis() < 600, "{:?}: {case:?}", stats.rtt);
+
+        (transfer.world.link().kbit, transfer.world.link().policed) = (Some(5000), None);
+        transfer.run(10_000);
+        let kbit = transfer.run(2000).0 * 8 / 2000;
+        assert!(kbit > 4000, "{kbit} kbit/s once it is wide again: {case:?}");
+    }
+}

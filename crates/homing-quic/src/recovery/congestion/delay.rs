@@ -75,6 +75,10 @@ impl Delay {
         }
     }
 
+    pub fn set_base(&mut self, base: u64) {
+        self.least = [base as u32; 2];
+    }
+
     /// `bulk` is given for a full packet of a transfer.
     pub fn on_sample(&mut self, rtt: u64, bulk: Option<Bulk>) {
         let rtt = rtt.clamp(1, u32::MAX.into()) as u32;

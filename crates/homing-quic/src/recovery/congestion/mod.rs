@@ -8,11 +8,15 @@ mod contest;
 mod delay;
 mod loss;
 mod model;
+mod narrow;
+mod plateau;
 mod queue;
 mod search;
 mod stretch;
 #[cfg(test)]
 mod tests;
+
+use std::num::NonZeroU16;
 
 use self::delay::Delay;
 use self::loss::Loss;
@@ -54,6 +58,8 @@ pub(super) struct Signs {
     pub is_pressed: bool,
     /// The newest acknowledgement rode in a full packet, which a slow link took longer over.
     pub is_answered_in_full: bool,
+    /// The link's rate, if it has been shown to be narrow.
+    narrow: Option<NonZeroU16>,
 }
 
 /// What bulk data has shown of a path, for the next one on the same network.
@@ -63,6 +69,7 @@ pub(super) struct Lesson {
     search: Search,
     loss: Loss,
     delay: Delay,
+    narrow: Option<NonZeroU16>,
 }
 
 #[derive(Debug)]
@@ -81,6 +88,7 @@ impl Congestion {
                 loss: Loss::default(),
                 is_pressed: false,
                 is_answered_in_full: false,
+                narrow: None,
             },
             first_window: first_window as u16,
             model: None,
@@ -96,6 +104,13 @@ impl Congestion {
     pub fn is_lossy(&self) -> bool {
         let signs = &self.signs;
         signs.loss.is_the_radios() && !signs.is_pressed && !self.queue().is_crowded()
+    }
+
+    /// How long the link takes over a packet, if it is known to be narrow.
+    pub fn narrow_packet_time(&self) -> u64 {
+        self.signs
+            .narrow_rate()
+            .map_or(0, |rate| PACKET * SECOND / rate)
     }
 
     /// With no rate known, a first window may leave at once.
@@ -143,6 +158,13 @@ impl Congestion {
 
     /// Returns whether the window was cut. `follows_loss` says that the packet before it was lost too.
     pub fn on_lost(&mut self, now: Time, sent: Time, follows_loss: bool) -> bool {
+        if self
+            .model
+            .as_ref()
+            .is_some_and(|it| it.has_answered_loss(sent))
+        {
+            return false;
+        }
         let queue = self.queue();
         self.signs.loss.on_lost(follows_loss, queue);
         match &mut self.model {
@@ -187,6 +209,7 @@ impl Congestion {
             search: model.proven(&self.signs)?,
             loss: self.signs.loss,
             delay: self.signs.delay,
+            narrow: self.signs.narrow,
         })
     }
 
@@ -196,7 +219,7 @@ impl Congestion {
         let is_alike = then.base() / 4 <= base && base <= 3 * then.unqueued();
         let is_cold = self.model.as_ref().is_none_or(|it| it.is_cold());
         if is_cold && is_alike && lesson.is_fresh(now) && !self.signs.is_pressed {
-            self.signs.loss = lesson.loss;
+            (self.signs.loss, self.signs.narrow) = (lesson.loss, lesson.narrow);
             self.signs.delay.recall(then);
             let model = Model::resumed(now, lesson.search, &self.signs);
             self.model = Some(Box::new(model));
@@ -208,6 +231,12 @@ impl Congestion {
             Some(model) => model.queue(&self.signs),
             None => Queue::of_window(&self.signs, self.window()),
         }
+    }
+}
+
+impl Signs {
+    fn narrow_rate(&self) -> Option<u64> {
+        self.narrow.map(|rate| rate.get().into())
     }
 }
 

@@ -6,6 +6,8 @@
 
 use super::contest::Contest;
 use super::delay::Bulk;
+use super::narrow::{Finding, Policer, Train};
+use super::plateau::Plateau;
 use super::stretch::Stretch;
 use super::*;
 use crate::wire::header::MIN_DATAGRAM;
@@ -14,6 +16,8 @@ use crate::wire::header::MIN_DATAGRAM;
 const CONTESTED: u8 = 3;
 /// A wait that our window would cause only on a link slower than this, 80 kbit/s, is others' too.
 const SLOW_LINK: u64 = 10_000;
+/// A path seldom grows longer twice within this long, and the queue of others often does.
+const LENGTHENED: u64 = 30 * SECOND;
 /// Packets that are sent within this long are one burst.
 const BURST: u64 = 1000;
 
@@ -45,9 +49,15 @@ pub(super) struct Model {
     stretch: Option<Stretch>,
     /// Packets sent before this belong to a rate that has been cut already.
     cut_at: Time,
-    /// Cuts since the queue was last short, and the window before them.
+    /// Cuts since the queue was last short, and the window and the search before them.
     cuts: u8,
     uncut_window: u64,
+    uncut_search: Search,
+    train: Train,
+    policer: Policer,
+    plateau: Plateau,
+    /// When the path was last found to have grown longer, and its base before that.
+    lengthened: Option<(Time, u64)>,
     undo: Option<Undo>,
     /// The search before some recent cuts for delay, and the greatest excess that they saw.
     doubted: Option<(Search, u64)>,
@@ -77,6 +87,11 @@ impl Model {
             cut_at: Time::ZERO,
             cuts: 0,
             uncut_window: window,
+            uncut_search: Search::starting(0),
+            train: Train::default(),
+            policer: Policer::default(),
+            plateau: Plateau::default(),
+            lengthened: None,
             undo: None,
             doubted: None,
             busy_at: Time::ZERO,
@@ -101,12 +116,15 @@ impl Model {
     pub fn restart(&mut self, search: Search, signs: &Signs) {
         (self.phase, self.search, self.cuts) = (Phase::Searching, search, 0);
         (self.stretch, self.undo, self.doubted) = (None, None, None);
-        self.tried = search.rate();
+        (self.plateau, self.tried) = (Plateau::new(search.rate()), search.rate());
         self.fit_window(signs);
     }
 
     pub fn window(&self) -> u64 {
-        self.window
+        match self.policer.loses_whole_windows() {
+            true => self.window.min(INITIAL_WINDOW),
+            false => self.window,
+        }
     }
 
     pub fn is_cold(&self) -> bool {
@@ -165,6 +183,21 @@ impl Model {
             signs.loss.is_shallow = signs.loss.is_heavy();
             signs.loss.settle();
         }
+        self.plateau.on_arrived(size);
+        self.train.on_arrived(size);
+        match self.policer.on_arrived(self.busy_at, sent, size) {
+            Some(Finding::Rate { rate, is_confirmed }) => {
+                self.narrow_to(self.busy_at, rate, signs);
+                signs.loss = Loss::default();
+                signs.loss.is_shallow = is_confirmed;
+            }
+            Some(Finding::NoPolicer) => {
+                signs.narrow = None;
+                let rate = self.search.rate().max(self.queue(signs).least_rate());
+                self.restart(Search::from_limit(rate), signs);
+            }
+            None => {}
+        }
         if let Some(stretch) = &mut self.stretch {
             stretch.on_arrived(size);
         }
@@ -179,6 +212,11 @@ impl Model {
         let gap = came.micros_since(std::mem::replace(&mut self.sampled_at, came));
         let (elapsed, earned) = (gap.min(sample.rtt), std::mem::take(&mut self.earned));
         self.time(sample, elapsed, signs);
+        // One acknowledgement covers at most what the link carried while it was held.
+        if self.first_flight > 0 && sample.is_full {
+            self.plateau
+                .on_rate(earned.saturating_sub(PACKET) * SECOND / ack_interval(u64::MAX));
+        }
         let is_before_cut = sample.sent < self.cut_at;
         match self.phase {
             Phase::Draining { most } if is_before_cut && sample.is_full => {
@@ -204,11 +242,19 @@ impl Model {
             }
             Phase::Competing(contest) => self.compete(now, contest, (earned, elapsed), signs),
         }
+        self.watch_width(now, sample, signs);
+        if sample.is_full && !self.is_cold() {
+            self.watch_plateau(now, sample, signs);
+        }
         self.fit_window(signs);
     }
 
     /// Returns whether the loss was the queue's: one that is long, or that a cut has not drained.
     pub fn on_lost(&mut self, now: Time, sent: Time, signs: &mut Signs) -> bool {
+        self.plateau.on_lost();
+        if signs.delay.excess() <= signs.delay.jitter() + queue::TARGET && !signs.is_pressed {
+            self.policer.on_lost(sent);
+        }
         if let Some(stretch) = &mut self.stretch {
             stretch.on_lost();
         }
@@ -224,6 +270,10 @@ impl Model {
         }
         self.cut(now, self.search.rate() * 7 / 10, true, signs);
         true
+    }
+
+    pub fn has_answered_loss(&self, sent: Time) -> bool {
+        self.policer.has_answered(sent)
     }
 
     pub fn undo_loss(&mut self, signs: &mut Signs) {
@@ -255,7 +305,16 @@ impl Model {
         // What a cut has left is too little to explain the wait.
         let own_wait = (self.window * SECOND / SLOW_LINK).max(3 * queue.crowded());
         let is_spent = self.cuts > 0 && queue.wait() > own_wait;
-        if (is_spent || (is_queued && self.cuts >= CONTESTED)) && !signs.is_pressed {
+        // No others are on a narrow link that we have most of.
+        let is_shared = signs.narrow_rate().is_none_or(|narrow| {
+            stretch.has_span(came) && 8 * stretch.rate(came, signs.loss) < 5 * narrow
+        });
+        if (is_spent || (is_queued && self.cuts >= CONTESTED)) && is_shared && !signs.is_pressed {
+            // The plateau was theirs too.
+            if let Some((_, base)) = self.lengthened {
+                signs.delay.set_base(base.min(signs.delay.base()));
+            }
+            let queue = self.queue(signs);
             if queue.is_crowded() {
                 self.window = self.window.max(self.uncut_window).max(INITIAL_WINDOW);
             }
@@ -277,6 +336,47 @@ impl Model {
             if self.first_flight > 0 {
                 self.stretch = None;
             }
+        }
+    }
+
+    /// A narrow link's rate is kept until the search has left it well behind.
+    fn watch_width(&mut self, now: Time, sample: &Sample, signs: &mut Signs) {
+        let known = signs.narrow_rate();
+        let train = self.train.on_sample(sample);
+        if let Some(rate) = train.filter(|rate| known.is_none_or(|known| 3 * rate < 2 * known)) {
+            self.narrow_to(now, rate, signs);
+        } else if matches!(self.phase, Phase::Searching)
+            && known.is_some_and(|known| self.search.rate() > 2 * known)
+        {
+            signs.narrow = None;
+        }
+    }
+
+    fn narrow_to(&mut self, now: Time, rate: u64, signs: &mut Signs) {
+        signs.narrow = u16::try_from(rate).ok().and_then(NonZeroU16::new);
+        self.restart(Search::from_limit(rate), signs);
+        self.cut_at = now.after(1);
+    }
+
+    /// A path that grows longer is first taken for a queue. Once that is refuted, the cuts are taken back.
+    fn watch_plateau(&mut self, now: Time, sample: &Sample, signs: &mut Signs) {
+        self.lengthened.take_if(|it| now > it.0.after(LENGTHENED));
+        let longer = self.plateau.on_sample(sample, self.queue(signs));
+        // Bulk data in the other direction has a queue of its own.
+        let may_be_queue =
+            signs.is_pressed || signs.is_answered_in_full || self.lengthened.is_some();
+        if let Some(longer) = longer.filter(|it| self.cuts > 0 || self.cut_at >= it.since)
+            && !may_be_queue
+            && !signs.loss.is_doubtful()
+        {
+            self.lengthened = Some((now, signs.delay.base()));
+            signs.delay.set_base(longer.base);
+            let uncut = if self.cuts > 0 {
+                self.uncut_search
+            } else {
+                self.search
+            };
+            self.restart(uncut.on_longer_path(longer.rate), signs);
         }
     }
 
@@ -337,7 +437,7 @@ impl Model {
             was_for_loss,
         });
         if self.cuts == 0 {
-            self.uncut_window = self.window;
+            (self.uncut_window, self.uncut_search) = (self.window, self.search);
         }
         (self.cuts, self.cut_at) = (self.cuts.saturating_add(1), now.after(1));
         if let Phase::Competing(contest) = &mut self.phase {

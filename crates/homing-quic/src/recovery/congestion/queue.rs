@@ -3,7 +3,7 @@
 use super::{MIN_WINDOW, PACKET, SECOND, Signs, ack_interval};
 
 /// The queue that may stand. A long path or a slow link gets a little more.
-const TARGET: u64 = 8000;
+pub(super) const TARGET: u64 = 8000;
 const MAX_PACKET_TIME: u64 = 120_000;
 /// A packet's time at 700 kbit/s.
 const SLOW_PACKET_TIME: u64 = 16_000;
@@ -17,7 +17,7 @@ const SHORT_PATH: u64 = 90_000;
 #[derive(Clone, Copy)]
 pub(super) struct Queue {
     pub rtt: u64,
-    base: u64,
+    pub base: u64,
     /// It includes the time that the link takes over the packet itself. So a slower flow
     /// tolerates more, and catches up with a faster one.
     pub unqueued: u64,
@@ -29,6 +29,8 @@ pub(super) struct Queue {
     pub target: u64,
     /// About how long the link takes over one packet.
     pub packet_time: u64,
+    /// The link's rate, if it has been shown to be narrow.
+    pub narrow: Option<u64>,
 }
 
 impl Queue {
@@ -41,7 +43,11 @@ impl Queue {
     }
 
     fn new(signs: &Signs, packet_time: u64) -> Self {
-        let (delay, packet_time) = (&signs.delay, packet_time.min(MAX_PACKET_TIME));
+        let narrow = signs.narrow_rate();
+        let longest = narrow
+            .map_or(0, |rate| PACKET * SECOND / rate)
+            .max(MAX_PACKET_TIME);
+        let (delay, packet_time) = (&signs.delay, packet_time.min(longest));
         // A busy fleet's queues come and go, and would pass for jitter.
         let share = if signs.is_pressed { 4 } else { 1 };
         let (base, jitter) = (delay.base(), delay.jitter() / share);
@@ -57,6 +63,7 @@ impl Queue {
             usual: bare + jitter.min(delay.mean_excess()),
             target: (slow.saturating_sub(jitter)).max((legs * TARGET).max(base / 24)),
             packet_time,
+            narrow,
         }
     }
 
@@ -65,9 +72,10 @@ impl Queue {
         cycle(self.usual)
     }
 
-    /// A lower rate would leave even the least window unused.
+    /// A lower rate would leave even the least window unused, unless the link is narrower still.
     pub fn least_rate(self) -> u64 {
-        MIN_WINDOW * SECOND / (self.round() + self.target)
+        let least = MIN_WINDOW * SECOND / (self.round() + self.target);
+        self.narrow.map_or(least, |rate| least.min(rate * 3 / 4))
     }
 
     /// What a round of a start sends beyond the link's rate is queued before that can be seen. This

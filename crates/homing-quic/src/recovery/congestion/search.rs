@@ -19,6 +19,8 @@ const WHOLE: u64 = 1000;
 const ROUND: u64 = 100;
 /// The growth that doubles a rate in a round. Acknowledgements lag the rate, so it is over a whole.
 const DOUBLING: u64 = 1400;
+/// A policer gives no warning, so what is sent beyond its rate is lost.
+const POLICED_GROWTH: u64 = 20;
 
 /// What is known of the link's limit.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +74,15 @@ impl Search {
 
     pub fn rate(self) -> u64 {
         self.rate.into()
+    }
+
+    /// A delay has proved to be the path's own, which has `carried` this rate with no queue. A limit
+    /// stands only if it was met at a higher rate.
+    pub fn on_longer_path(self, carried: u64) -> Self {
+        match self.limit {
+            Limit::Met if self.rate() > carried * 9 / 8 => self,
+            _ => Self::starting(self.rate().max(carried)),
+        }
     }
 
     pub fn is_starting(self, queue: Queue) -> bool {
@@ -138,6 +149,8 @@ impl Search {
         let clear = u64::from(self.clear);
         let search = 12 + clear.pow(2) * (clear + 8 * ROUND) / (10 * ROUND.pow(3));
         let search = u64::from(queue.is_empty()) * search.min(start);
-        signs.loss.afford(packet + search)
+        let is_policed = signs.narrow.is_some() && signs.loss.is_shallow;
+        let most = if is_policed { POLICED_GROWTH } else { u64::MAX };
+        signs.loss.afford(packet + search).min(most)
     }
 }

@@ -1,0 +1,178 @@
+//! Evidence that a link is narrow, which alone lets a sender go below a few packets a round trip.
+//!
+//! A sender that others have squeezed also sees a low rate, and one on a bad radio also sees heavy
+//! loss, and neither should slow further. But only a narrow link spreads out packets that were sent
+//! close together, and only a policer's losses end when the sender slows.
+
+use super::{PACKET, SECOND, Sample};
+use crate::Time;
+
+/// A link is narrow below this rate, 280 kbit/s.
+const NARROW: u64 = 35_000;
+/// So many samples in a row, each spread out, make a train.
+const TRAIN_SAMPLES: u8 = 4;
+/// A tally of losses takes this long, and until this many packets have arrived.
+const TALLY_TIME: u64 = SECOND / 2;
+const TALLY_PACKETS: u64 = 4;
+/// With fewer separate runs of losses, the cause may be a dark spell.
+const TALLY_RUNS: u8 = 3;
+/// A tally says nothing of the link if no packet has arrived for this long.
+const PAUSE: u64 = SECOND;
+/// A link that has carried more than this is more likely in a bad spell, so its tally takes longer.
+const BURST: u64 = 32_000;
+/// So many lost packets, with hardly any arriving between them, end a tally at once.
+const FLOOD: u64 = 24;
+
+/// Packets that arrive much further apart than they were sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Train {
+    /// When the last packet that was timed was sent, and when it came.
+    last: (Time, Time),
+    unsampled: u64,
+    bytes: u64,
+    time: u64,
+    samples: u8,
+}
+
+impl Train {
+    pub fn on_arrived(&mut self, size: u16) {
+        self.unsampled += u64::from(size);
+    }
+
+    /// Gives the link's rate, if the train has shown it to be narrow.
+    pub fn on_sample(&mut self, sample: &Sample) -> Option<u64> {
+        let came = sample.sent.after(sample.rtt);
+        let (last_sent, last_came) = std::mem::replace(&mut self.last, (sample.sent, came));
+        let (bytes, gap) = (
+            std::mem::take(&mut self.unsampled),
+            came.micros_since(last_came),
+        );
+        let is_spread =
+            gap > 3 * sample.sent.micros_since(last_sent) && bytes * SECOND < NARROW * gap;
+        if !is_spread {
+            (self.bytes, self.time, self.samples) = (0, 0, 0);
+            return None;
+        }
+        (self.bytes, self.time) = (self.bytes + bytes, self.time + gap);
+        self.samples = self.samples.saturating_add(sample.is_full.into());
+        (self.samples >= TRAIN_SAMPLES).then(|| self.bytes * SECOND / self.time)
+    }
+}
+
+/// Counts what is lost with no queue, from a first loss on. A policer has no burst left by then.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Policer {
+    tally: Option<Tally>,
+    /// The percentage that was lost before the sender slowed, while that is on trial.
+    lost_before: Option<u64>,
+    /// A lower rate has failed to cure this spell of loss.
+    is_refuted: bool,
+    /// What has arrived since the last finding, and how many came without much arriving between them.
+    arrived: u64,
+    findings: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Tally {
+    began: Time,
+    arrived: u64,
+    lost: u64,
+    /// Runs of losses with an arrival between them. The next begins after `parted_at`.
+    runs: u8,
+    parted_at: Time,
+    last_arrived: Time,
+}
+
+pub(super) enum Finding {
+    /// The link seems to pass this rate and no more.
+    Rate { rate: u64, is_confirmed: bool },
+    /// The loss goes on at that rate too.
+    NoPolicer,
+}
+
+impl Policer {
+    pub fn on_lost(&mut self, sent: Time) {
+        let tally = self.tally.get_or_insert(Tally::new(sent));
+        if sent >= tally.began {
+            tally.lost += PACKET;
+            if tally.parted_at <= sent {
+                tally.runs = tally.runs.saturating_add(1);
+                let is_later = tally.last_arrived > sent;
+                tally.parted_at = if is_later {
+                    tally.last_arrived
+                } else {
+                    Time::NEVER
+                };
+            }
+        }
+    }
+
+    /// Whether a loss came before the sender slowed, and so says nothing more.
+    pub fn has_answered(&self, sent: Time) -> bool {
+        self.lost_before.is_some() && self.tally.is_some_and(|it| sent < it.began)
+    }
+
+    /// A start has lost nearly all that it sent, to a policer or to a dark spell.
+    pub fn loses_whole_windows(&self) -> bool {
+        let is_flood = |it: Tally| it.lost >= FLOOD * PACKET && it.percent() >= 85;
+        self.tally.is_some_and(is_flood) && !self.has_run_freely()
+    }
+
+    fn has_run_freely(&self) -> bool {
+        self.arrived > BURST && self.findings == 0
+    }
+
+    pub fn on_arrived(&mut self, now: Time, sent: Time, size: u16) -> Option<Finding> {
+        self.arrived += u64::from(size);
+        if self.arrived > 8 * BURST {
+            self.findings = 0;
+        }
+        if (self.tally).is_some_and(|it| sent > it.last_arrived.after(PAUSE)) {
+            (self.tally, self.lost_before) = (None, None);
+        }
+        let tally = self.tally.as_mut().filter(|it| sent > it.began)?;
+        (tally.parted_at, tally.last_arrived) = (tally.parted_at.min(sent), sent);
+        tally.arrived += u64::from(size);
+        let time = sent.micros_since(tally.began);
+        let (tally, percent) = (*tally, tally.percent());
+        // A rough rate is better than a longer count.
+        let is_flood = self.loses_whole_windows() && tally.runs >= 2;
+        let least_time = TALLY_TIME * if self.has_run_freely() { 4 } else { 1 };
+        if !is_flood && (time < least_time || tally.arrived < TALLY_PACKETS * PACKET) {
+            return None;
+        }
+        let rate = tally.arrived * SECOND / time;
+        let is_heavy = is_flood || (tally.runs >= TALLY_RUNS && percent >= 25);
+        let before = self.lost_before.take();
+        self.tally = None;
+        self.is_refuted &= tally.runs >= 2 && percent >= 10;
+        if !is_heavy || rate >= NARROW || self.is_refuted {
+            return None;
+        }
+        if before.is_some_and(|before| 4 * percent > 3 * before) {
+            (self.is_refuted, self.findings) = (true, 0);
+            return Some(Finding::NoPolicer);
+        }
+        (self.lost_before, self.tally) = (Some(percent), Some(Tally::new(now.after(1))));
+        let is_confirmed = self.findings > 0;
+        (self.arrived, self.findings) = (0, self.findings.saturating_add(1));
+        Some(Finding::Rate { rate, is_confirmed })
+    }
+}
+
+impl Tally {
+    fn percent(self) -> u64 {
+        100 * self.lost / (self.lost + self.arrived).max(1)
+    }
+
+    fn new(began: Time) -> Self {
+        Self {
+            began,
+            arrived: 0,
+            lost: 0,
+            runs: 0,
+            parted_at: began,
+            last_arrived: began,
+        }
+    }
+}
