@@ -105,6 +105,9 @@ fn play(seed: u64, planted: Option<Planted>) -> World {
         world.step();
     }
     heal(&mut world);
+    while world.delays_a_last_renewal() {
+        world.step();
+    }
     world.run(15);
     check_exactness(&mut world);
     world

@@ -188,6 +188,13 @@ impl World {
         )
     }
 
+    /// Whether a dead backend's renewal is still held up on its way to the ledger.
+    pub fn delays_a_last_renewal(&self) -> bool {
+        self.events.values().any(|it| {
+            matches!(it, Event::Query(from, Query::Renew(_), _) if !self.backends.contains_key(from))
+        })
+    }
+
     pub fn run(&mut self, seconds: u32) {
         (0..seconds * 100).for_each(|_| self.step());
     }
