@@ -9,7 +9,7 @@ use super::{FULL_LOG, Fate, SentFrame, SentFrames, SentPacket, Settled};
 use crate::Time;
 use crate::frame::Ack;
 
-/// By now a packet's bytes have been sent again, so its acknowledgement would save nothing.
+/// A packet is forgotten once an acknowledgement lacks it this long after it was given up.
 const LIFETIME: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
@@ -47,14 +47,14 @@ impl Strays {
                 lists.undecided.push_back(packet);
             }
         }
-        self.tidy(now);
+        self.tidy();
         lost
     }
 
     /// Packet `number` repeats these frames by a path other than the active one.
     pub fn on_copy(&mut self, now: Time, number: u64, frames: SentFrames) {
         self.0.get_or_insert_default().double(now, number, frames);
-        self.tidy(now);
+        self.tidy();
     }
 
     pub fn on_ack(&mut self, now: Time, ack: &Ack<'_>, settled: &mut Settled) {
@@ -83,7 +83,8 @@ impl Strays {
         while let Some(packet) = lists.undecided.pop_front_if(is_lost) {
             lists.give_up(now, packet.number, packet.frames, lost);
         }
-        self.tidy(now);
+        lists.doubled.retain(|it| now < it.time.after(LIFETIME));
+        self.tidy();
     }
 
     #[cfg(feature = "server")]
@@ -94,11 +95,10 @@ impl Strays {
         })
     }
 
-    fn tidy(&mut self, now: Time) {
+    fn tidy(&mut self) {
         self.0.take_if(|lists| {
             let excess = lists.doubled.len().saturating_sub(FULL_LOG);
             lists.doubled.drain(..excess);
-            lists.doubled.retain(|it| now < it.time.after(LIFETIME));
             lists.undecided.is_empty() && lists.doubled.is_empty()
         });
     }

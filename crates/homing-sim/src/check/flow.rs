@@ -25,7 +25,7 @@ pub(super) struct Flow {
     /// Those that the backend does not have whole.
     photos: Vec<Photo>,
     newest: Option<StreamId>,
-    /// When one of them last advanced, or the first began.
+    /// When one of them last advanced.
     advanced: Duration,
     /// When a packet was last lost, or the fleet last held uploads back.
     hindered: Option<Duration>,
@@ -55,8 +55,7 @@ struct Move {
     path: NewPath,
     /// The longest round trip that its packets have met.
     rtt: Duration,
-    /// When the oldest byte that the backend lacked was sent, or the photo last advanced if that was
-    /// earlier. A loss since then, of data or of its acknowledgement, may explain a pause.
+    /// When the oldest byte that the backend lacked was sent. A loss since then may explain a pause.
     open_since: Duration,
 }
 
@@ -76,9 +75,6 @@ impl Flow {
     ) {
         if self.newest < Some(stream) {
             self.newest = Some(stream);
-            if self.photos.is_empty() {
-                self.advanced = note.sent;
-            }
             self.photos.push(Photo {
                 stream,
                 delivered: 0,
@@ -104,10 +100,7 @@ impl Flow {
     }
 
     pub fn on_move(&mut self, at: Duration, path: NewPath) {
-        let open_since = self
-            .pieces()
-            .map(|it| it.sent)
-            .fold(self.advanced, Duration::min);
+        let open_since = self.pieces().map(|it| it.sent).fold(at, Duration::min);
         self.moved = (!self.photos.is_empty()).then_some(Move {
             began: at,
             path,
