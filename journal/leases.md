@@ -60,6 +60,11 @@ The mended model found nothing wrong with the rules. Three serving backends were
 
 The simulation in `src/simulation/` runs the real agent and lease, the ledger's real SQL and the phone's real memory, against a modelled NATS. It does not run the asynchronous shell, so the choice between a driver's sessions on one backend is tested only with real processes.
 
+Twelve faults are planted around the agents, and each must break its own rule. Seven more were made by hand in the agent's source. Two of those survived the 40 seeds that CI runs:
+taking any roll for a fresh one, and serving for a term from a renewal's answer. Each now has a story that catches it.
+
+The checker was wrong twice. It took an outage of 570 ms, which no watcher saw, for time that a lease should be spared. And it counted 15 s from the end of the faults while a dead backend's last renewal was still held up, which happened in one seed of 30,000.
+
 ## Figures
 
 On real processes with PostgreSQL, from `faults/run --verbose`:
@@ -67,4 +72,4 @@ On real processes with PostgreSQL, from `faults/run --verbose`:
 | | Before | Now |
 |---|--:|--:|
 | Exact answers after a balancer and a backend vanish | Never, without a command | 10.0 s |
-| The same after a drain | At once | At once |
+| The ledger hangs for 600 s, and every backend is replaced | Not comparable | No session ended, each update and ping went through, and the newcomer refused both revoked drivers |

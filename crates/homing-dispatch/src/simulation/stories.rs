@@ -166,19 +166,23 @@ fn a_backend_without_nats_confirms_revocations_and_makes_offline_unknown() {
 
 #[test]
 fn a_backend_that_wakes_without_its_lease_serves_nobody_until_it_has_tried_the_ledger() {
-    let mut world = World::new(5, 2, None);
-    let paused = world.ids()[0];
-    world.pause(paused, Duration::from_secs(30));
-    world.run(15);
-    assert_eq!(
-        world.ask_to_revoke("ann", u64::MAX, None),
-        Some(Verdict::Revoked)
-    );
-    for _ in 0..2000 {
-        assert!(!world.connect("ann", 0, paused));
-        world.step();
+    // Some of these pauses hold back the answer to a renewal.
+    for steps in 0..8 {
+        let mut world = World::new(5, 2, None);
+        let paused = world.ids()[0];
+        (0..steps).for_each(|_| world.step());
+        world.pause(paused, Duration::from_secs(30));
+        world.run(15);
+        assert_eq!(
+            world.ask_to_revoke("ann", u64::MAX, None),
+            Some(Verdict::Revoked)
+        );
+        for _ in 0..2000 {
+            assert!(!world.connect("ann", 0, paused));
+            world.step();
+        }
+        assert!(world.connect("bob", 0, paused));
     }
-    assert!(world.connect("bob", 0, paused));
 }
 
 #[test]
@@ -500,4 +504,15 @@ fn no_damaged_message_panics_an_agent() {
         }
     }
     assert!(decoded > 10_000);
+}
+
+#[test]
+fn a_roll_from_before_the_request_gives_no_answer() {
+    let mut world = World::new(18, 1, None);
+    let (old, new) = (world.ids()[0], world.start());
+    (world.backend(old).has_ledger, world.backend(new).nats_part) = (false, 1);
+    // The old backend's last roll lacks the new one, and is under a second old.
+    (0..20).for_each(|_| world.step());
+    assert!(world.connect("ann", 0, new));
+    assert_eq!(world.ask("ann"), Some(Verdict::Unknown));
 }
