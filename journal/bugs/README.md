@@ -6,6 +6,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 ## Open
 
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
+- [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
@@ -59,7 +60,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
-- [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
 - [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
@@ -72,7 +72,6 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
-- [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
 - [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
@@ -187,6 +186,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
+- [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
 - [The HTTP/3 gateway dropped whole requests of a session that closed before it was first served](first-request-lost-at-close.md)
 - [Five new backends on a wrong store outvoted the true ones](five-newcomers-prove-a-wrong-store.md)
 - [Balancers went back to the old secret for a returning backend, and step 4 stranded its sessions](fleet-goes-back-after-retire.md)
@@ -321,6 +321,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A stored photo on a read-only mount got no second receipt](read-only-photo-gets-no-second-receipt.md)
+- [An update that `recv` handed over was `read` while the app was still inside that call](read-while-the-app-stalls.md)
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)

@@ -1,6 +1,6 @@
 # An app that names no driver waited without end to queue its first photo offline
 
-Status: proven impossible
+Status: fixed
 
 The independent test of the fix for [shift changes](shift-change-takes-photos.md) found it. In a new folder, with a token source that gave
 nothing or with no source, `enqueue` never returned, and the photo died with the app. Release 0.2.0 saved it, for whoever logged in next.
@@ -19,3 +19,5 @@ was not saved, and names the remedies. The first token that the folder ever sees
 **Cost.** An app whose token comes later must call `enqueue` again.
 
 `faults/run first-photo-waits-for-a-token` shows what is left.
+
+**Later.** A folder now [opens only for a known driver](../only-the-app-says-read.md), so such an app is told at its start, and a named one queues without a token. The case checks that.

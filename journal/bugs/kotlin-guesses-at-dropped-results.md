@@ -19,3 +19,5 @@ The [rule for a timeout around `read`](kotlin-read-timeout-drops-bytes.md) stays
 **What was rejected.** More cases for the walk would only move its mistakes. Keeping the late confirmation without the walk needs a call to take a peek back, and repeats an outcome after a kill.
 
 **Tests.** `readThroughShutdowns`, `checkReadsBeforeACancel` and `lateCancels` in `crates/homing-mobile/e2e/Phone.kt`.
+
+**Later.** Kotlin [has only peeks and confirms](../only-the-app-says-read.md), and its generated code is no longer patched.

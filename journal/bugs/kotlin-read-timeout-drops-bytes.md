@@ -19,3 +19,5 @@ The same script now loses no byte in silence, and 9 of 5,093 streams end with th
 **What was rejected.** Failing a stream whose read was cancelled, in Rust alone, misses the very call that loses bytes, since that one seems to have ended well.
 
 **Test.** `checkCancelledReads` in `crates/homing-mobile/e2e/Phone.kt`.
+
+**Later.** Kotlin [no longer has `read`](../only-the-app-says-read.md), and the guard is gone.

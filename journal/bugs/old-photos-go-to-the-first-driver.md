@@ -11,3 +11,5 @@ It is what remains of [an earlier bug](shift-change-takes-photos.md). Bob opened
 and the app makes the same calls. The photo was confirmed as saved, so it must be sent in the first, and it is then sent in the second. Holding it until the app vouches for it would lose it for every app that was written for that release.
 
 **Test.** `faults/run old-photos-go-to-the-first-driver` shows it, with a file in that release's format.
+
+**Later.** The app must now name the driver, who owns the folder from that first run. The manual states the rest, and the case checks that a second driver is refused.

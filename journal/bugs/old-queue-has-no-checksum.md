@@ -10,3 +10,5 @@ It is what remains of [an earlier bug](damaged-queue-file-gets-receipt.md). A fi
 Judging it as an image would refuse whole photos that are encrypted or of another format. The bug ends when the last such file has been sent.
 
 **Test.** `faults/run old-queue-has-no-checksum` shows it, with a file in that release's format.
+
+**Later.** Such a file now gains a checksum when its folder is first opened, and the case checks that later damage is refused. The manual states the rest.

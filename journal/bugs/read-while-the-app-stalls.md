@@ -1,6 +1,6 @@
 # An update that `recv` handed over was `read` while the app was still inside that call
 
-Status: partly fixed
+Status: fixed
 
 It is what remained of [an earlier bug](read-but-the-app-was-killed.md). With the calling thread stalled for 3 s inside `recv`, the dispatcher got `read` before the app had the update.
 
@@ -15,3 +15,5 @@ It is what remained of [an earlier bug](read-but-the-app-was-killed.md). With th
 
 **Why one call cannot do better.** An app that has shown the update and makes no further call, and one that lost it and makes no further call, do the same things to the library.
 Release 0.2 promises `read` for the first, and the second must not get it. So it takes a second call, which `peek` and `confirm` are.
+
+**Later.** The timer is gone: [only the app says so](../only-the-app-says-read.md), by `confirm` or its next call. Kotlin has only the peeks. Both cases pass.

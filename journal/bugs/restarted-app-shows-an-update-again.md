@@ -11,3 +11,5 @@ So the next run and every backend see the same in both, and must show it again i
 Answering `unknown` for good would take a durable record of every update in the fleet, and a dispatcher would send the news again all the same. A folder is that record, on the phone. A phone of release 0.1 has no IDs at all.
 
 **Test.** `faults/run restarted-app-shows-an-update-again` shows it.
+
+**Later.** The manual now counts an app without its folder as another phone, and the case checks an app that has one.

@@ -12,7 +12,7 @@ use super::update_log::UpdateLog;
 use crate::UpdateId;
 
 /// An update's ID and its bytes.
-type Offer = (Option<UpdateId>, Vec<u8>);
+type Offer = (UpdateId, Vec<u8>);
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them.
@@ -124,7 +124,7 @@ impl Updates {
     }
 
     fn record(&mut self, (id, update): Offer) -> Option<()> {
-        self.log(|log| id.into_iter().for_each(|id| log.begin(id)))?;
+        self.log(|log| log.begin(id))?;
         self.next = Some(Next {
             update,
             ..Next::default()

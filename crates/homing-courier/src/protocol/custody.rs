@@ -172,3 +172,51 @@ impl Custody {
         back.bytes = MAX_BYTES.min(back.bytes + bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The owner settles and gives back in any order, and the phone's numbers may be anything.
+    #[test]
+    fn no_word_covers_a_ping_that_was_taken_and_not_settled_so_and_memory_is_bounded() {
+        use PingOutcome::{Refused, Saved, Sent};
+        for seed in 0..100 {
+            let (mut dice, mut custody) = (fastrand::Rng::with_seed(seed), Custody::default());
+            let (mut number, mut taken) = (0_u64, std::collections::BTreeMap::new());
+            let patience = [4, 40, 4000][seed as usize % 3];
+            for now_us in (0..3000).map(|step| step * 100_000) {
+                number = match dice.u8(..50) {
+                    0 => number.saturating_sub(dice.u64(..9)),
+                    1 if seed % 10 == 0 => dice.u64(..).max(number) | (u64::MAX - 999),
+                    _ => number.saturating_add(1),
+                }
+                .min(u64::MAX - 1);
+                if custody.take(number, dice.usize(..2000), now_us) {
+                    assert_eq!(taken.insert(number, None), None, "seed {seed}");
+                }
+                let chosen = taken.keys().nth(dice.usize(..3)).copied();
+                match (
+                    chosen.filter(|it| taken[it].is_none()),
+                    dice.u32(..patience),
+                ) {
+                    (Some(chosen), 0) if seed % 2 == 0 => {
+                        custody.give_back(chosen, now_us);
+                        taken.split_off(&chosen);
+                    }
+                    (Some(chosen), ..4) => {
+                        let outcome = [Saved, Sent, Refused][dice.usize(..3)];
+                        custody.settle(chosen, outcome);
+                        taken.insert(chosen, Some(outcome));
+                    }
+                    _ => custody.handle_timeout(now_us),
+                }
+                while let Some((below, outcome)) = custody.next_word(dice.u8(..9) == 0) {
+                    let mut told = taken.extract_if(..below, |_, _| true);
+                    assert!(told.all(|(_, it)| it == Some(outcome)), "seed {seed}");
+                }
+                assert!(custody.held.len() == taken.len() && taken.len() <= MAX_PINGS);
+            }
+        }
+    }
+}

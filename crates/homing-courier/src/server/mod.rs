@@ -49,7 +49,7 @@ struct Shared {
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     vetting: Arc<Vetting>,
-    /// Shut while no driver is served. An acknowledgement confirms a ping, so none may be given then.
+    /// Shut while no driver is served. Some phones take an acknowledgement for a ping's outcome.
     valve: Arc<Valve>,
     /// The sender and the next sequence number of the updates that this backend numbers itself.
     sender: u64,

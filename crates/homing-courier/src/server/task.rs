@@ -202,8 +202,13 @@ impl SessionTask {
     fn ask_for_pings(&self) {
         // The owner is asked outside the session's lock, since it may settle tickets under its own.
         let outlet = self.shared.outlet.load();
-        let outlet = outlet.as_ref().filter(|it| it.owner.has_room());
-        let has_room = |pings, bytes| outlet.is_some_and(|it| it.admits_repeat(pings, bytes));
+        let has_room = outlet.as_ref().is_none_or(|it| it.owner.has_room());
+        let has_room = |pings, bytes| {
+            has_room
+                && outlet
+                    .as_ref()
+                    .is_none_or(|it| it.admits_repeat(pings, bytes))
+        };
         (self.line).act(|it, session, now_us| it.ask_for_pings(session, now_us, has_room));
     }
 

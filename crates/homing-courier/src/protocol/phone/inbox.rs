@@ -29,13 +29,12 @@ pub(super) struct Inbox {
 struct Update {
     /// `None` once its session has ended.
     session: Option<u32>,
-    /// A backend that gives no ID wants no answer.
-    id: Option<UpdateId>,
+    id: UpdateId,
     bytes: Vec<u8>,
 }
 
 impl Inbox {
-    pub fn push(&mut self, session: u32, id: Option<UpdateId>, bytes: Vec<u8>) {
+    pub fn push(&mut self, session: u32, id: UpdateId, bytes: Vec<u8>) {
         self.unread.push_back(Update {
             session: Some(session),
             id,
@@ -72,8 +71,8 @@ impl Inbox {
         &mut self,
         sessions: &mut impl Sessions,
         links: &mut [Link],
-    ) -> Option<(Option<UpdateId>, &[u8])> {
-        while let Some(answer) = self.unread.front()?.id.and_then(|id| self.recall(id)) {
+    ) -> Option<(UpdateId, &[u8])> {
+        while let Some(answer) = self.recall(self.unread.front()?.id) {
             self.answer(sessions, links, answer);
         }
         let next = self.unread.front()?;
@@ -84,7 +83,7 @@ impl Inbox {
         if !was_read {
             return self.answer(sessions, links, UpdateOutcome::Unknown);
         }
-        if let Some(id) = self.unread.front().and_then(|update| update.id) {
+        if let Some(id) = self.unread.front().map(|update| update.id) {
             self.read.remember(id);
         }
         self.answer(sessions, links, UpdateOutcome::Read);
@@ -98,7 +97,6 @@ impl Inbox {
     /// Removes the first update, and tells its backend.
     fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], answer: UpdateOutcome) {
         if let Some(update) = self.unread.pop_front()
-            && update.id.is_some()
             && let Some(link) = (links.iter_mut()).find(|it| Some(it.session) == update.session)
         {
             link.answer_update(sessions, answer);

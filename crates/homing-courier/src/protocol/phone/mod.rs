@@ -225,10 +225,7 @@ impl Phone {
 
     /// The update for the application to read next. It stays the next until [`Self::finish_update`].
     /// Repeats and latecomers are answered here, and never returned.
-    pub fn next_update(
-        &mut self,
-        sessions: &mut impl Sessions,
-    ) -> Option<(Option<UpdateId>, &[u8])> {
+    pub fn next_update(&mut self, sessions: &mut impl Sessions) -> Option<(UpdateId, &[u8])> {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
@@ -289,7 +286,12 @@ impl Phone {
         let (delivery, outcome) = match event {
             Event::Confirmed(delivery) => (delivery, Ok(())),
             Event::Refused(delivery, refusal) => (delivery, Err(refusal)),
-            Event::Update(id, update) => {
+            Event::Update(None, _) => {
+                return self
+                    .events
+                    .push(PhoneEvent::Broken(session, Fault::Malformed));
+            }
+            Event::Update(Some(id), update) => {
                 self.inbox.get_or_insert_default().push(session, id, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
