@@ -1,6 +1,6 @@
 # A fleet that started afresh accepted a wrong store
 
-Status: proven impossible
+Status: fixed
 
 The audit found it by reading, and an independent test then showed 416 receipts with no photo.
 
@@ -19,3 +19,5 @@ at each cold start, and must serve.
 `two_groups_that_began_on_different_stores_both_stop_until_one_is_accepted` shows what is left.
 `the_balancers_remember_the_store_of_backends_that_have_all_lost_their_disks` and `faults/run a-fresh-fleet-accepts-a-wrong-store restarted-balancer-forgets-the-store` show the balancers' part,
 and `faults/run no-node-remembers-the-store` shows what is left on real processes.
+
+**Since [the ledger](../receipts-by-ledger.md).** The proof assumed that no record lies outside the store. The ledger is one, and for a folder with its own ledger `ledger.id` is. `no-node-remembers-the-store` passes.

@@ -1,6 +1,6 @@
 # A receipt could be false if the store's address alternated between stores
 
-Status: partly fixed
+Status: fixed
 
 It was found while designing [the store's proof](../proving-a-shared-store.md). A photo's request reached one store, and the step that followed reached the proven one.
 
@@ -18,3 +18,5 @@ A backup of the bucket had the copy of the step too, until that was [made for ea
 along with every other request of their backends. Each backend sees a sound store in which it is first. A mirror that has the steps and lacks a photo is [a restore under way](restore-under-way-gives-receipts.md).
 
 **Test.** `faults/run address-alternates-between-stores`.
+
+**Since [the ledger](../receipts-by-ledger.md).** The ledger refuses a rival whichever bucket a request reaches. A write that goes astray is a bucket losing what it acknowledged: `homing photos verify` names it, and a repeat mends it.

@@ -1,6 +1,6 @@
 # A backend was slow to be ready
 
-Status: partly fixed
+Status: fixed
 
 The audit's `depot` story found it. One start took 9 s of 8 while its Garage node was refusing its peers, which did not repeat. Later the first start of the fleet passed its limit of 3 s by 5 ms.
 
@@ -13,3 +13,5 @@ The least margin in `depot` was then about 750 ms.
 **What is left.** A backend waits for its store, so it is late when Garage is. On a machine with a load of 90, one start in six runs took the whole 3 s, and its store was ready after 3.7 s.
 
 **Tests.** `faults/run backend-is-slow-to-be-ready`, and the audit's `nodes_stay_up`.
+
+**Since [the ledger](../receipts-by-ledger.md).** There is no proof to wait for. A start reads the label and the ledger's head, and makes one trial write.

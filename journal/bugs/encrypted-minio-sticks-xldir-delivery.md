@@ -1,6 +1,6 @@
 # On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer
 
-Status: open
+Status: fixed
 
 The independent test of the store found it, with `MINIO_KMS_AUTO_ENCRYPTION=on`. The phone waits and keeps its photo, and `homing photos read` exits with 2.
 
@@ -10,3 +10,5 @@ The independent test of the store found it, with `MINIO_KMS_AUTO_ENCRYPTION=on`.
 Letting the twin stand in for the photo would need an error to count as a photo's absence, and release 0.2 writes no twin.
 
 **Test.** `faults/run encrypted-minio-sticks-xldir-delivery`, as an expected failure.
+
+**Since [the ledger](../receipts-by-ledger.md).** A key now ends in a random part, so no delivery's key has that ending. The case passes.

@@ -1,6 +1,6 @@
 # One driver can fill the store, which stops every driver's receipts
 
-Status: open
+Status: fixed
 
 The manual listed it as a limit. There is no quota, and nothing deletes photos.
 
@@ -13,3 +13,5 @@ It would also refuse an honest driver's photo for good while there is room. An o
 **A bucket is also full one photo early.** A photo's claim, and then the copy that [ties it to its steps](address-alternates-between-stores.md), each need its room again for a moment. Both prevent false receipts.
 
 **Tests.** `faults/run one-driver-fills-the-store` and `photo-needs-room-twice` show them.
+
+**Since [the ledger](../receipts-by-ledger.md).** The commit of a receipt checks a daily quota and a total one, which is half of a folder's file system by default. The case passes with default settings.

@@ -1,6 +1,6 @@
 # The audit's photos outrun Garage on a busy machine
 
-Status: open
+Status: fixed
 
 The audit's `depot` story found it. The phone library queues 2.5 photos a second, and still had some when the story stopped it. In a full run at a load of 100 to 150 on 32 cores, 372 of its 713 photos
 had no receipt. All 372 were whole in the phone's folder, and every receipt was true, so this costs time and no photo.
@@ -35,3 +35,5 @@ Since 9915a817, a new photo has the store confirmed twice and [takes three more 
 **Test.** `STORIES=depot audit/run full` showed it in both of two runs on a busy machine. No promise sets a rate.
 `faults/run slow-store-node-keeps-phones` shows the second cause, as an expected failure. Taking a slow store for a failed one would end sessions whenever a busy backend is slow beside idle ones,
 which [the rule](../whose-trouble.md) was made to prevent.
+
+**Since [the ledger](../receipts-by-ledger.md).** A receipt takes one request to the bucket, where it took about 26.

@@ -1,6 +1,6 @@
 # After a rollback and a restore, the next upgrade refuses the right store
 
-Status: open
+Status: fixed
 
 The independent test of restores found it, in two runs of two. Every backend stays `unproven`. `homing check` warns of it, and another `create` cures it.
 
@@ -14,3 +14,5 @@ Taking that for an acceptance [gave false receipts](accepted-backup-serves-half-
 Counting a plain number that is later than the store's label was weighed too, and not built. It would accept a half-made copy whenever the operator's clock was ahead, or `create` ran on the source while it was being copied.
 
 **Test.** `faults/run upgrade-refuses-a-restored-store`, which is an expected failure.
+
+**Since [the ledger](../receipts-by-ledger.md).** Steps are gone, and the migration takes a store in whatever state an earlier release left it. `upgrade-refuses-a-restored-store` passes.

@@ -1,6 +1,6 @@
 # Backends gave receipts from a bucket that was still being restored
 
-Status: proven impossible
+Status: fixed
 
 The independent test of the store's proof found it. A rescued bucket was copied in key order into a new service at the old address.
 The steps and the label arrived before the photos, so backends resumed, and a delivery got a second receipt for a photo that the copy then overwrote.
@@ -22,3 +22,5 @@ The manual says to stop the backends for such a copy, or to copy the steps last.
 
 Nor can `homing photos create` tell that a copy is whole. One that has paused holds the same objects as a whole backup from which photos were deleted, which the command exists to accept.
 `faults/run create-accepts-half-a-copy` shows that.
+
+**Since [the ledger](../receipts-by-ledger.md).** A half-restored bucket cannot give a delivery a second photo, since the ledger has the first one's digest. `restore-under-way-gives-receipts`, `create-accepts-half-a-copy` and `unheard-receipt-lets-a-rival-in` pass.

@@ -1,6 +1,6 @@
 # A backend that was down during a restore stopped the fleet when it returned
 
-Status: partly fixed
+Status: fixed
 
 The independent test of the store's proof found it. It took a clock that had once been an hour ahead, and lasted until another `homing photos create`.
 
@@ -13,3 +13,5 @@ the acceptance, and a margin would excuse the next receipts. The test is `a_back
 
 **Later.** The margin of two minutes [gave second receipts](acceptance-excuses-later-receipts.md), and is gone. Every step is now posted, so the test passes without it.
 The bug remains if the backend died between a step and its announcement, while steps were ahead of the acceptance's date. `faults/run unheard-step-stops-a-restored-fleet` shows that.
+
+**Since [the ledger](../receipts-by-ledger.md).** Steps are gone, so a backend that returns has nothing to object with. `unheard-step-stops-a-restored-fleet` passes.

@@ -1,6 +1,6 @@
 # A slow store was given a quarter of the photos that it could take
 
-Status: partly fixed
+Status: fixed
 
 The store's own end-to-end test found it. With MinIO at 400 kB/s, 68 photos were stored in 170 s, where about 270 fit.
 
@@ -23,3 +23,5 @@ On a service that refuses to overwrite, a photo's second sending also waits behi
 
 **Tests.** `faults/run slow-store-takes-few-photos suddenly-slow-store-takes-no-photo`, `photos_that_share_a_narrow_link_do_not_all_time_out_together` and
 `large_photos_that_start_together_on_a_narrow_link_are_stored_in_turn`. `faults/run buffered-photos-jam-a-slow-link photos-wait-behind-buffered-claims` shows what is left.
+
+**Since [the ledger](../receipts-by-ledger.md).** A photo is sent once, and [a window](../writes-in-flight.md) starts with three. `buffered-photos-jam-a-slow-link`, `photos-wait-behind-buffered-claims` and `slow-store-node-keeps-phones` pass.

@@ -139,6 +139,20 @@ mod tests {
     }
 
     #[test]
+    fn a_link_that_is_there_already_is_synced_again() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, key) = (
+            Folder::new(root.path()).unwrap(),
+            layout::fresh_key("ann", "1"),
+        );
+        folder.create().unwrap();
+        folder.write(&key, &[]).unwrap();
+        folder.link(&key, "v1/photos/ann/1").unwrap();
+        SYNCS_BEFORE_FAULT.set(0);
+        folder.link(&key, "v1/photos/ann/1").unwrap_err();
+    }
+
+    #[test]
     fn writers_that_race_to_make_a_drivers_directory_all_succeed() {
         for _ in 0..20 {
             let root = tempfile::tempdir().unwrap();

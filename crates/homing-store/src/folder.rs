@@ -132,16 +132,17 @@ impl Folder {
     /// Durably gives the file at `key` the name `link` too. Other bytes that have that name are set aside.
     pub fn link(&self, key: &str, link: &str) -> io::Result<()> {
         let (file, named) = (self.root.join(key), self.root.join(link));
-        if let Ok(other) = fs::metadata(&named) {
-            // A copy of the folder may have made two files of one.
-            if other.ino() == fs::metadata(&file)?.ino() || fs::read(&named)? == fs::read(&file)? {
-                return Ok(());
-            }
+        // A copy of the folder may have made two files of one.
+        if let Ok(other) = fs::metadata(&named)
+            && other.ino() != fs::metadata(&file)?.ino()
+            && fs::read(&named)? != fs::read(&file)?
+        {
             let names = layout::below(NAMED, link).unwrap_or(link);
             let aside = format!("{CONFLICTS}/{names}/{}", layout::fresh_name());
             self.in_parent(&aside, |parent, name| parent.link(&named, name))?;
             self.delete(link)?;
         }
+        // Whoever made a link that is there may have died before it synced that.
         self.in_parent(link, |parent, name| parent.link(&file, name))
     }
 

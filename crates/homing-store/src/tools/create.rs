@@ -14,6 +14,7 @@ use homing_ledger::{
 };
 
 use super::earlier::{self, Found};
+use super::rebuild;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
 use crate::layout::{self, LABEL, PHOTOS};
@@ -263,12 +264,15 @@ impl Inner {
             }
             // Consumers may have missed the events that a ledger lost, but not all that it ever had.
             let announce = need == Need::Rebuild && head.site.is_some();
+            let mut passes = vec![(earlier::photos(shelf, None), false)];
             if need == Need::Rebuild {
-                self.record(self.oldest_writes(), announce, &mut created)
-                    .await?;
+                // A named photo had a receipt. In a folder it may be a link, whose own key is better.
+                let place = usize::from(shelf.folder().is_none());
+                passes.insert(place, (rebuild::winners(shelf), announce));
             }
-            self.record(earlier::photos(shelf, None), false, &mut created)
-                .await?;
+            for (found, announce) in passes {
+                self.record(found, announce, &mut created).await?;
+            }
         }
 
         // A folder that was unmounted meanwhile would look like one with no more photos.
@@ -299,33 +303,6 @@ impl Inner {
             site.endpoints = known;
         }
         Ok(self.ledger.run_everywhere(&SetSite(site)).await.map(drop)?)
-    }
-
-    /// Of each delivery's writes, the one that most likely had the receipt.
-    fn oldest_writes(&self) -> BoxStream<'_, io::Result<Found>> {
-        let mut held: Option<Photo> = None;
-        let objects = self.shelf.list(PHOTOS).map(Some);
-        let objects = objects.chain(futures_util::stream::iter([None]));
-        let oldest = objects.filter_map(move |object| {
-            let found = match object.map(|it| it.map(Found::new)) {
-                Some(Ok(Some(Found::Photo(photo)))) => match held.take() {
-                    Some(other)
-                        if (&other.driver, &other.delivery) == (&photo.driver, &photo.delivery) =>
-                    {
-                        held = Some(std::cmp::min_by_key(other, photo, |it| it.at_us));
-                        None
-                    }
-                    other => {
-                        held = Some(photo);
-                        other.map(|it| Ok(Found::Photo(it)))
-                    }
-                },
-                Some(other) => other.transpose(),
-                None => held.take().map(|it| Ok(Found::Photo(it))),
-            };
-            std::future::ready(found)
-        });
-        oldest.boxed()
     }
 
     async fn record(

@@ -5,6 +5,7 @@ mod delete;
 mod earlier;
 mod import;
 mod list;
+mod rebuild;
 mod verify;
 
 pub use create::Created;

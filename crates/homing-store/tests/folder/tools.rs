@@ -116,9 +116,16 @@ async fn a_ledger_that_was_restored_or_lost_is_rebuilt_from_the_photos() {
         send(&store, "ann", "1", b"parcel").await.unwrap();
         copy(root.path(), backup.path());
         send(&store, "ann", "2", b"parcel").await.unwrap();
-        let first = fs::File::open(store.path("ann", "2").unwrap()).unwrap();
-        first.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        (0..4).for_each(|_| orphan(&root, "2", "a loser"));
+        send(&store, "ann", "3", b"parcel").await.unwrap();
+        // The third has lost its link, and the fourth is an earlier release's.
+        let third = store.path("ann", "3").unwrap();
+        let file = fs::File::open(&third).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        fs::remove_file(third).unwrap();
+        fs::write(store.path("ann", "4").unwrap(), "parcel").unwrap();
+        for delivery in ["2", "3", "3", "3", "4"] {
+            orphan(&root, delivery, "a loser");
+        }
         for file in ["", "-wal", "-shm"].map(|it| format!("v2/ledger.sqlite{it}")) {
             fs::remove_file(root.path().join(&file)).unwrap();
             if !is_lost {
@@ -129,9 +136,12 @@ async fn a_ledger_that_was_restored_or_lost_is_rebuilt_from_the_photos() {
         assert_eq!(store.create().await.is_err(), is_lost);
         let recovered = store.recover().await.unwrap();
         assert_eq!(recovered.restored_to.is_none(), is_lost);
-        assert_eq!(verify(&store, false).await, ["Unclaimed 2"; 4]);
+        assert_eq!(
+            verify(&store, false).await,
+            ["2", "3", "3", "3", "4"].map(|it| format!("Unclaimed {it}"))
+        );
         store.accept().await.unwrap();
-        for delivery in ["1", "2"] {
+        for delivery in ["1", "2", "3", "4"] {
             assert!(is_conflict(send(&store, "ann", delivery, b"a loser").await));
             send(&store, "ann", delivery, b"parcel").await.unwrap();
         }
