@@ -22,15 +22,20 @@ def phones_of_two_balancers(fleet: Fleet) -> list[Stock]:
     return phones
 
 
-def expect_closes(lost: list[Node], rest: list[Node], phones: list[Stock]) -> None:
-    """Nodes are lost in silence, and their phones must be closed within 25 s."""
+def expect_closes(
+    lost: list[Node], rest: list[Node], phones: list[Stock], late: int = 0
+) -> None:
+    """Nodes are lost in silence, and their phones must be closed within 25 s.
+
+    That is twice the silence, since a stock client doubles its waits. A count that begins `late` adds as much again.
+    """
     cut(addresses(lost), addresses(rest))
     began = time.monotonic()
     time.sleep(35)
     orphans = [it for it in phones if it.last_echo < began + 1]
     need(orphans, "no phone was on a lost backend")
-    left = sum(not it.ended or it.ended > began + 25 for it in orphans)
-    expect(not left, f"{left} of {len(orphans)} phones have no close within 25 s")
+    left = sum(not it.ended or it.ended > began + 25 + late for it in orphans)
+    expect(not left, f"{left} of {len(orphans)} phones have no close within {25 + late} s")
 
 
 def state_quorum(balancers: list[Node], quorum: int, reloads: bool = False) -> None:
@@ -151,12 +156,12 @@ def half_the_fleet_vanishes(control: bool) -> None:
     if not control:
         cut(addresses(lost), addresses(rest))
         kept = fleet.balancers[:2]
-        time.sleep(15)
+        time.sleep(4)
         expect(not any(it.ended for it in phones), "a minority resets phones")
         expect(all(it.grade() == "degraded" for it in kept), "it claims a quorum")
         expect(sum(it.metric("homing_doubts") for it in kept), "no doubt is sent")
         state_quorum(kept, 2, reloads=True)
-    expect_closes(lost, rest, phones)
+    expect_closes(lost, rest, phones, late=0 if control else 5)
 
 
 @case(tries=3)

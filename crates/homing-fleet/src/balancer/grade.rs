@@ -91,6 +91,6 @@ impl Balancer {
             || self
                 .peers
                 .most_workers()
-                .is_some_and(|most| most > 0 && self.census.heard >= most)
+                .is_some_and(|most| most > 0 && self.totals.heard >= most)
     }
 }

@@ -11,7 +11,7 @@ use super::members::Alias;
 use super::{Balancer, Sightings};
 use crate::message::{Answer, BackendBeat, BalancerBeat, Body, Message, Progress, WorkerNews};
 use crate::node::Contact;
-use crate::timing::{NEXT_BEAT, THREE_BEATS, UNHEARD};
+use crate::timing::{NEXT_BEAT, UNHEARD};
 use crate::{Cause, Event, Report, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of more.
@@ -87,7 +87,7 @@ impl Balancer {
         let mut answer = Answer {
             can_route: true,
             dead: Vec::new(),
-            others: self.census.takers.without(takers),
+            others: self.totals.takers.without(takers),
         };
         for news in &beat.workers {
             let address = SocketAddr::new(sender.ip(), news.port);
@@ -99,18 +99,17 @@ impl Balancer {
                 answer.can_route &= self.hear_of_another_range(now, address, named, news);
             }
             let Some(worker) = worker else { continue };
-            if is_fresh
-                && self.members.deaths.contains_key(&Owner {
-                    worker,
-                    incarnation: news.incarnation,
-                })
-            {
-                answer.dead.push(news.incarnation);
-            } else if is_fresh {
+            let owner = Owner {
+                worker,
+                incarnation: news.incarnation,
+            };
+            if is_fresh && !self.members.deaths.contains_key(&owner) {
                 self.hear_worker(now, worker, contact, beat, news);
+                continue;
             }
-            if news.progress != Progress::Stuck && news.state != State::Stopped {
-                self.note_voice(now, worker, run);
+            answer.dead.extend(is_fresh.then_some(news.incarnation));
+            if let Some(member) = self.members.by_address.get_mut(&worker) {
+                member.note_voice(now, run, news);
             }
         }
         if !is_fresh {
@@ -124,18 +123,6 @@ impl Balancer {
         self.node.send(now, sender, contact.stamp, beat);
     }
 
-    /// A firewall that rejects packets looks like a dead process, but it may let heartbeats out.
-    fn note_voice(&mut self, now: Time, worker: SocketAddrV4, run: u64) {
-        let member = self.members.by_address.get_mut(&worker);
-        if let Some(member) = member.filter(|it| it.run.is_none_or(|it| it == run)) {
-            // A dead process's last heartbeats may come late.
-            let has_outlived = member.port_closed().is_some_and(|at| now - at >= NEXT_BEAT);
-            member.speaks_by = member
-                .speaks_by
-                .max(now + if has_outlived { THREE_BEATS } else { NEXT_BEAT });
-        }
-    }
-
     fn hear_worker(
         &mut self,
         now: Time,
@@ -145,12 +132,8 @@ impl Balancer {
         news: &WorkerNews,
     ) {
         let (run, incarnation) = (contact.stamp.run, news.incarnation);
-        let earlier = self
-            .members
-            .by_address
-            .get(&worker)
-            .filter(|it| it.run.is_some_and(|it| it != run));
-        if let Some(earlier) = earlier {
+        let mut member = self.members.by_address.entry(worker).or_default();
+        if member.run.is_some_and(|it| it != run) {
             // Runs are random, so they have no order. But only one process has an address at a time,
             // so the one that has answered since the other was last heard is the later.
             if news.state == State::Stopped {
@@ -162,10 +145,11 @@ impl Balancer {
                     },
                     Cause::Goodbye,
                 );
-            } else if contact.reached < Some(earlier.reported) {
+            } else if contact.reached < Some(member.reported) {
                 return;
             }
             self.declare_process_dead(now, worker, Cause::Replaced);
+            member = self.members.by_address.entry(worker).or_default();
         }
         let report = Report {
             role: Role::Worker {
@@ -180,7 +164,6 @@ impl Balancer {
             busy: news.busy,
             secrets: beat.secrets,
         };
-        let member = self.members.by_address.entry(worker).or_default();
         member.life(now, incarnation).0.is_reported = true;
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         member.is_impaired = news.is_impaired;
@@ -201,13 +184,16 @@ impl Balancer {
         }
         // A last heartbeat can be read after the report of the closed port.
         let is_after_report = member.port_closed() <= contact.reached;
-        if let Some(at) = contact.echo_moved.filter(|at| now - *at < NEXT_BEAT / 2)
-            && news.progress == Progress::Running
-            && is_after_report
-        {
+        let reached = contact.echo_moved.filter(|at| {
+            now - *at < NEXT_BEAT / 2 && news.progress == Progress::Running && is_after_report
+        });
+        if let Some(at) = reached {
             // No firewall is in the way, so a new report of a closed port counts as the first.
             member.speaks_by = now;
             self.changed |= member.reach_directly(at);
+        }
+        member.note_voice(now, run, news);
+        if reached.is_some() {
             self.note_reach(now);
         }
     }

@@ -18,8 +18,9 @@ use super::View;
 /// A thread holds at most this many, which is 3 MB of full packets.
 const MOST: usize = 2048;
 
-/// A packet that has waited for longer is dropped, since its phone may have left that address.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// A packet that has waited for longer is dropped, since its phone may have left that address. It
+/// covers a verdict that waits for a slow worker's last heartbeats.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// A report cuts a long packet short, and its length must be guessed, which takes up to 50 µs. A
 /// thread does that this often, and at most `GUESS_BURST` times in a row.

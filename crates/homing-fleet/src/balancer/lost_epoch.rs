@@ -162,7 +162,7 @@ impl Balancer {
         let lately = peers.filter(|it| it.contact.heard.is_some_and(|at| now - at <= FRESH));
         let oldest = lately.filter_map(|it| it.report?.oldest_epoch);
         // A silent worker may only be paused, so its last word stands here as it does in our report.
-        let oldest = oldest.chain(self.census.oldest_epoch).min();
+        let oldest = oldest.chain(self.totals.oldest_epoch).min();
         oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))
     }
 }

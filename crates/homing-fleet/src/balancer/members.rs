@@ -10,8 +10,9 @@ use rustc_hash::FxHashMap;
 
 use super::search::Search;
 use super::verdict::Ballot;
+use crate::message::{Progress, WorkerNews};
 use crate::node::Contact;
-use crate::timing::{MEMORY, SILENCE};
+use crate::timing::{MEMORY, NEXT_BEAT, SILENCE, THREE_BEATS};
 use crate::{Report, State, Takers};
 
 /// Workers that are known only from IDs stop being added at this many members.
@@ -40,7 +41,7 @@ pub(super) struct Process {
     pub speaker: Option<SocketAddr>,
     /// The serial of its latest message, fresh or not, and when that came.
     pub spoke: (u64, Time),
-    /// As of the last census.
+    /// As of the last count.
     pub takers: Takers,
 }
 
@@ -87,7 +88,7 @@ pub(super) struct Life {
 
 /// Figures over all the members.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Census {
+pub(super) struct Totals {
     /// The workers that have reported, and are reached directly.
     pub heard: u32,
     pub takers: Takers,
@@ -130,6 +131,18 @@ impl Member {
                 .for_each(|it| it.ballot = Ballot::default());
         }
         is_news
+    }
+
+    /// Its process still names it. A firewall that rejects packets looks like a dead process, but it
+    /// may let heartbeats out.
+    pub fn note_voice(&mut self, now: Time, run: u64, news: &WorkerNews) {
+        let runs = news.progress != Progress::Stuck && news.state != State::Stopped;
+        if runs && self.run.is_none_or(|it| it == run) {
+            // A dead process's last heartbeats may come late.
+            let has_outlived = self.port_closed().is_some_and(|at| now - at >= NEXT_BEAT);
+            let wait = if has_outlived { THREE_BEATS } else { NEXT_BEAT };
+            self.speaks_by = self.speaks_by.max(now + wait);
+        }
     }
 
     /// The life with this incarnation, and whether it is new.
@@ -200,8 +213,8 @@ impl Members {
             .collect()
     }
 
-    pub fn census(&mut self) -> Census {
-        let mut census = Census::default();
+    pub fn totals(&mut self) -> Totals {
+        let mut totals = Totals::default();
         self.processes
             .values_mut()
             .for_each(|it| it.takers = Takers::default());
@@ -209,20 +222,20 @@ impl Members {
             let (Some(report), Some(run)) = (member.report, member.run) else {
                 continue;
             };
-            census.oldest_epoch = census
+            totals.oldest_epoch = totals
                 .oldest_epoch
                 .into_iter()
                 .chain(report.oldest_epoch)
                 .min();
             if member.is_direct() {
-                census.heard += 1;
-                census.takers.count(report.state, member.is_impaired);
+                totals.heard += 1;
+                totals.takers.count(report.state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
                     process.takers.count(report.state, member.is_impaired);
                 }
             }
         }
-        census
+        totals
     }
 
     /// Forgets what no phone can need any more. True if the view is now out of date.

@@ -112,8 +112,8 @@ pub struct Balancer {
     changed: bool,
     /// Loads have changed, which can wait.
     loads_changed: bool,
-    /// From the members, as of the last tick.
-    census: members::Census,
+    /// From the members, as of the last beat or change.
+    totals: members::Totals,
     /// The secrets that its workers' phones need, as of the last tick.
     needs: Vec<Fingerprint>,
     rotation_overdue: bool,
@@ -165,7 +165,7 @@ impl Balancer {
             published: now,
             changed: false,
             loads_changed: false,
-            census: members::Census::default(),
+            totals: members::Totals::default(),
             needs: Vec::new(),
             rotation_overdue: false,
             stop_at: Time::NEVER,
@@ -196,12 +196,12 @@ impl Balancer {
     /// What this balancer's heartbeats say of it. A need that balancers echoed to each other would never end.
     fn own_report(&self) -> Report {
         let role = Role::Balancer {
-            workers: self.census.heard,
+            workers: self.totals.heard,
             balancers: self.balancers_heard(),
             quorum: self.config.quorum,
         };
         Report {
-            oldest_epoch: self.census.oldest_epoch,
+            oldest_epoch: self.totals.oldest_epoch,
             ..Report::new(&self.node.keys, role, self.state)
         }
         .needing(self.needs.iter().copied())
@@ -235,7 +235,8 @@ impl Balancer {
     }
 
     fn tick(&mut self, now: Time) {
-        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        let last_tick = std::mem::replace(&mut self.last_tick, now);
+        let gap = now - last_tick;
         self.next_tick = now + TICK;
         if gap > NEXT_BEAT {
             self.behind = now;
@@ -245,17 +246,19 @@ impl Balancer {
             self.reopen_ballots(now);
         }
         self.count_peers(now);
-        self.search(now);
-        self.judge(now);
-        self.census = self.members.census();
+        let sought = self.search(now);
+        self.judge(now, sought);
+        if self.changed || self.published >= last_tick || now >= self.next_beat {
+            self.totals = self.members.totals();
+        }
         self.count_needs(now);
         if now >= self.next_ration {
+            self.changed |= self.members.forget(now, self.config.phone_memory);
             self.ration_searches(now);
         }
 
         self.update_state(now);
         if now >= self.next_beat {
-            self.changed |= self.members.forget(now, self.config.phone_memory);
             self.changed |= self.loads_changed && now - self.published >= CATCH_UP;
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.find_ways_out(now);

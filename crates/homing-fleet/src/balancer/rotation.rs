@@ -104,7 +104,7 @@ impl Balancer {
     pub(super) fn hold_keys(&mut self, report: Report, heard: Time) {
         // A balancer's report matters only for workers that this one may not know.
         let knows_as_many =
-            matches!(report.role, Role::Balancer { workers, .. } if workers <= self.census.heard);
+            matches!(report.role, Role::Balancer { workers, .. } if workers <= self.totals.heard);
         if knows_as_many && (self.config.new_fleet || heard - self.started > FRESH) {
             return;
         }

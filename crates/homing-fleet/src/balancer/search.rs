@@ -127,7 +127,8 @@ pub(super) fn most_overdue(
 
 impl Balancer {
     /// Runs every tick. A balancer that is behind with its own work takes nobody for late.
-    pub(super) fn search(&mut self, now: Time) {
+    /// Gives the workers that it is looking for.
+    pub(super) fn search(&mut self, now: Time) -> Vec<SocketAddrV4> {
         let is_behind = self.is_behind(now);
         // Lateness says something only to a balancer that keeps up, and has since reached another worker.
         let keeps_up = !is_behind && self.shedding() == Shed::Nothing;
@@ -138,7 +139,7 @@ impl Balancer {
         } else {
             UNHEARD
         };
-        let mut due = Vec::new();
+        let (mut sought, mut due) = (Vec::new(), Vec::new());
         for (&worker, member) in &mut self.members.by_address {
             if !is_behind
                 && member.search.is_none()
@@ -150,6 +151,7 @@ impl Balancer {
             let Some(search) = &mut member.search else {
                 continue;
             };
+            sought.push(worker);
             if !is_behind {
                 self.changed |= search.tick(now);
                 due.extend((now >= search.next_probe).then_some((search.next_probe, worker)));
@@ -162,6 +164,7 @@ impl Balancer {
         for worker in most_overdue(due, WORKERS_A_TICK, salt) {
             self.probe(now, worker, &mut helpers);
         }
+        sought
     }
 
     fn probe(&mut self, now: Time, worker: SocketAddrV4, helpers: &mut Option<Vec<SocketAddr>>) {

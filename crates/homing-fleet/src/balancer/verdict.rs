@@ -95,19 +95,21 @@ impl Balancer {
     }
 
     /// Runs every tick: counts the ballots, and asks about the workers that are lost.
-    pub(super) fn judge(&mut self, now: Time) {
+    pub(super) fn judge(&mut self, now: Time, sought: Vec<SocketAddrV4>) {
         let (mut proved, mut due) = (Vec::new(), Vec::new());
         let quorum = self.config.quorum.map_or(usize::MAX, |it| it.get().into());
         let (heard, may_reach) = (self.peers.heard.len(), self.peers.unheard.len());
-        for (&worker, member) in &mut self.members.by_address {
-            if member.search.is_none() {
+        for worker in sought {
+            let Some(member) = self.members.by_address.get_mut(&worker) else {
                 continue;
-            }
+            };
             let reached = member.reached();
             let is_wanted = member
                 .wanted
                 .is_some_and(|at| now - at < self.config.phone_memory);
-            let search = member.search.as_mut().expect("it was checked above");
+            let Some(search) = &mut member.search else {
+                continue;
+            };
             let mut next_inquiry = search.next_inquiry;
             if let Some(closed) = search.port_closed {
                 let ripe = closed.max(member.speaks_by).max(self.behind + NEXT_BEAT);

@@ -129,6 +129,8 @@ pub struct Note {
     pub(super) to: Option<SocketAddrV4>,
     /// From the fleet: it may hold challenges or IDs, so it is read again if it arrives.
     pub(super) read_on_arrival: bool,
+    /// From the fleet: no session's key opens it. Such a doubt or reset brings no IDs, so it is no answer.
+    pub(crate) is_stateless: bool,
 }
 
 impl fmt::Display for Node {

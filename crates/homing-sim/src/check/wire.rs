@@ -233,6 +233,7 @@ impl Judge {
             sent: at,
             to: Some(to),
             read_on_arrival: true,
+            is_stateless: !is_long_header(datagram),
             ..Note::default()
         };
         for sender in ledger.senders() {
@@ -255,7 +256,7 @@ impl Judge {
                 handover.holes.left_fleet(session.next_packet..number);
             }
             session.next_packet = session.next_packet.max(number + 1);
-            note.session = Some(id);
+            (note.session, note.is_stateless) = (Some(id), false);
             note.read_on_arrival = is_long_header(datagram);
             let mut forbidden = None;
             for frame in frames {
@@ -339,7 +340,8 @@ impl Judge {
         session.heard(at, note.sent);
         // An older or a standby path that answers does not make the paths that the phone moves to
         // less silent. Until a move's probe its address is not in use, so a packet came by another.
-        if handover.map_or(!is_in_gap, |handover| handover.reached_phone(at, &note)) {
+        let is_on_new_path = handover.map_or(!is_in_gap, |it| it.reached_phone(at, &note));
+        if is_on_new_path && !note.is_stateless {
             session.silent_moves = 0;
         }
         let Some(keys) = keys.connection(id).filter(|_| note.read_on_arrival) else {

@@ -206,8 +206,11 @@ impl Phone {
             let held = Binding::Held(packet.address);
             let mut ports = path.ports.iter_mut();
             let port = ports.find(|port| port.name == packet.holder.path && port.binding == held);
-            port.map(|port| port.answers = packet.note.session.map(|it| (it.serial, Time::NEVER)))
-                .is_some()
+            let Some(port) = port else { return false };
+            if !packet.note.is_stateless {
+                port.answers = packet.note.session.map(|it| (it.serial, Time::NEVER));
+            }
+            true
         })
     }
 
