@@ -35,7 +35,9 @@ def expect_closes(
     orphans = [it for it in phones if it.last_echo < began + 1]
     need(orphans, "no phone was on a lost backend")
     left = sum(not it.ended or it.ended > began + 25 + late for it in orphans)
-    expect(not left, f"{left} of {len(orphans)} phones have no close within {25 + late} s")
+    expect(
+        not left, f"{left} of {len(orphans)} phones have no close within {25 + late} s"
+    )
 
 
 def state_quorum(balancers: list[Node], quorum: int, reloads: bool = False) -> None:
