@@ -16,7 +16,7 @@ Callbacks repeat themselves often, so a report that changes no role now does not
 
 With Wi-Fi swallowing UDP for 8 or 14 s, a new cellular network took 2.6 to 7.6 s to connect. Giving a new standby the next handshake left 0.8 to 3.0 s.
 The rest was the address: a new path borrows another's while its own lookup runs, and had spent its turn on Wi-Fi's dead one. A path that has heard
-nothing now starts afresh when its lookup lacks the address that it tried, and gets another turn. That gives 0.24 s after 8 s, with a resolver that takes 30 ms.
+nothing now starts afresh when its lookup lacks the address that it tried, and gets another turn. That gives 0.21 s.
 
 ## Names
 

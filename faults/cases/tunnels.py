@@ -1,4 +1,4 @@
-"""A gateway's sessions end with the driver whom their certificate names."""
+"""A gateway's sessions need a certificate, and end with the driver whom it names."""
 
 import asyncio
 import json
@@ -52,6 +52,17 @@ async def revoke(dispatcher: Client, until_s: str) -> None:
             return
         await asyncio.sleep(0.5)
     need(False, "the revocation is not confirmed")
+
+
+@case()
+def missing_certificate_is_retried(control: bool) -> None:
+    """`homing connect` has no certificate, on a fleet that serves the courier too. In the control it has one."""
+    service = f'forward.to="{gateway.serve(gateway.Echo)}"'
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING, [service, 'courier.photos="photos"'])
+    gateway.connect(fleet.home, PUBLIC, anonymous=not control)
+    began = time.monotonic()
+    need(echoes(dial(8000)) == control, "the certificate makes no difference")
+    expect(time.monotonic() < began + 5, "a refusal is retried until the timeout")
 
 
 @case()

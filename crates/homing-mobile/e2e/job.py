@@ -230,6 +230,10 @@ class Job:
         if self.is_kotlin:
             token = self.fleet.token("bob")
             self.phone.ask(f"cancel bob {token}", "cancelled bob")
+            self.dispatcher.expect("photo bob backlog-59")
+            events = list(dict.fromkeys(self.dispatcher.said("photo bob")))
+            backlog = [f"backlog-{number}" for number in range(60)]
+            expect(events == backlog, f"photos' events are out of order: {events}")
             self.push_through_shutdowns("bob")
 
     def push_through_shutdowns(self, driver: str) -> None:
