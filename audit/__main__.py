@@ -16,7 +16,7 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute()
 RELEASE = TARGET / f"audit-{LAST_RELEASE}"
 # The longest come first, for a machine on which some must wait their turn.
 USUAL = """brownouts depot faults faults+direct+ipv6 detours stores overload stalls crowd+direct partitions
-    recoveries recoveries+direct deaths amnesia upgrade races keys uploads trials"""
+    recoveries recoveries+direct deaths amnesia upgrade rolling races keys uploads trials"""
 IN_FULL = f"waits {USUAL} deaths+ipv6 uploads+direct+ipv6"
 
 
@@ -66,7 +66,7 @@ def main() -> int:
     names = {it.partition("+")[0] for it in stories}
     if "depot" in names:
         build_bindings()
-    if names & {"upgrade", "races"}:
+    if names & {"upgrade", "rolling", "races"}:
         build_last_release()
     root = (args.records or Path(tempfile.mkdtemp(prefix="homing-audit-"))).absolute()
     root.mkdir(parents=True, exist_ok=True)

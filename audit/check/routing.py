@@ -16,6 +16,7 @@ RELAY_LEFT = 0.3
 RELAY_OVERDUE = 1.5
 # A node that has stalled sheds no queue that is shorter.
 QUEUE_KEPT = 0.4
+HEARTBEAT = 0.2
 RETIRED_ID_LASTS = 1.0
 # How far apart two packets can arrive, by different balancers, and still change places.
 OVERTAKING = 0.05
@@ -83,6 +84,19 @@ def overtaken(event: Event, retirement: Event | None) -> bool:
     return bool(retirement.t + RETIRED_ID_LASTS < event.t + OVERTAKING)
 
 
+def is_doubted(record: Record, session: Session, event: Event) -> bool:
+    """Whether it came from an unproven address and drew a doubt, before the first heartbeat after its owner's silence."""
+    silences = (f for f in record.faults(session) if f.what in ("pause", "cut"))
+    if not any(f.since < event.t < f.t + HEARTBEAT for f in silences):
+        return False
+    answers = (p.event for p, _ in each(session.up, "PATH_RESPONSE"))
+    proofs = [session.up[0].event, *(e for e in answers if e.t < event.t)]
+    replies = (e for e in record["down"] if e.outer == event.outer and not e.opened)
+    return all(proof.outer != event.outer for proof in proofs) and any(
+        0 <= reply.t - event.t < OVERTAKING for reply in replies
+    )
+
+
 def owed_packets(
     record: Record, verdict: Verdict
 ) -> Iterator[tuple[Session, Packet, float, bool]]:
@@ -127,6 +141,8 @@ def owed_packets(
                 verdict.outside["sent in its session's last second"] += 1
             elif overtaken(event, retired.get(packet.destination)):
                 verdict.outside["its ID was retired"] += 1
+            elif is_doubted(record, session, event):
+                verdict.outside["its address was new, and its owner doubted"] += 1
             else:
                 yield session, packet, min(ages), False
 

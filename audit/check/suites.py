@@ -192,6 +192,14 @@ SUITES: dict[str, list[Check]] = {
         photos.earlier_photos_are_known,
         operations.upgraded_fleet_is_whole,
     ],
+    "rolling": [
+        *ALWAYS,
+        *FLOWING,
+        drains.draining,
+        drains.next_session_first,
+        photos.earlier_photos_are_known,
+        operations.upgraded_fleet_is_whole,
+    ],
     "depot": [
         *TRANSPORT,
         *RIVALS,

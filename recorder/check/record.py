@@ -123,7 +123,7 @@ class Record:
         ]
 
     def killed(self, node: str, a: float, b: float) -> list[float]:
-        return [it["t"] for it in self.kills[node] if a <= it["t"] <= b]
+        return [it["t"] for it in self.kills.get(node, []) if a <= it["t"] <= b]
 
     def read_sessions(self) -> None:
         """Names each session's backend, from its ID and the fleet's secret."""

@@ -32,6 +32,7 @@ STORIES = {
     "crowd": crowd.STORY,
     "waits": waits.STORY,
     "upgrade": upgrade.STORY,
+    "rolling": upgrade.ROLLING,
     "depot": depot.STORY,
     "stores": stores.STORY,
     "detours": detours.STORY,

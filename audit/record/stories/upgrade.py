@@ -1,4 +1,4 @@
-"""The upgrade from the last release to this code, and then planned restarts with a short grace period."""
+"""The upgrade from the last release to this code, by a full stop or node by node, and then planned restarts."""
 
 import asyncio
 import random
@@ -37,15 +37,19 @@ def cast(full: bool) -> list[Phone]:
     ]
 
 
+async def prepare_for(fleet: Fleet, binary: str) -> None:
+    fleet.binary = binary
+    config.put(Path(CONFIG), "fleet.quorum", len(fleet.balancers) // 2 + 1)
+    await must(binary, "photos", "create", "--config", CONFIG)
+
+
 async def upgrade(fleet: Fleet, binary: str) -> None:
-    """The two versions make no fleet together, so every node stops before any starts."""
+    """Every node stops before any starts."""
     async with AsyncExitStack() as faults:
         for node in fleet.nodes:
             await faults.enter_async_context(node.fault("kill"))
         await asyncio.gather(*(node.end(signal.SIGKILL) for node in fleet.nodes))
-        fleet.binary = binary
-        config.put(Path(CONFIG), "fleet.quorum", len(fleet.balancers) // 2 + 1)
-        await must(binary, "photos", "create", "--config", CONFIG)
+        await prepare_for(fleet, binary)
         for node in fleet.nodes:
             node.binary = binary
             await node.start()
@@ -85,4 +89,26 @@ async def play(stage: Stage) -> None:
     await asyncio.sleep(5)
 
 
+async def roll(stage: Stage) -> None:
+    """Half of the backends go first, and wait for a balancer of their own release."""
+    fleet, binary = stage.fleet, stage.newest_binary
+    stage.tell_router(attack=True)
+    await asyncio.sleep(5)
+    first, rest = fleet.backends[:2], fleet.backends[2:]
+    for node in first:
+        async with node.fault("drain"):
+            await node.end(signal.SIGTERM)
+    await prepare_for(fleet, binary)
+    for node in first:
+        node.binary = binary
+        await node.start(misled=True)
+    for node in (*fleet.balancers, *rest):
+        await asyncio.sleep(2)
+        node.binary = binary
+        await node.drain()
+    await asyncio.sleep(8)
+    await fleet.command("status")
+
+
+ROLLING = Story(cast, roll, balancers=3, backends=4, starts_released=True)
 STORY = Story(cast, play, balancers=3, backends=4, starts_released=True)
