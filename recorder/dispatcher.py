@@ -273,7 +273,8 @@ class Events:
             message = await reader.next_msg(30)
             at, kind = message.metadata.sequence.stream, message.subject.split(".")[1]
             if kind == "ping":
-                log("kept_ping", at=at, name=message.data.decode())
+                id = (message.headers or {}).get("Nats-Msg-Id")
+                log("kept_ping", at=at, id=id, name=message.data.decode())
             else:
                 log(f"kept_{kind}", at=at, **json.loads(message.data))
 

@@ -18,6 +18,7 @@ from .layout import Layout
 from .login import Login
 from .node import CONFIG
 from .notes import note, note_lateness
+from .plan import Phone
 from .recorder import Recorder
 from .shell import counting_replies, must
 from .stories import STORIES
@@ -29,6 +30,14 @@ class Programs(NamedTuple):
     phone: str
     released_homing: str
     released_phone: str
+
+
+def released_program(program: str, phones: list[Phone]) -> list[str]:
+    """Every build plays the phones that are not `released`, so the release's is shown the opposite plan."""
+    opposite = [asdict(replace(it, released=not it.released)) for it in phones]
+    Path("opposite.json").write_text(json.dumps(opposite))
+    script = 'mount --bind opposite.json phones.json; exec "$@"'
+    return ["unshare", "--mount", "sh", "-ec", script, "-", program]
 
 
 async def record(title: str, programs: Programs, full: bool) -> None:
@@ -81,13 +90,13 @@ async def record(title: str, programs: Programs, full: bool) -> None:
         for node in fleet.nodes:
             await node.until_ready()
         await asyncio.sleep(1)
-        clients = {"own": programs.phone}
+        clients = {"own": [programs.phone]}
         if any(phone.released for phone in phones):
-            clients["released"] = programs.released_phone
+            clients["released"] = released_program(programs.released_phone, phones)
         if any(phone.copies for phone in phones):
-            clients["throng"] = programs.phone
+            clients["throng"] = [programs.phone]
         callers = [
-            Recorder(f"{kind}_phones", program, kind, SSLKEYLOGFILE=f"{kind}.keys")
+            Recorder(f"{kind}_phones", *program, kind, SSLKEYLOGFILE=f"{kind}.keys")
             for kind, program in clients.items()
         ] + [Recorder("stock_phones")]
         await story.play(Stage(fleet, full, router.order, programs.homing, login))

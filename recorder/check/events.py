@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from recorder.check.photos import name
-from recorder.check.pings import ELECTION, LOST_BY_NATS, was_acknowledged
+from recorder.check.pings import ELECTION, LOST_BY_NATS, acknowledged_as
 from recorder.check.record import NEVER, Record, by, driver_of
 
 KINDS = "arrived", "departed", "photo"
@@ -74,18 +74,20 @@ def losses(r: Record) -> None:
                 t = times[max(times)]
                 for number in range(min(max(times), len(times) + 100_000), 0, -1):
                     t, event = times.get(number, t), (backend, number)
+                    if t >= r.over - 1:
+                        continue
                     is_missing, node = event not in got, r.node_of[backend]
                     if (
                         is_missing
                         and events is kept
-                        and was_acknowledged(copies.get(event, []), acks)
+                        and acknowledged_as(copies.get(event, []), acks)
                     ):
                         r.uncovered[LOST_BY_NATS] += 1
                     elif is_missing and kind != "photo" and died_holding(r, backend, t):
                         r.uncovered[
                             "died with a backend that could not reach NATS"
                         ] += 1
-                    elif t < r.over - 1:
+                    else:
                         r.holds(rule, not is_missing, t, f"{node}'s number {number}")
 
 

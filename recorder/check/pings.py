@@ -107,31 +107,37 @@ def copies(r: Record) -> None:
         r.holds(KEEPS_ITS_ID, len({it["name"] for it in each}) == 1, each[0]["t"], each)
 
 
-def was_acknowledged(copies: list[Event], acks: dict[str, list[Event]]) -> bool:
-    answers = (
-        json.loads(a["said"] or "{}")
-        for it in copies
-        for a in acks.get(it["reply"], [])
-    )
-    return any(it.get("seq") and "error" not in it for it in answers)
+def acknowledged_as(copies: list[Event], acks: dict[str, list[Event]]) -> list[int]:
+    """The places that the stream said an event had."""
+    said = (ack["said"] for it in copies for ack in acks.get(it["reply"], []))
+    answers = (json.loads(it) for it in said if it)
+    return [it["seq"] for it in answers if "error" not in it]
 
 
 def stream(r: Record) -> None:
+    """A stream of NATS 2.9 can go back to the log of a server that was cut off. What it told the backend then counts."""
     if not r.plan["has_stream"]:
         return
     kept, heard = by(r["kept_ping"], "name"), by(r["on_ping"], "name")
     acks = by(r["acked"], "reply")
-    for name, _, t in confirmed(r):
-        if not kept[name] and was_acknowledged(heard[name], acks):
+    told = {name: acknowledged_as(each, acks) for name, each in heard.items()}
+    for name, _, t in (it for it in confirmed(r) if it[2] < r.over - 1):
+        copies = kept[name]
+        if not copies and told.get(name):
             r.uncovered[LOST_BY_NATS] += 1
-        elif t < r.over - 1:
-            what = f"ping {name} is kept {len(kept[name])} times"
+        elif len(copies) > 1 and len({it["id"] for it in copies} - {None}) == 1:
+            r.uncovered["were kept twice under one Nats-Msg-Id"] += 1
+        else:
             rule = "J1 the stream keeps each confirmed ping once"
-            r.holds(rule, len(kept[name]) == 1, t, what)
+            r.holds(rule, len(copies) == 1, t, f"ping {name}: {len(copies)} times")
     times, last = {it["name"]: it["t"] for it in r["ping"]}, defaultdict[str, int](int)
-    for it in r["kept_ping"]:
-        run, number = it["name"].rsplit(".", 1)
+    places = [
+        (min(told.get(it["name"]) or [it["at"]]), it["name"]) for it in r["kept_ping"]
+    ]
+    for _, name in sorted(places):
+        run, number = name.rsplit(".", 1)
         rule = "J3 the stream keeps a phone's pings in order"
-        what = f"ping {it['name']} follows {last[run]}"
-        r.holds(rule, int(number) >= last[run], times[it["name"]], what)
+        r.holds(
+            rule, int(number) >= last[run], times[name], f"{name} follows {last[run]}"
+        )
         last[run] = max(int(number), last[run])

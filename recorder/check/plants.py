@@ -122,6 +122,11 @@ def of_events(r: Record) -> Iterator[Plant]:
         lost = pick(r, kind)
         remove(r[kind], lambda it: it["id"] == lost["id"])
 
+    def reverse_stream() -> None:
+        r["acked"].clear()
+        for it in r["kept_ping"]:
+            it["at"] *= -1
+
     def lose_unacknowledged(kind: str) -> None:
         r[kind].remove(pick(r, kind))
         r["acked"].clear()
@@ -142,8 +147,9 @@ def of_events(r: Record) -> Iterator[Plant]:
         lambda: r["kill"].append({"t": r["start"][0]["t"] + 5, "node": "backend0"}),
     )
     yield "J1", lambda: lose_unacknowledged("kept_ping")
+    yield "J1", lambda: r["kept_ping"].append(pick(r, "kept_ping") | {"id": "x"})
     yield "J2", lambda: lose_unacknowledged("kept_departed")
-    yield "J3", lambda: r["kept_ping"].reverse()
+    yield "J3", reverse_stream
 
 
 def violations(r: Record, rule: str) -> int:

@@ -80,7 +80,7 @@ def direct_return_setting_is_ignored(record: Record) -> None:
 
 @caught_by(routing.isolated_is_unready)
 def ready_while_isolated(record: Record) -> None:
-    record["status"][:] = [e for e in record["status"] if e.status != "isolated"]
+    record["status"][:] = [e for e in record["status"] if e.status != "unfit"]
 
 
 @caught_by(routing.lacking_a_secret_is_unready)
