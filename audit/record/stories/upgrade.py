@@ -102,7 +102,9 @@ async def roll(stage: Stage) -> None:
     for node in first:
         node.binary = binary
         await node.start(misled=True)
-    for node in (*fleet.balancers, *rest):
+    # The old backends go before the last old balancer, whose drain their packets would prolong.
+    *balancers, last = fleet.balancers
+    for node in (*balancers, *rest, last):
         await asyncio.sleep(2)
         node.binary = binary
         await node.drain()
