@@ -277,11 +277,10 @@ impl Inner {
 
         // A folder that was unmounted meanwhile would look like one with no more photos.
         label::read(shelf.label().await?)?;
-        let states = ledger.run_everywhere(&SetState(State::Open)).await?;
-        match states.contains(&State::Restored) {
-            true => Err(Mismatch::Restored.into()),
-            false => Ok(created),
-        }
+        ledger.run_everywhere(&SetState(State::Open)).await?;
+        // The ledger may be a restored one, or another command may have labelled the store meanwhile.
+        self.compare(None).await??;
+        Ok(created)
     }
 
     /// A new label ends the claims of backends that still use any other copy.
