@@ -135,7 +135,7 @@ impl Subject {
                     thread::spawn(move || be_workers(&socket, &stop)),
                 ));
                 support::soon("the workers", || {
-                    (balancer.is_ready() && matches!(balancer.report().role, Role::Balancer { workers, .. } if workers == WORKERS as u32)).then_some(())
+                    (balancer.is_ready() && matches!(balancer.report().role, Role::Balancer { workers, .. } if workers == WORKERS)).then_some(())
                 });
             }
         }
