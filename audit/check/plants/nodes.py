@@ -28,7 +28,7 @@ def photo_is_not_synced(record: Record) -> None:
     ]
 
 
-@caught_by(photos.synced_before_receipt)
+@caught_by(photos.synced_before_receipt, "keys")
 def ledger_is_not_synced(record: Record) -> None:
     record.syscalls = [line for line in record.syscalls if photos.LEDGER not in line]
 

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import signal
+import time
 from contextlib import AsyncExitStack
 from dataclasses import replace
 from pathlib import Path
@@ -98,6 +99,7 @@ async def roll(stage: Stage) -> None:
     for node in first:
         async with node.fault("drain"):
             await node.end(signal.SIGTERM)
+    since = time.time()
     await prepare_for(fleet, binary)
     for node in first:
         node.binary = binary
@@ -108,6 +110,7 @@ async def roll(stage: Stage) -> None:
         await asyncio.sleep(2)
         node.binary = binary
         await node.drain()
+    note("migration", since=since)
     await asyncio.sleep(8)
     await fleet.command("status")
 
