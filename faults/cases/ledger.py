@@ -95,7 +95,7 @@ def ledger_stops_waiting_for_its_standby(control: bool) -> None:
 
 @case()
 def ledger_repeat_during_failover(control: bool) -> None:
-    """A commit whose wait was cut short is visible, though the standby lacks it."""
+    """The first photo is visible on the primary, though the standby lacks it."""
     ledger, backend = opened()
     others = [Backend(ledger.url()) for _ in range(2)]
     for other in others:
@@ -103,8 +103,8 @@ def ledger_repeat_during_failover(control: bool) -> None:
     leave_a_commit_waiting(ledger, backend)
     if not control:
         ledger.sql(f"SELECT pg_terminate_backend(pid) {WAITING}")
-        count = "SELECT count(*) FROM homing.photos"
-        need(until(lambda: ledger.sql(count) == "1", 30), "the photo is not visible")
+    count = "SELECT count(*) FROM homing.photos"
+    need(until(lambda: ledger.sql(count) == "1", 30), "the photo is not visible")
     others[0].tell("claim d 1")
     others[1].tell("get d")
     answers = [it.answer() for it in (backend, *others)]
@@ -112,6 +112,16 @@ def ledger_repeat_during_failover(control: bool) -> None:
     fail_over_to_the_stale_standby(ledger)
     expect_one_receipt(ledger, answers)
     expect(others[0].insist("claim d 1") == "Conflict", "the repeat is not refused")
+
+
+@case()
+def ledger_waiting_commit_holds_no_driver(control: bool) -> None:
+    ledger, backend = opened()
+    backend.insist("claim c 1")
+    if not control:
+        leave_a_commit_waiting(ledger, backend)
+    free = "SET synchronous_commit = off; SELECT 1 FROM homing.drivers FOR UPDATE SKIP LOCKED"
+    expect(ledger.sql(free), "the driver is locked while the standby is awaited")
 
 
 @case()

@@ -105,8 +105,10 @@ pub struct Script {
     pub(crate) statements: Vec<Statement>,
     /// The drivers that the script concerns, which must all belong to the part that runs it.
     pub(crate) drivers: Vec<[u8; 16]>,
-    /// It always writes, and a ledger that loses the commit counts as restored.
+    /// A ledger that loses this counts as restored. The worker then ends it with a witness, which writes.
     pub(crate) must_last: bool,
+    /// Where requests that share one round trip end, as counts of statements. A database may commit at each.
+    pub(crate) ends: Vec<usize>,
 }
 
 impl Script {

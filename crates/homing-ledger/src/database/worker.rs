@@ -19,8 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// After a failure to connect, requests get the same error for this long.
 const RETRY: Duration = Duration::from_millis(250);
 const QUEUE: usize = 1024;
-/// No more requests join a transaction that has this many statements.
-const BATCH_STATEMENTS: usize = 640;
+/// No more requests join a round trip that has this many statements.
+const BATCH_STATEMENTS: usize = 320;
 
 enum Task {
     Found(LedgerId),
@@ -33,11 +33,10 @@ struct Request {
 }
 
 impl Request {
-    /// The driver, if the request concerns exactly one. Such requests can share a commit.
-    fn sole_driver(&self) -> Option<(&[u8; 16], &Script)> {
+    fn script(&self) -> Option<&Script> {
         match &self.task {
-            Task::Run(script) if script.drivers.len() == 1 => Some((&script.drivers[0], script)),
-            _ => None,
+            Task::Run(script) => Some(script),
+            Task::Found(_) => None,
         }
     }
 }
@@ -144,31 +143,27 @@ struct Worker<D> {
 impl<D: Database> Worker<D> {
     async fn serve(mut self, mut queue: mpsc::Receiver<Request>) {
         let mut waiting = Vec::new();
-        while queue.recv_many(&mut waiting, QUEUE).await > 0 {
-            let (mut shared, alone): (Vec<_>, Vec<_>) = waiting
-                .drain(..)
-                .partition(|request| request.sole_driver().is_some());
-            for request in alone {
-                self.answer(vec![request]).await;
-            }
-            // Every backend locks drivers in the same order, so none waits for another in a circle.
-            shared.sort_by_key(|request| request.sole_driver().map(|(id, _)| *id));
-            let (mut batch, mut statements) = (Vec::new(), 0);
-            for request in shared {
-                statements += request
-                    .sole_driver()
-                    .map_or(0, |(_, script)| script.statements.len());
-                batch.push(request);
-                if statements >= BATCH_STATEMENTS {
-                    statements = 0;
-                    self.answer(std::mem::take(&mut batch)).await;
-                }
-            }
-            self.answer(batch).await;
+        while !waiting.is_empty() || queue.recv_many(&mut waiting, QUEUE).await > 0 {
+            let room = QUEUE - waiting.len();
+            waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+            // Leases, revocations and events pass photos.
+            waiting.sort_by_key(|request| {
+                request
+                    .script()
+                    .is_some_and(|script| !script.drivers.is_empty())
+            });
+            let mut statements = 0;
+            let batch = waiting.iter().take_while(|request| {
+                let has_room = statements < BATCH_STATEMENTS;
+                statements += request.script().map_or(0, |script| script.statements.len());
+                has_room
+            });
+            let rest = waiting.split_off(batch.count());
+            self.answer(std::mem::replace(&mut waiting, rest)).await;
         }
     }
 
-    /// Runs the requests whose callers still wait, in one transaction.
+    /// Runs the requests whose callers still wait, in one round trip.
     async fn answer(&mut self, requests: Vec<Request>) {
         let (mut whole, mut callers) = (Script::default(), Vec::new());
         for Request { task, answer } in requests {
@@ -187,6 +182,7 @@ impl<D: Database> Worker<D> {
                     callers.push((script.statements.len(), answer));
                     whole.must_last |= script.must_last;
                     whole.statements.extend(script.statements);
+                    whole.ends.push(whole.statements.len());
                 }
             }
         }
@@ -217,11 +213,14 @@ impl<D: Database> Worker<D> {
                 return Err(error);
             }
         }
-        let rows = self.witnessed(script).await;
-        if rows.is_err() {
+        self.witnessed(script).await.map_err(|error| {
             self.database.disconnect();
-        }
-        rows
+            match error {
+                // Some of it may have been committed. The next request is refused when it connects.
+                Error::Refused(refusal) => Error::Unknown(refusal.to_string()),
+                other => other,
+            }
+        })
     }
 
     async fn witnessed(&mut self, mut script: Script) -> Result<Vec<Rows>, Error> {

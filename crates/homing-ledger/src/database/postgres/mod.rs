@@ -107,7 +107,7 @@ impl Postgres {
             );
             session.query(&end_earlier).await?;
         }
-        session.transact(&Script::default()).await?;
+        session.transact("", &Script::default()).await?;
         Ok(session)
     }
 
@@ -241,39 +241,32 @@ impl Database for Postgres {
         let mut session = self.find_primary().await?;
         self.patiently(async {
             // The lock makes a second creator wait, and then find the tables.
-            let existing = "BEGIN; SELECT pg_advisory_xact_lock(1752132969);
+            let existing = "SELECT pg_advisory_lock(1752132969);
                 SELECT 1 FROM pg_tables WHERE schemaname = 'homing' AND tablename = 'head';
                 SELECT 2 FROM pg_namespace WHERE nspname = 'homing'";
             let existing = session.query(existing).await?;
-            if existing[2].is_empty() {
-                let create = if existing[3].is_empty() {
+            if existing[1].is_empty() {
+                let create = if existing[2].is_empty() {
                     "CREATE SCHEMA homing;"
                 } else {
                     ""
                 };
                 let tables = schema("BIGINT GENERATED ALWAYS AS IDENTITY");
                 session
-                    .query(&format!("{create} {tables} {TUNING}"))
+                    .transact(
+                        &format!("{create} {tables} {TUNING}"),
+                        &head::found(id, part),
+                    )
                     .await?;
-                session.transact(&head::found(id, part)).await?;
             }
-            session.query("COMMIT").await.map(drop)
+            Ok(())
         })
         .await
     }
 
     async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
         let mut session = self.session.take().expect("connected first");
-        let rows = self
-            .patiently(session.transact(script))
-            .await
-            .map_err(|error| match error {
-                // This transaction was committed. The next one is refused when it connects.
-                Error::Refused(refusal @ Refusal::NotDurable { .. }) => {
-                    Error::Unknown(refusal.to_string())
-                }
-                other => other,
-            })?;
+        let rows = self.patiently(session.transact("", script)).await?;
         self.session = Some(session);
         Ok(rows)
     }

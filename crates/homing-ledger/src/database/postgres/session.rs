@@ -1,7 +1,11 @@
 //! One connection to one PostgreSQL server.
 //!
 //! A script goes as a single message of `EXECUTE` statements. The server starts only when all of it
-//! has come, and runs it as one transaction, so neither a pause nor a cut can leave it half done.
+//! has come, so neither a pause nor a cut can leave it half done.
+//!
+//! Each request is committed without waiting, which frees its locks at once. One last commit then waits
+//! for the disk and the standby, and so for everything before it in the log. Locks that were held through
+//! that wait let a few busy drivers stall every connection (`journal/ledger-at-scale.md`).
 
 use std::collections::HashMap;
 use std::fmt::Write;
@@ -19,7 +23,7 @@ use crate::script::{Rows, Script, Statement, Value};
 /// Overrides whatever the server, the database or the role has set. The rules reach every large table
 /// by an index, and plans that were made while it was small must do so too.
 const SETTINGS: &str = "
-    SET search_path = homing; SET synchronous_commit = on; SET client_min_messages = warning;
+    SET search_path = homing; SET synchronous_commit = off; SET client_min_messages = warning;
     SET default_transaction_isolation = 'read committed'; SET standard_conforming_strings = on;
     SET bytea_output = hex; SET statement_timeout = '4s'; SET tcp_user_timeout = '5s';
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 2; SET jit = off;
@@ -30,7 +34,7 @@ const SETTINGS: &str = "
 const NOW: &str = "(extract(epoch FROM statement_timestamp()) * 1000000)::bigint";
 
 /// A commit waits for the standby only if it wrote something. A reader must wait too, since it can
-/// see a commit whose own wait was cut short, and which a failover would lose.
+/// see a commit that the standby lacks.
 const WRITE_SOMETHING: &str = "SELECT 1 FROM pg_logical_emit_message(true, 'homing', '')";
 
 const DURABILITY: &str = "SELECT (current_setting('fsync') = 'on')::int, (current_setting('synchronous_standby_names') <> '')::int";
@@ -118,21 +122,36 @@ impl Session {
         Ok(statements)
     }
 
-    /// After an error, the session must be dropped.
-    pub(super) async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Failure> {
-        let (mut text, mut check) = (String::new(), String::new());
+    /// Runs `preface` and then the script. After an error, the session must be dropped.
+    pub(super) async fn transact(
+        &mut self,
+        preface: &str,
+        script: &Script,
+    ) -> Result<Vec<Rows>, Failure> {
+        let (mut text, mut check) = (format!("BEGIN; {preface};"), String::new());
         let [write_something, durability] = [WRITE_SOMETHING, DURABILITY].map(|sql| Statement {
             sql,
             values: Vec::new(),
         });
-        let statements =
-            (script.statements.iter()).chain((!script.must_last).then_some(&write_something));
-        let known = self.prepared.len();
-        statements
-            .clone()
-            .for_each(|statement| self.prepare(statement, &mut text));
-        let preparations = self.prepared.len() - known;
-        statements.for_each(|statement| self.execute(statement, &mut text));
+        for statement in script.statements.iter().chain([&write_something]) {
+            self.prepare(statement, &mut text);
+        }
+        // Says of each command from here on whether the caller wants its rows.
+        let mut wanted = Vec::new();
+        for (index, statement) in script.statements.iter().enumerate() {
+            self.execute(statement, &mut text);
+            wanted.push(true);
+            if script.ends.contains(&(index + 1)) {
+                text.push_str("COMMIT AND CHAIN;");
+                wanted.push(false);
+            }
+        }
+        if !script.must_last {
+            self.execute(&write_something, &mut text);
+            wanted.push(false);
+        }
+        text.push_str("SET LOCAL synchronous_commit = on; COMMIT");
+        wanted.extend([false; 2]);
         self.prepare(&durability, &mut check);
         self.execute(&durability, &mut check);
 
@@ -156,9 +175,12 @@ impl Session {
             }
             _ => return Err(Failure::NotDurable("its fsync is off. Turn that on")),
         }
+        let rows = rows
+            .split_off(rows.len() - wanted.len())
+            .into_iter()
+            .zip(wanted);
         Ok(rows
-            .drain(preparations..)
-            .take(script.statements.len())
+            .filter_map(|(rows, wanted)| wanted.then_some(rows))
             .collect())
     }
 
