@@ -38,7 +38,9 @@ impl Envelope {
             number,
             id: self.id,
             fresh,
+            is_newest: false,
             non_probing: false,
+            has_data: false,
             padded: false,
             brings_ids: false,
             challenges: ProbeData::default(),
@@ -171,6 +173,7 @@ impl Connection {
         self.data.received.age(now, by_active_path);
         let novelty = self.data.received.novelty(number);
         let mut arrival = envelope.arrival(number, novelty == Novelty::Fresh);
+        arrival.is_newest = number >= self.data.received.expected();
         match novelty {
             Novelty::Fresh => {
                 if !self.confirmed && !self.may_take_early(now, &packet[opened.payload.clone()]) {
@@ -410,6 +413,13 @@ impl Connection {
         self.note_full_packets(now, &settled);
         if space == Space::Data {
             self.data.sent.strays.on_ack(now, ack, &mut settled);
+            let is_delivery = |it: &_| matches!(it, (SentFrame::Stream { .. }, Fate::Acked));
+            if settled.iter().any(is_delivery) {
+                self.paths.on_data_delivered();
+                if !self.data.sent.packets.is_empty() {
+                    self.paths.on_data_sent(now, self.recovery.least_rtt());
+                }
+            }
         }
         settled
             .into_iter()

@@ -63,6 +63,10 @@ impl Connection {
         if let Some(transmit) = self.transmit_active(now, buffer, source.as_deref()) {
             return Some(transmit);
         }
+        #[cfg(feature = "server")]
+        if let Some(transmit) = self.transmit_by_standby(now, buffer) {
+            return Some(transmit);
+        }
         loop {
             let (outlet, probe) = self.with_paths(now, Paths::take_other_probe)?;
             if let Some(transmit) =
@@ -294,6 +298,9 @@ impl Connection {
         if plan.small || plan.bulk {
             self.streams.write_frames(out, &mut frames, plan.bulk);
         }
+        if has_stream_data(&frames) {
+            self.paths.on_data_sent(now, self.recovery.least_rtt());
+        }
         if plan.small && has_stream_data(&frames) {
             self.recovery.owes_message_copy = true;
             self.note_messages_sent(now);
@@ -324,6 +331,24 @@ impl Connection {
         if let Some(handshake) = &mut self.handshake {
             handshake.crypto[Space::Data as usize].write_frames(out, sent);
         }
+    }
+
+    /// Server: repeats the late messages by a standby path. Larger ones follow once the client has
+    /// moved there, and a PING asks it to. A busy fleet is late for its own reasons.
+    #[cfg(feature = "server")]
+    fn transmit_by_standby(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        let may_copy = self.homing && self.fleet_load(now) == Load::Normal;
+        let Paths::Server(paths) = &mut self.paths else {
+            return None;
+        };
+        let is_late = || may_copy && self.streams.has_unacknowledged();
+        let to = paths.take_standby(now, &mut self.peer_ids, is_late)?;
+        let copies = PathFrames {
+            with_copies: true,
+            with_ping: true,
+            ..PathFrames::default()
+        };
+        self.transmit_probe(now, buffer, to, &copies, None)
     }
 
     /// A packet for a path that the session is not on. It stays out of loss recovery.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::challenge::{Purpose, WANTS_NO_IDS};
 use super::gate::Budget;
 use super::repeats::back_off;
+use super::standby::Lateness;
 use super::way_back::WayBack;
 use super::{Arrival, Context, ProbeData};
 use crate::wire::header::MIN_DATAGRAM;
@@ -64,6 +65,7 @@ pub(super) struct Candidate {
     /// Its last packet came from a port that Homing's client is trying among others.
     pub only_checks: bool,
     pub way: WayBack,
+    pub lateness: Lateness,
     last_challenge: Option<Time>,
     challenge_at: Time,
     /// The challenge that is due was drawn by a packet, not by the timer.
@@ -91,6 +93,7 @@ impl Candidate {
             mere_replay: false,
             only_checks: false,
             way: WayBack::new(route),
+            lateness: Lateness::NONE,
             last_challenge: None,
             challenge_at: Time::NEVER,
             drawn: false,
@@ -149,8 +152,11 @@ impl Candidate {
 
     /// The claim and its proof, if the session may move here.
     pub fn standing(&self, now: Time) -> Option<(PathClaim, Proof)> {
-        let (claim, proof) = self.claim.zip(self.proof)?;
-        (claim.id == proof.id && now < proof.answered + PROOF_LIFETIME).then_some((claim, proof))
+        (self.claim.zip(self.live_proof(now))).filter(|(claim, proof)| claim.id == proof.id)
+    }
+
+    pub fn live_proof(&self, now: Time) -> Option<Proof> {
+        self.proof.filter(|it| now < it.answered + PROOF_LIFETIME)
     }
 
     /// Decides whether a packet that did not move the session draws a challenge.
@@ -243,7 +249,7 @@ impl Candidate {
     }
 
     pub fn deadline(&self) -> Time {
-        self.challenge_at.min(self.expiry())
+        self.challenge_at.min(self.expiry()).min(self.lateness.due)
     }
 
     /// The lowest is evicted first. Losing a candidate loses only its timed repeats.

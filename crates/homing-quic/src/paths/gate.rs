@@ -41,7 +41,7 @@ impl Budget {
 pub(crate) enum Cargo {
     /// Only path probes, padding and acknowledgements.
     Probes,
-    /// Anything. A server sends it on its active path alone.
+    /// Anything. A server sends it only by its active path, or one that has lately answered a challenge.
     Data,
 }
 
@@ -81,7 +81,7 @@ impl Gate {
         datagram: &[u8],
         repeat: Repeat,
     ) -> Option<Transmit> {
-        if !paths.permit(route, cargo, datagram.len()) {
+        if !paths.permit(now, route, cargo, datagram.len()) {
             return None;
         }
         if let Some(wait) = repeat.schedule.wait()

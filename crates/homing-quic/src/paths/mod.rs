@@ -14,6 +14,8 @@ mod reply_ids;
 #[cfg(feature = "server")]
 mod server;
 #[cfg(feature = "server")]
+mod standby;
+#[cfg(feature = "server")]
 mod way_back;
 mod width;
 
@@ -70,7 +72,11 @@ pub(crate) struct Arrival {
     pub id: u64,
     /// False for a duplicate of a packet that was first seen moments ago.
     pub fresh: bool,
+    /// No packet with a higher number has come.
+    pub is_newest: bool,
     pub non_probing: bool,
+    /// It holds stream data or a PING.
+    pub has_data: bool,
     pub padded: bool,
     pub brings_ids: bool,
     pub challenges: ProbeData,
@@ -81,6 +87,7 @@ impl Arrival {
     pub fn note(&mut self, frame: &Frame<'_>) {
         self.non_probing |= !frame.is_probing();
         match *frame {
+            Frame::Stream { .. } | Frame::Ping => self.has_data = true,
             Frame::Padding => self.padded = true,
             Frame::NewConnectionId { .. } => self.brings_ids = true,
             Frame::PathChallenge(data) => self.challenges.push(data),
@@ -109,7 +116,7 @@ pub(crate) struct PathFrames {
     pub repeated: bool,
     /// Add an acknowledgement.
     pub with_ack: bool,
-    /// Add the small messages that are in flight. A client's only.
+    /// Add the small messages that are in flight.
     pub with_copies: bool,
     /// The client is short of IDs: it adds its retirements, and the server its new IDs.
     pub with_ids: bool,
@@ -287,6 +294,24 @@ impl Paths {
         }
     }
 
+    /// Server: stream data has left by the active path, whose round trip is `least_rtt` at best.
+    #[inline]
+    #[cfg_attr(not(feature = "server"), allow(unused_variables))]
+    pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
+        #[cfg(feature = "server")]
+        if let Self::Server(paths) = self {
+            paths.on_data_sent(now, least_rtt);
+        }
+    }
+
+    #[inline]
+    pub fn on_data_delivered(&mut self) {
+        #[cfg(feature = "server")]
+        if let Self::Server(paths) = self {
+            paths.end_lateness();
+        }
+    }
+
     /// A full packet of stream data has arrived, or has been given up.
     pub fn on_full_packet(&mut self, now: Time, arrived: bool) {
         either!(self, paths => paths.on_full_packet(now, arrived))
@@ -325,7 +350,7 @@ impl Paths {
         either!(self, paths => paths.deadline())
     }
 
-    fn permit(&mut self, route: Route, cargo: Cargo, len: usize) -> bool {
-        either!(self, paths => paths.permit(route, cargo, len))
+    fn permit(&mut self, now: Time, route: Route, cargo: Cargo, len: usize) -> bool {
+        either!(self, paths => paths.permit(now, route, cargo, len))
     }
 }

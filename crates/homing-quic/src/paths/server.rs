@@ -10,9 +10,11 @@ use super::challenge::Purpose;
 use super::gate::Budget;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
+use super::standby::Lateness;
 use super::way_back::WayBack;
 use super::width::FullLosses;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames, ProbeData};
+use crate::ids::PeerIds;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{Event, PathEvent, Route, Time};
 
@@ -153,7 +155,7 @@ impl ServerPaths {
         true
     }
 
-    pub(super) fn permit(&mut self, route: Route, cargo: Cargo, len: usize) -> bool {
+    pub(super) fn permit(&mut self, now: Time, route: Route, cargo: Cargo, len: usize) -> bool {
         if route.remote == self.route.remote {
             return self.budget.as_mut().is_none_or(|budget| budget.spend(len));
         }
@@ -161,7 +163,52 @@ impl ServerPaths {
             .candidates
             .iter_mut()
             .find(|other| other.route.remote == route.remote);
-        cargo == Cargo::Probes && candidate.is_some_and(|candidate| candidate.budget.spend(len))
+        candidate.is_some_and(|candidate| match cargo {
+            Cargo::Probes => candidate.budget.spend(len),
+            Cargo::Data => candidate.live_proof(now).is_some(),
+        })
+    }
+
+    /// A port on the active path's own network is no standby.
+    pub(super) fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
+        let active = self.route.remote.ip();
+        for candidate in &mut self.candidates {
+            if candidate.proof.is_some() && candidate.route.remote.ip() != active {
+                candidate.lateness.await_acknowledgement(now, least_rtt);
+            }
+        }
+    }
+
+    pub(super) fn end_lateness(&mut self) {
+        (self.candidates.iter_mut()).for_each(|it| it.lateness = Lateness::NONE);
+    }
+
+    /// The standby path that is due a copy of late data, if `is_late` says that there still is some.
+    pub fn take_standby(
+        &mut self,
+        now: Time,
+        ids: &mut PeerIds,
+        is_late: impl Fn() -> bool,
+    ) -> Option<Outlet> {
+        for candidate in self
+            .candidates
+            .iter_mut()
+            .filter(|it| it.lateness.due <= now)
+        {
+            let Some(proof) = candidate.live_proof(now).filter(|_| is_late()) else {
+                candidate.lateness = Lateness::NONE;
+                continue;
+            };
+            candidate
+                .lateness
+                .on_copy(now, proof.answered - proof.asked);
+            return Some(Outlet {
+                route: candidate.route,
+                id: self.reply_ids.choose(proof.id, ids),
+                allowance: usize::MAX,
+            });
+        }
+        None
     }
 
     pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
@@ -439,6 +486,7 @@ impl ServerPaths {
         let now = context.now;
         let candidate = self.candidates.swap_remove(index);
         self.candidates.shrink_to_fit();
+        self.end_lateness();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
         self.route = candidate.route;
         (self.claimed_below, self.way) = (claim.number + 1, candidate.way);

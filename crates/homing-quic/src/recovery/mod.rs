@@ -137,6 +137,10 @@ impl Recovery {
         Duration::from_micros(self.rtt.smoothed)
     }
 
+    pub fn least_rtt(&self) -> Duration {
+        Duration::from_micros(self.rtt.least().min(self.rtt.smoothed))
+    }
+
     pub fn window(&self) -> u64 {
         self.congestion.window() + SMALL_RESERVE
     }

@@ -41,6 +41,12 @@ impl Streams {
             .any(|it| it.turn == Turn::NotAnUpload && (it.send.is_small() || it.send.priority > 0))
     }
 
+    #[cfg(feature = "server")]
+    pub fn has_unacknowledged(&self) -> bool {
+        let mut sends = self.table.iter().map(|it| &it.send);
+        sends.any(|it| it.is_live() && !it.buffer.outstanding().is_empty())
+    }
+
     /// Whether `frame` is of a transfer that could send new bytes now.
     pub fn has_bulk_after(&self, frame: &SentFrame) -> bool {
         let SentFrame::Stream { id, .. } = *frame else {

@@ -24,6 +24,7 @@ mod recovery;
 mod runs;
 mod second_network;
 mod silence;
+mod standby;
 mod stock_client;
 mod streams;
 mod transfers;

@@ -321,7 +321,7 @@ impl ClientPaths {
         route.remote == self.server
     }
 
-    pub(super) fn permit(&self, route: Route, _cargo: Cargo, _len: usize) -> bool {
+    pub(super) fn permit(&self, _now: Time, route: Route, _cargo: Cargo, _len: usize) -> bool {
         self.legs().any(|leg| leg.local == route.local)
     }
 
@@ -339,6 +339,9 @@ impl ClientPaths {
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
         if context.crowded && (arrival.responses.is_empty() || !is_by_trial) {
             self.yield_to_crowd(context);
+        }
+        if let Some(leg) = self.take_called_standby(arrival, context) {
+            return self.switch(leg, context);
         }
         if arrival.challenges.is_empty() && arrival.responses.is_empty() {
             return Change::default();
@@ -486,6 +489,20 @@ impl ClientPaths {
         {
             active.challenge_by(context.now + PROOF_AFTER);
         }
+    }
+
+    /// Takes the standby leg if the server has sent data there, as it does when the active path leaves
+    /// data unacknowledged. Data that was sent before the session left that path does not count, nor a
+    /// copy that a later packet has overtaken.
+    fn take_called_standby(&mut self, arrival: &Arrival, context: &Context<'_>) -> Option<Leg> {
+        let is_call =
+            arrival.has_data && arrival.is_newest && context.homing && self.active.is_some();
+        let mut leg = self.standby.take_if(|leg| {
+            let is_ready = leg.id.is_some() && leg.rtt.is_some() && leg.challenged.is_some();
+            is_call && is_ready && leg.local == arrival.route.local
+        })?;
+        leg.since = context.now;
+        Some(leg)
     }
 
     fn legs(&self) -> impl Iterator<Item = &Leg> {

@@ -1,6 +1,6 @@
 //! A server that echoes, and checks every datagram that it sends against the address rules.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 
 use super::network::Network;
@@ -16,6 +16,9 @@ pub struct Server {
     /// Each datagram's time, address, length and 1-RTT frames.
     pub sent: Vec<(Time, SocketAddr, usize, Vec<u8>)>,
     pub validated: HashSet<SocketAddr>,
+    /// Where each challenge was sent, and when each address's challenges were last answered.
+    challenges: HashMap<u64, SocketAddr>,
+    answered: HashMap<SocketAddr, Time>,
     /// The way that datagrams come by, and the only one by which replies arrive.
     pub way: u32,
     streams: BTreeSet<StreamId>,
@@ -30,6 +33,8 @@ impl Server {
             echoes: true,
             sent: Vec::new(),
             validated: HashSet::new(),
+            challenges: HashMap::new(),
+            answered: HashMap::new(),
             way: 0,
             streams: BTreeSet::new(),
         }
@@ -40,6 +45,7 @@ impl Server {
     }
 
     pub fn receive(&mut self, now: Time, remote: SocketAddr, datagram: &mut [u8]) -> Received {
+        self.note_responses(now, datagram);
         let proves_address = has_handshake_packet(datagram);
         let local = self.way;
         let received = (self.listener).receive(now, Route { remote, local }, Ecn::NotEct, datagram);
@@ -51,12 +57,26 @@ impl Server {
 
     pub fn receive_together(&mut self, now: Time, remote: SocketAddr, run: &mut [&mut [u8]]) {
         if run.iter().all(|datagram| short_id(datagram).is_some()) {
+            run.iter().for_each(|it| self.note_responses(now, it));
             let local = self.way;
             let route = Route { remote, local };
             self.listener.receive_run(now, route, Ecn::NotEct, run);
         } else {
             run.iter_mut()
                 .for_each(|it| _ = self.receive(now, remote, it));
+        }
+    }
+
+    fn note_responses(&mut self, now: Time, datagram: &[u8]) {
+        let mut datagram = datagram.to_vec();
+        let session = self.id.and_then(|id| self.listener.session(id));
+        let packet = session.and_then(|it| it.inspect(Direction::Received, &mut datagram));
+        for frame in packet.iter().flat_map(|it| Frames::new(it.payload)) {
+            if let Ok(Frame::PathResponse(data)) = frame
+                && let Some(&address) = self.challenges.get(&data)
+            {
+                self.answered.insert(address, now);
+            }
         }
     }
 
@@ -84,7 +104,14 @@ impl Server {
             let packet =
                 session.and_then(|session| session.inspect(Direction::Sent, &mut buffer[..len]));
             let payload = packet.map_or(Vec::new(), |packet| packet.payload.to_vec());
-            if !self.validated.contains(&route.remote) {
+            for frame in Frames::new(&payload).flatten() {
+                if let Frame::PathChallenge(data) = frame {
+                    self.challenges.insert(data, route.remote);
+                }
+            }
+            let answered = self.answered.get(&route.remote);
+            let is_standby = answered.is_some_and(|&at| now.micros_since(at) < 25_000_000);
+            if !(is_standby || self.validated.contains(&route.remote)) {
                 let (received, sent) = network.totals[&route.remote];
                 assert!(
                     sent <= 3 * received,

@@ -1,0 +1,51 @@
+//! A server's copies of late data, by a path that its client holds in reserve.
+//!
+//! A phone that has nothing to send cannot notice that its path has died. Its standby path has
+//! answered a challenge, so it may be sent data (P7), and that tells the phone to move there.
+//! See `journal/copies-by-the-standby.md`.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A quick path's probe timeout mends a single loss sooner than this.
+const SHORTEST_WAIT: Duration = Duration::from_millis(150);
+/// What an acknowledgement may be held for, twice.
+const ACK_DELAYS: Duration = Duration::from_millis(50);
+/// Copies that go while nothing is acknowledged. Each waits twice as long as the last.
+const MAX_COPIES: u8 = 5;
+
+/// When data counts as late.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Lateness {
+    pub due: Time,
+    copies: u8,
+}
+
+impl Lateness {
+    pub const NONE: Self = Self {
+        due: Time::NEVER,
+        copies: 0,
+    };
+
+    /// Starts the wait, unless one is running. It goes by the path's least round trip, since a path
+    /// that is failing grows slow, and must not be given longer for that.
+    pub fn await_acknowledgement(&mut self, now: Time, least_rtt: Duration) {
+        if self.copies == 0 {
+            self.due = self
+                .due
+                .min(now + SHORTEST_WAIT.max(2 * least_rtt + ACK_DELAYS));
+        }
+    }
+
+    /// A copy is leaving by a path with this round trip.
+    pub fn on_copy(&mut self, now: Time, rtt: Duration) {
+        let wait = SHORTEST_WAIT.max(rtt * 3 / 2) * (1 << self.copies);
+        self.copies += 1;
+        self.due = if self.copies < MAX_COPIES {
+            now + wait
+        } else {
+            Time::NEVER
+        };
+    }
+}
