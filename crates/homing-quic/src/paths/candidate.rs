@@ -64,6 +64,8 @@ pub(super) struct Candidate {
     pub mere_replay: bool,
     /// Its last packet came from a port that Homing's client is trying among others.
     pub only_checks: bool,
+    /// Its last packet held no data, so the client is not moving there.
+    pub only_probes: bool,
     pub way: WayBack,
     pub lateness: Lateness,
     last_challenge: Option<Time>,
@@ -92,6 +94,7 @@ impl Candidate {
             tests_width: false,
             mere_replay: false,
             only_checks: false,
+            only_probes: false,
             way: WayBack::new(route),
             lateness: Lateness::NONE,
             last_challenge: None,
@@ -109,6 +112,7 @@ impl Candidate {
         (self.id, self.last_heard) = (arrival.id, now);
         let is_check = |data| Purpose::of(data) == Purpose::Check;
         self.only_checks = homing && arrival.challenges.iter().any(is_check);
+        self.only_probes = !arrival.non_probing;
         self.budget.earn(arrival.len);
         self.original |= arrival.fresh;
         if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {

@@ -173,7 +173,10 @@ impl ServerPaths {
     pub(super) fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
         let active = self.route.remote.ip();
         for candidate in &mut self.candidates {
-            if candidate.proof.is_some() && candidate.route.remote.ip() != active {
+            if candidate.proof.is_some()
+                && candidate.only_probes
+                && candidate.route.remote.ip() != active
+            {
                 candidate.lateness.await_acknowledgement(now, least_rtt);
             }
         }

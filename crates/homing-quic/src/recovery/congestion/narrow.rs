@@ -16,6 +16,9 @@ const TALLY_TIME: u64 = SECOND / 2;
 const TALLY_PACKETS: u64 = 4;
 /// With fewer separate runs of losses, the cause may be a dark spell.
 const TALLY_RUNS: u8 = 3;
+/// A policer loses this much at least, and it takes so many losses to be sure of that.
+const HEAVY_PERCENT: u64 = 25;
+const LOSSES: u64 = 14;
 /// A tally says nothing of the link if no packet has arrived for this long.
 const PAUSE: u64 = SECOND;
 /// A link that has carried more than this is more likely in a bad spell, so its tally takes longer.
@@ -138,11 +141,19 @@ impl Policer {
         // A rough rate is better than a longer count.
         let is_flood = self.loses_whole_windows() && tally.runs >= 2;
         let least_time = TALLY_TIME * if self.has_run_freely() { 4 } else { 1 };
-        if !is_flood && (time < least_time || tally.arrived < TALLY_PACKETS * PACKET) {
+        let is_early = time < least_time || tally.arrived < TALLY_PACKETS * PACKET;
+        let is_heavy = percent >= HEAVY_PERCENT;
+        // A radio that loses a tenth often loses a quarter of a few packets.
+        let losses = if self.findings > 0 {
+            LOSSES / 2
+        } else {
+            LOSSES
+        };
+        let is_sure = tally.runs >= TALLY_RUNS && tally.lost >= losses * PACKET;
+        if !is_flood && (is_early || (is_heavy && !is_sure)) {
             return None;
         }
         let rate = tally.arrived * SECOND / time;
-        let is_heavy = is_flood || (tally.runs >= TALLY_RUNS && percent >= 25);
         let before = self.lost_before.take();
         self.tally = None;
         self.is_refuted &= tally.runs >= 2 && percent >= 10;
