@@ -10,3 +10,14 @@ fn no_photo_pauses_for_long_after_a_move() {
     let report = play(&Scenario::parse("test", &text).unwrap()).unwrap();
     assert_eq!(report.exit_code(), 0, "{report}");
 }
+
+#[test]
+fn a_lossy_radio_is_not_taken_for_a_policer() {
+    let text = include_str!("../../../scenarios/deterministic/lossy-rebinds.toml");
+    for seed in [9, 16, 21, 25, 102] {
+        let scenario = Scenario::parse("test", &format!("seed = {seed}\n{text}")).unwrap();
+        let report = play(&scenario).unwrap();
+        assert_eq!(report.exit_code(), 0, "{report}");
+        assert!(report.photo_ms.max < 2000.0, "{report}");
+    }
+}

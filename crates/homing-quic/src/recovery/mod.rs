@@ -418,7 +418,7 @@ impl Recovery {
                 if !self.mtu.on_lost(packet.size) {
                     let follows_loss = next.replace(packet.number + 1) == Some(packet.number);
                     cut = packet.time >= self.answered_again
-                        && self.congestion.on_lost(now, packet.time, follows_loss);
+                        && (self.congestion).on_lost(now, packet.time, packet.size, follows_loss);
                     suspect |= self.mtu.is_suspect(packet.time, packet.size);
                 }
             }

@@ -157,7 +157,7 @@ impl Congestion {
     }
 
     /// Returns whether the window was cut. `follows_loss` says that the packet before it was lost too.
-    pub fn on_lost(&mut self, now: Time, sent: Time, follows_loss: bool) -> bool {
+    pub fn on_lost(&mut self, now: Time, sent: Time, size: u16, follows_loss: bool) -> bool {
         if self
             .model
             .as_ref()
@@ -168,7 +168,7 @@ impl Congestion {
         let queue = self.queue();
         self.signs.loss.on_lost(follows_loss, queue);
         match &mut self.model {
-            Some(model) => model.on_lost(now, sent, &mut self.signs),
+            Some(model) => model.on_lost(now, sent, size, &mut self.signs),
             None if queue.is_crowded() => {
                 self.first_window = INITIAL_WINDOW as u16 / 2;
                 true

@@ -185,6 +185,9 @@ impl Model {
         }
         self.plateau.on_arrived(size);
         self.train.on_arrived(size);
+        if sent > self.busy_at.after(self.queue(signs).packet_time * 2) {
+            self.policer.forget_tally();
+        }
         match self.policer.on_arrived(self.busy_at, sent, size) {
             Some(Finding::Rate { rate, is_confirmed }) => {
                 self.narrow_to(self.busy_at, rate, signs);
@@ -250,10 +253,10 @@ impl Model {
     }
 
     /// Returns whether the loss was the queue's: one that is long, or that a cut has not drained.
-    pub fn on_lost(&mut self, now: Time, sent: Time, signs: &mut Signs) -> bool {
-        self.plateau.on_lost();
+    pub fn on_lost(&mut self, now: Time, sent: Time, size: u16, signs: &mut Signs) -> bool {
+        self.plateau.on_lost(size);
         if signs.delay.excess() <= signs.delay.jitter() + queue::TARGET && !signs.is_pressed {
-            self.policer.on_lost(sent);
+            self.policer.on_lost(sent, size);
         }
         if let Some(stretch) = &mut self.stretch {
             stretch.on_lost();

@@ -18,13 +18,13 @@ const TALLY_PACKETS: u64 = 4;
 const TALLY_RUNS: u8 = 3;
 /// A policer loses this much at least, and it takes so many losses to be sure of that.
 const HEAVY_PERCENT: u64 = 25;
-const LOSSES: u64 = 14;
+const LOSSES: u64 = 10;
 /// A tally says nothing of the link if no packet has arrived for this long.
 const PAUSE: u64 = SECOND;
 /// A link that has carried more than this is more likely in a bad spell, so its tally takes longer.
 const BURST: u64 = 32_000;
 /// So many lost packets, with hardly any arriving between them, end a tally at once.
-const FLOOD: u64 = 24;
+const FLOOD: u64 = 20;
 
 /// Packets that arrive much further apart than they were sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -94,10 +94,10 @@ pub(super) enum Finding {
 }
 
 impl Policer {
-    pub fn on_lost(&mut self, sent: Time) {
+    pub fn on_lost(&mut self, sent: Time, size: u16) {
         let tally = self.tally.get_or_insert(Tally::new(sent));
         if sent >= tally.began {
-            tally.lost += PACKET;
+            tally.lost += u64::from(size);
             if tally.parted_at <= sent {
                 tally.runs = tally.runs.saturating_add(1);
                 let is_later = tally.last_arrived > sent;
@@ -108,6 +108,11 @@ impl Policer {
                 };
             }
         }
+    }
+
+    /// What arrived while the sender had no more to send is not the link's limit.
+    pub fn forget_tally(&mut self) {
+        (self.tally, self.lost_before) = (None, None);
     }
 
     /// Whether a loss came before the sender slowed, and so says nothing more.
@@ -131,7 +136,7 @@ impl Policer {
             self.findings = 0;
         }
         if (self.tally).is_some_and(|it| sent > it.last_arrived.after(PAUSE)) {
-            (self.tally, self.lost_before) = (None, None);
+            self.forget_tally();
         }
         let tally = self.tally.as_mut().filter(|it| sent > it.began)?;
         (tally.parted_at, tally.last_arrived) = (tally.parted_at.min(sent), sent);

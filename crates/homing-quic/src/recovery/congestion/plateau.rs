@@ -58,8 +58,8 @@ impl Plateau {
         self.fastest = self.fastest.max(rate);
     }
 
-    pub fn on_lost(&mut self) {
-        self.overflow += PACKET;
+    pub fn on_lost(&mut self, size: u16) {
+        self.overflow += u64::from(size);
     }
 
     pub fn on_arrived(&mut self, size: u16) {

@@ -49,7 +49,8 @@ impl Sender {
                 .on_limited(self.now, self.congestion.window());
             let follows_loss = std::mem::replace(&mut was_lost, self.rng.random_bool(loss));
             if was_lost {
-                self.congestion.on_lost(self.now, sent, follows_loss);
+                self.congestion
+                    .on_lost(self.now, sent, PACKET as u16, follows_loss);
                 continue;
             }
             self.congestion.on_acked(sent, PACKET as u16);
@@ -131,7 +132,11 @@ fn a_ping_behind_our_own_flight_is_no_sign_of_others() {
     let (mut sender, rtt) = (Sender::new(1), 5 * SECOND);
     sender.round(0.0, |_| BASE);
     sender.congestion.on_timed(rtt);
-    assert!(sender.congestion.on_lost(sender.now, sender.now, false));
+    assert!(
+        sender
+            .congestion
+            .on_lost(sender.now, sender.now, PACKET as u16, false)
+    );
     for ping in 1..10 {
         let sent = sender.now.after(ping * 100_000);
         sender.congestion.on_limited(sent, 50_000);
@@ -214,7 +219,7 @@ fn transfer(depth: u64, mut extra: impl FnMut(usize) -> u64) -> Transfer {
                 congestion.on_acked(sent, PACKET as u16);
                 congestion.on_rtt(time, sample(sent, time.micros_since(sent)));
             } else {
-                congestion.on_lost(time, sent, follows_loss);
+                congestion.on_lost(time, sent, PACKET as u16, follows_loss);
             }
         }
         let pace = congestion.pace(BASE);
@@ -275,7 +280,7 @@ fn a_short_path_regains_its_rate_soon_after_a_spell_of_loss_and_delay() {
     let mut send = |congestion: &mut Congestion, rtt: u64, is_lost: bool| {
         congestion.on_limited(now, congestion.window());
         if is_lost {
-            congestion.on_lost(now.after(rtt), now, false);
+            congestion.on_lost(now.after(rtt), now, PACKET as u16, false);
         } else {
             congestion.on_acked(now, PACKET as u16);
             congestion.on_rtt(now.after(rtt), sample(now, rtt));
