@@ -66,10 +66,34 @@ A stream gets each driver's events in order, and not the whole part's. That woul
 `number` was a count for each backend, and programs look for gaps in it. A backend cannot give it before its commit, which may fail, so the ledger gives it along with `seq`.
 `Nats-Msg-Id` is a hash of the photo's key and not of `seq`, because a restored ledger gives its numbers again, and the stream would drop the new events as repeats.
 
+### Figures
+
+`bench/events/run.py --backends 20 --seconds 20` commits 8,300 events a second into PostgreSQL with a synchronous standby, and kills the relay halfway. These are three runs each, on a shared 32-core machine with a load of 42 to 72, built without LTO.
+Every event came, and with no stream in order. The wait is from commit to subscriber.
+
+| | No stream | A stream of three replicas |
+|---|---|---|
+| Wait at p50 | 24 to 33 ms | 22 to 64 ms |
+| Wait at p99 | 45 to 110 ms | 35 to 231 ms |
+| The same, for eight drivers with 100 events a second each | 44 to 107 ms | 37 to 903 ms |
+| Cores of the relay's backend | 0.11 | 0.14 to 0.16 |
+| Longest wait when the relay is killed | 2.1 to 3.1 s | 2.0 to 2.2 s |
+
+An earlier run with a stream, while the machine was starved, had a p99 of 3.3 s and a longest wait of 10.7 s. It did not time the eight drivers apart. One event a round trip is too few for them once a round trip takes 10 ms.
+With 205 backends watching and 500 events a second, the wait was 44 ms at p99.
+
+## On real processes
+
+The recorder ran with a named stream of three replicas. `leader-lost`, `nats-stopped`, `slow-screen`, `zone-cut-ignored`, `stream-away` and `ledger-fails-over` lost no event, and nor did one of two runs of `zone-cut`.
+In the other, the stream lost 250 events that it had acknowledged, and kept in their place some that the cut zone had sent. That run also showed arrivals and departures that died with a backend which was killed during the cut.
+Only a write to the ledger for each arrival could keep those, and sessions never wait for the ledger.
+
+The price shows in `zone-cut-ignored`. The pings that used to be confirmed and lost now wait on their phones for the whole cut, and NATS then took 14 s to elect a leader.
+
 ## How it is checked
 
 `events/simulation/` runs the real queue, publisher, relay and NATS client on a virtual clock. The modelled servers speak NATS's protocol, and hang up in the middle of a batch, fall silent, lose their cluster, hold messages up,
-deny drivers, lose their leader and lose acknowledgements. The ledger is its real SQL, in two parts, behind links that lose requests and answers. 2,000 seeds passed, and the tests play 24.
+deny drivers, lose their leader and lose acknowledgements. The ledger is its real SQL, in two parts, behind links that lose requests and answers. 6,000 seeds passed, and the tests play 24.
 Eight faults planted in the models are each caught by the expected rule. So was each of 14 faults put into the real code by hand:
 
 | Fault in the code | Caught by |
