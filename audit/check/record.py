@@ -103,7 +103,7 @@ class Record:
         last, behind = NEVER, 0.0
         for entry in map(json.loads, lines):
             t = datetime.fromisoformat(entry["timestamp"]).timestamp()
-            if t < min(last, self.start) - 1:
+            if t < self.start - 1 and t < last - 0.02:
                 behind = next(starts) - t
             last = t
             yield t + behind, entry["message"]
