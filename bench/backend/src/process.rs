@@ -101,6 +101,10 @@ fn start_balancer(identity: &Identity, workers: u16) -> Result<Balancer> {
         secrets: identity.secrets.clone(),
         seeds: Vec::new(),
         range: servers::range(),
+        grading: homing_balancer::Grading {
+            quorum: Some(std::num::NonZeroU16::MIN),
+            routes_to: Vec::new(),
+        },
         rotate_every: Duration::from_secs(86_400),
         state_dir: tempfile::tempdir_in(&identity.directory)?.keep(),
         new_fleet_file: None,
