@@ -178,7 +178,14 @@ impl Members {
         if is_full || self.deaths.contains_key(&owner) {
             return None;
         }
-        let member = self.by_address.entry(owner.worker).or_default();
+        // Heartbeats that name it may have come unheeded until now.
+        let member = self
+            .by_address
+            .entry(owner.worker)
+            .or_insert_with(|| Member {
+                speaks_by: now + NEXT_BEAT,
+                ..Member::default()
+            });
         let is_news = !member.is_direct() && member.life(now, owner.incarnation).1;
         if is_news {
             member
