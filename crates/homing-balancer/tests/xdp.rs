@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use homing_balancer::{Balancer, Counters};
+
 use homing_fleet::{Role, View, WorkerConfig};
 use homing_route::Owner;
 use homing_route::tunnel::{Header, Kind};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use support::echo::EchoBackend;
-use support::network::{Network, two_secrets};
+use support::network::{Network, new_secret};
 use support::workers::StubWorker;
 use support::{mint, packet, soon};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -219,8 +220,8 @@ fn random_header(rng: &mut Rng) -> Header {
 fn transcript(prefix: &'static str, xdp: Option<&str>) -> (Vec<Arrival>, Counters) {
     let network = Network::new(prefix);
     let (rig, mut rng) = (Rig::new(&network, xdp), Rng::with_seed(1));
-    let keys = [support::secrets(), two_secrets().without_old().unwrap()]
-        .map(|secrets| support::keys(secrets, network.range));
+    let keys =
+        [support::secrets(), new_secret()].map(|secrets| support::keys(secrets, network.range));
     let mut arrivals = Vec::new();
     for index in 0..4000 {
         if let Some(sent) = rig.send_random(&[&keys[0], &keys[1]], &mut rng) {
@@ -344,8 +345,7 @@ fn a_cached_id_passes_only_whole_and_only_while_its_key_is_held() {
         });
     }
 
-    let new_secret = two_secrets().without_old().unwrap();
-    rig.balancer.reload(new_secret, Vec::new());
+    rig.balancer.reload(new_secret(), Vec::new());
     // A stale cache would go on forwarding it until the worker fell silent, and then pass it all up.
     soon("the kernel program to drop the ID", || {
         let passed = counter("xdp_passed_packets");
@@ -383,56 +383,20 @@ fn a_lost_heartbeat_sends_no_packet_up_and_a_longer_silence_all() {
     let id = mint(&keys, 0, worker.owner, 1);
     stay_on_this_cpu();
     rig.open_kernel_path(&header, &id, &mut rng);
-    let fall_silent = || {
-        worker.muted.store(false, Relaxed);
-        soon("both workers", || rig.hears(2).then_some(()));
-        worker.muted.store(true, Relaxed);
-        soon("a doubt", || rig.hears(1).then_some(()));
-    };
-    soon("a whole run in the kernel while it is in doubt", || {
-        fall_silent();
+    worker.muted.store(true, Relaxed);
+    // Long enough for a worker that answered no probe to be in doubt.
+    sleep(Duration::from_secs(1));
+    soon("a whole run in the kernel while it answers probes", || {
         (rig.send_run(&header, &id, &mut rng) == RUN).then_some(())
     });
-    soon("the socket path to get a whole run", || {
-        (rig.send_run(&header, &id, &mut rng) == 0).then_some(())
+    worker.silent.store(true, Relaxed);
+    soon("a whole run to draw doubts in the socket path", || {
+        let doubts = rig.counter("doubts");
+        let by_kernel = rig.send_run(&header, &id, &mut rng);
+        (by_kernel == 0 && rig.counter("doubts") > doubts).then_some(())
     });
     // Its verdict would have the same effect, but then the packets would draw resets.
     assert_eq!(rig.counter("stand_in_resets"), 0);
-}
-
-#[test]
-#[ignore = "needs root and the kernel program"]
-fn a_reply_that_the_kernel_forwards_is_a_sign_of_life() {
-    for prefix in ["10.1.0.", "fd00::"] {
-        let network = Network::new(prefix);
-        let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(7));
-        let keys = support::keys(support::secrets(), network.range);
-        let header = Header {
-            kind: Kind::ToPhone,
-            ..random_header(&mut rng)
-        };
-        let (worker, bytes) = (&rig.workers[0], [0x40; 100]);
-        let sealed = header.seal(&keys.tunnel_keys().current, &bytes);
-        let reply = || {
-            let (datagram, to) = ([&sealed[..], &bytes].concat(), rig.balancer.tunnel_addr());
-            worker.socket.send_to(&datagram, to).unwrap();
-            soon("the reply", || rig.arrival());
-        };
-        // Until the phone's next hop is known, replies take the socket path.
-        soon("the kernel path", || {
-            reply();
-            (rig.counter("xdp_to_phone_packets") > 0).then_some(())
-        });
-        worker.muted.store(true, Relaxed);
-        soon("a doubt", || rig.hears(1).then_some(()));
-        let by_sockets = || rig.counter("to_phone_packets") - rig.counter("xdp_to_phone_packets");
-        let before = by_sockets();
-        soon("the worker to be heard", || {
-            reply();
-            rig.hears(2).then_some(())
-        });
-        assert_eq!(by_sockets(), before);
-    }
 }
 
 #[test]
@@ -515,7 +479,10 @@ fn no_packet_is_dropped_under_an_old_epoch_that_a_session_still_uses() {
     let backend = (network.outside).enter(|| EchoBackend::start(worker, 1, Vec::new()));
     soon("the backend", || rig.hears(3).then_some(()));
     // The stubs would answer no handshake.
-    let mute = |muted| (rig.workers.iter()).for_each(|it| it.muted.store(muted, Relaxed));
+    let mute = |muted| {
+        let flags = rig.workers.iter().flat_map(|it| [&it.muted, &it.silent]);
+        flags.for_each(|it| it.store(muted, Relaxed));
+    };
     mute(true);
     soon("the backend alone", || rig.hears(1).then_some(()));
     // The phone's runtime stops once it has a session, so it takes no new IDs.

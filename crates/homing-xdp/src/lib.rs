@@ -47,7 +47,6 @@ pub struct Xdp {
     workers: HashMap<MapData, u64, NextHop>,
     /// The keys in `workers`.
     direct: HashSet<u64>,
-
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
     program: Ebpf,
@@ -81,7 +80,6 @@ impl Xdp {
                 mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
                 direct: HashSet::new(),
-
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
                 program,

@@ -80,6 +80,10 @@ impl Network {
     }
 }
 
+pub fn new_secret() -> Secrets {
+    two_secrets().using_new().unwrap().without_old().unwrap()
+}
+
 pub fn two_secrets() -> Secrets {
     super::secrets().with_new([8; 32]).unwrap()
 }

@@ -22,6 +22,8 @@ pub struct StubWorker {
     pub packets: Receiver<Vec<u8>>,
     /// While this is set, its heartbeats are lost.
     pub muted: Arc<AtomicBool>,
+    /// While this is set, it hears no probe.
+    pub silent: Arc<AtomicBool>,
     stop: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
@@ -33,8 +35,9 @@ impl StubWorker {
         let mut worker = core(address, range, balancers);
         let owner = worker.listener().issuer().owner();
         let (sender, packets) = mpsc::channel();
-        let [stop, muted] = [false; 2].map(|flag| Arc::new(AtomicBool::new(flag)));
+        let [stop, muted, silent] = [false; 3].map(|flag| Arc::new(AtomicBool::new(flag)));
         let (own_socket, stopped, is_muted) = (socket.clone(), stop.clone(), muted.clone());
+        let is_silent = silent.clone();
         let thread = thread::spawn(move || {
             let (socket, started, mut buffer) = (own_socket, Instant::now(), [0; 2 * MAX_DATAGRAM]);
             socket
@@ -44,11 +47,8 @@ impl StubWorker {
                 let received = socket.recv_from(&mut buffer);
                 let now = Time::ZERO + started.elapsed();
                 if let Ok((len, from)) = received {
-                    match buffer
-                        .first_chunk()
-                        .and_then(Header::read_unchecked)
-                        .map(|header| header.kind)
-                    {
+                    match kind(&buffer) {
+                        Some(Kind::Probe) if is_silent.load(Relaxed) => {}
                         Some(Kind::Control | Kind::Probe) => {
                             worker.receive(now, from, &mut buffer[..len])
                         }
@@ -57,7 +57,7 @@ impl StubWorker {
                 }
                 worker.handle_timeout(now);
                 while let Some(transmit) = worker.poll_transmit(now, &mut buffer) {
-                    if !is_muted.load(Relaxed) {
+                    if !is_muted.load(Relaxed) || kind(&buffer) != Some(Kind::Control) {
                         socket
                             .send_to(&buffer[..transmit.len], transmit.to)
                             .unwrap();
@@ -71,6 +71,7 @@ impl StubWorker {
             socket,
             packets,
             muted,
+            silent,
             stop,
             thread: Some(thread),
         }
@@ -87,6 +88,10 @@ impl Drop for StubWorker {
         self.stop.store(true, Relaxed);
         self.thread.take().map(JoinHandle::join);
     }
+}
+
+fn kind(datagram: &[u8]) -> Option<Kind> {
+    Some(Header::read_unchecked(datagram.first_chunk()?)?.kind)
 }
 
 /// A worker with no certificate, which is enough to join the fleet.

@@ -13,7 +13,6 @@ mod layout;
 mod lookout;
 mod next_hop;
 mod opened;
-
 mod workers;
 
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
