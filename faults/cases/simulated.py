@@ -1,6 +1,7 @@
 """Scenarios on the simulator's virtual clock, where a build always gives the same result."""
 
 import json
+import random
 import re
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,7 @@ def simulate(scenario: str, *options: str) -> dict[str, Any]:
     file.write_text(scenario)
     done = run(HOMING, "sim", "seeds", file, "--report", out, *options, check=False)
     need(done.returncode in (0, 1) and out.exists(), done.stderr)
-    Path("simulator.log").write_text(done.stdout)
+    Path("simulator.log").write_text(done.stderr + done.stdout)
     report: dict[str, Any] = json.loads(out.read_text())
     return report
 
@@ -56,6 +57,14 @@ def new_balancer_condemns_a_rejecting_backend(control: bool) -> None:
     """A balancer starts while a backend's firewall rejects the balancers for 7 s. In the control none starts."""
     expect_promises_at_any_seed(
         "new-balancer-condemns-a-rejecting-backend", *["add"] * control
+    )
+
+
+@case()
+def wiped_balancers_condemn_a_rejecting_backend(control: bool) -> None:
+    """Every balancer loses its disk while a backend's firewall rejects them for 7 s. In the control none stops."""
+    expect_promises_at_any_seed(
+        "wiped-balancers-condemn-a-rejecting-backend", *["stop"] * control, seeds=40
     )
 
 
@@ -286,3 +295,49 @@ def cut_off_balancer_supersedes_a_session(control: bool) -> None:
     expect_promises_at_any_seed(
         "cut-off-balancer-supersedes-a-session", *["cut"] * control, seeds=2
     )
+
+
+@case()
+def seeds_that_broke_the_census(control: bool) -> None:
+    """Four random scenarios in which few nodes answer a balancer. The control has no kills or cuts."""
+    for name in (
+        "slow-witness-delays-a-close",
+        "mute-balancer-is-ready-again",
+        "lone-balancer-loses-every-backend",
+        "last-backend-dies-unwitnessed",
+    ):
+        expect_promises_at_any_seed(name, *["kill", "cut"] * control, seeds=0)
+
+
+def harmless_faults(dice: random.Random, seconds: int) -> str:
+    """One fault every 10 s, of the kinds that may end no session."""
+    kinds = [("backend", "pause"), ("backend", "cut")]
+    kinds += [("balancer", it) for it in ("pause", "cut", "kill", "stop")]
+    events = []
+    for second in range(0, seconds, 10):
+        target, fault = dice.choice(kinds)
+        disk = dice.choice(["kept", "old", "empty"])
+        events.append(f"""[[events]]
+            at = "{second * 1000 + dice.randrange(2000)}ms"
+            do = "{fault}"
+            target = "{target}"
+            first = {dice.randrange(3)}
+            for = "{dice.randrange(50, 5000)}ms"
+            {f'disk = "{disk}"' if fault in ("kill", "stop") else ""}
+        """)
+    return "\n".join(events)
+
+
+@case()
+def secret_is_replaced_ten_times(control: bool) -> None:
+    """The runbook is followed ten times over, under load and random faults. The control has no faults."""
+    scenario = (ROOT / "faults/scenarios/ten-secrets.toml").read_text()
+    for seed in range(3):
+        faults = "" if control else harmless_faults(random.Random(seed), 5400)
+        report = simulate(scenario + faults, "--seed", str(seed), "--trace", "99")
+        expect_promises(report)
+        log = Path("simulator.log").read_text()
+        secrets = set(re.findall(r"backend 0: now using fleet secret (\w+)", log))
+        need(len(secrets) == 10, f"{len(secrets)} new secrets came into use")
+        ended = report["sessions"]["broken"] + report["sessions"]["ended_with_owner"]
+        expect(not ended, f"{ended} sessions ended")

@@ -5,29 +5,19 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 ## Open
 
-- [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
 - [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
-- [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
-- [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
-- [An unused IPv6 route takes out a spare whose IPv4 has no plain default route](ipv6-visitor-strands-a-healthy-spare.md)
-- [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [With no reverse-path filter, a balancer whose public link is down stays ready](local-client-hides-a-downed-link.md)
-- [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
-- [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
-- [One client on its IPv6 subnet makes a balancer with no way out ready again](nearby-ipv6-client-ends-a-loss.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
-- [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
@@ -37,15 +27,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 
 - [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
-- [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
-- [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
-- [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
@@ -58,13 +45,9 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
-- [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
-- [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
-- [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
 - [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
-- [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
 
@@ -77,18 +60,13 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
-- [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
-- [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
 - [While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift](old-backend-restamps-a-revocation.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
-- [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
 - [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
-- [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
-- [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 
 ## Fixed
 
@@ -103,6 +81,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [A backend that started while the photos' stream was away repeated every ping](away-photo-stream-repeats-every-ping.md)
+- [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
+- [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [2.9 MB of empty pings behind a gap made a spike of 45 MiB](backlog-of-pings-makes-a-spike.md)
 - [`retire-secret` never succeeded while balancers kept failing](balancer-restarts-hold-the-old-secret.md)
@@ -152,9 +132,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
+- [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
+- [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [After a dead zone and a move, a few connections still waited long for a paused balancer](dead-zone-move-still-waits.md)
@@ -163,9 +145,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Workers went on replying through a balancer that heard nothing](deaf-balancer-keeps-replies.md)
 - [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
 - [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
+- [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)
 - [A store with high latency got one photo every 15 s](distant-store-gets-one-place.md)
+- [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
 - [Once a draining backend's first worker was empty, every receipt took 3.9 s](drain-slows-receipts.md)
@@ -222,6 +206,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
 - [`photos import` and `list` left out what they could not stat, and exited with 0](import-skips-what-it-cannot-stat.md)
+- [An unused IPv6 route takes out a spare whose IPv4 has no plain default route](ipv6-visitor-strands-a-healthy-spare.md)
 - [After an outage of a NATS cluster, the events that backends kept never reached JetStream](jetstream-misses-kept-events.md)
 - [Junk that passed the search for an epoch gave made-up backends a vote](junk-gives-phantoms-a-vote.md)
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
@@ -237,6 +222,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [A balancer that was told to drop reserved networks stayed isolated with its default route back](late-bogon-route-isolates-a-balancer.md)
+- [A lost backend's phones get no reset if the nodes with disks start late](late-disk-draws-no-reset.md)
 - [A path's first acknowledgement, if it was over 8 s late, counted as an endless round trip](late-first-answer-overflows.md)
 - [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
@@ -244,6 +230,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A service's `Content-Length` trailer ended an HTTP/3 client's session](length-in-a-trailer-ends-a-session.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
 - [With the reverse-path filter on, a link's flap left a balancer ready with no default route](link-flap-clears-a-lost-route.md)
+- [With no reverse-path filter, a balancer whose public link is down stays ready](local-client-hides-a-downed-link.md)
 - [A search of the log for O'Brien found nothing](log-search-misses-obrien.md)
 - [Legal names were never stored on Garage, or blocked their delivery](long-names-never-stored-on-garage.md)
 - [`retire-secret` waited for a lost balancer, and did not name the remedy](lost-balancer-holds-the-old-secret.md)
@@ -251,9 +238,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
+- [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
 - [A backend heard nothing more after NATS had refused its subscriptions for a while](mended-right-leaves-a-backend-deaf.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
+- [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
+- [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A move between MinIO buckets lost the photos that MinIO does not list](move-loses-hidden-photos.md)
@@ -267,9 +257,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend did not dial a living NATS server that had failed in an earlier outage](nats-redial-starves-a-living-server.md)
 - [A backend whose NATS server was cut from the cluster stayed ready, and never learnt of revocations](nats-server-cut-from-its-cluster.md)
 - [A backend with direct return that had served only a near client missed the loss of its default route](near-client-hides-a-backends-lost-route.md)
+- [One client on its IPv6 subnet makes a balancer with no way out ready again](nearby-ipv6-client-ends-a-loss.md)
 - [A backend that started on a server without JetStream kept nothing for a stream that was away](new-backend-on-a-plain-server-loses-pings.md)
 - [A backend that started while a stream was away gave it new pings before the missed ones](new-backend-puts-pings-out-of-order.md)
 - [A new backend kept events from a stream in another account](new-backend-starves-another-accounts-stream.md)
+- [A fleet that starts again without a balancer, and with new backends, has no majority](new-backends-get-no-majority.md)
 - [Balancers that returned at new addresses gave no verdict and rotated no key](new-balancer-addresses-never-whole.md)
 - [A balancer that starts while a backend's firewall rejects gets that backend declared dead](new-balancer-condemns-a-rejecting-backend.md)
 - [Behind a newer balancer, a backend of the build before gave no receipt](new-field-voids-a-heartbeats-tail.md)
@@ -311,6 +303,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
+- [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
@@ -343,10 +336,12 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
 - [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
 - [Balancers that were replaced while another was lost counted as silent](replaced-balancers-count-as-silent.md)
+- [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
 - [A photo that was sent again during its first write was uploaded up to 20 times](resent-photo-duels-with-itself.md)
 - [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
 - [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
+- [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A restart of every balancer just after `homing forget-absent` undoes it](restart-just-after-forget-absent.md)
 - [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
@@ -363,6 +358,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [Each retry at a nearly full bucket left a copy of the photo](retries-fill-a-bucket-with-claims.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
+- [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
+- [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
 - [A backend that had just started answered `revoked` for a revocation that lost to an older lift](revoked-but-not-in-force.md)
@@ -370,6 +367,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A second photo took a delivery in a bucket that was being restored](rival-slips-into-restored-bucket.md)
 - [Balancers that were replaced in quick turn left the fleet with no majority](rolling-replacement-inflates-the-count.md)
 - [The simulator excused a missing close after a scale-down more widely than the promises do](scale-down-excuse-too-wide.md)
+- [A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence](scaled-down-fleet-never-judges.md)
 - [After MinIO gained a pool, a sixth of raced deliveries got two receipts](second-minio-pool-gives-two-receipts.md)
 - [With two sessions, updates went to the old phone for good, or were refused](second-session.md)
 - [One backend's restart between the last two steps of a change of secret made every balancer unready](secret-change-outage.md)
@@ -398,6 +396,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
+- [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [A gateway's stalled service stops drivers](stalled-service-stops-drivers.md)
@@ -422,6 +421,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every balancer had drained, one at a new address ended living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
+- [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [With TLS, backends did not learn the servers that NATS 2.9 announces](tls-hides-announced-servers.md)
 - [The runbook's change of token key voided current tokens](token-key-runbook-signs-with-the-old-key.md)

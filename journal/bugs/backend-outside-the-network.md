@@ -1,6 +1,8 @@
 # A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** A worker now mints no ID while a balancer that may take traffic could not route it. A balancer that hears a worker whose IDs it cannot route is unfit. What follows describes the design before it.
 
 It was found by reading the code, and then shown on real processes. With IPv4 the balancer stayed ready and dropped the packets, and no session was reset in 30 s.
 With IPv6, the only balancer restarted with a narrower network, and reset the living backend's sessions.

@@ -1,6 +1,8 @@
 # A ready balancer drops the packets of a backend that started beyond a cut
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer now looks for any worker that an ID names. Its phones get doubts, and resets once a quorum has missed it for 12 s. What follows describes the design before it.
 
 A backend starts beside a balancer that is cut off, and takes sessions there. When their phones come to a balancer on the larger side, they get neither an answer nor a reset until the cut heals.
 

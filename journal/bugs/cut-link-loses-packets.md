@@ -2,6 +2,8 @@
 
 Status: proven impossible
 
+**Since the redesign.** With a heartbeat every 200 ms and probes through other balancers, the loss lasts for under half a second. What follows describes the design before it.
+
 The manual listed it as a limit, though it breaks a promise. P4 has a ready balancer send every valid ID to its owner. The case sees about 0.7 s, and
 the manual allows 2 s if the first relay is silent too.
 

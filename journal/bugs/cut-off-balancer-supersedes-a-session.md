@@ -1,6 +1,8 @@
 # A phone gives up a living session when its balancer is cut off with another backend
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer now grades itself from what it reaches, and the router prefers one that hears a quorum ([why](../quorum.md)). Our client also tries all its other ports before it closes a session. What follows describes the design before it.
 
 The simulator found it at dense seed 1100026603, which is one of 100,000. One of two balancers was cut off with one of five backends, and [stayed ready](partition-signal-missed.md). The other was paused, and later cut off too.
 A session on a backend that ran throughout ended after about 15 s of silence, against P3.

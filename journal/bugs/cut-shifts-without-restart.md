@@ -1,6 +1,8 @@
 # When a cut shifted, the side that had been the larger condemned a backend of the other
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), backends that start or return give neither side of a cut more votes. What follows describes the design before it.
 
 The independent test of the core found it. Release 0.2 has it too. Three nodes of seven were cut off for 15 s, and then a backend moved to their side. The first side, now three of seven, declared it dead, and its sessions ended at the heal.
 The simulator found another way at dense seed 714008959: a balancer crossed a cut with news of two deaths, but not of the restarts, so 3 of 7 passed for 3 of 5.

@@ -1,6 +1,8 @@
 # A healthy balancer stands aside for good if its route to phones has no gateway
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What follows describes the design before it.
 
 The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against X7.
 With `rp_filter` on, a link flapped, and only the phones' route was put back, with no gateway, as over a tunnel. One past client had come by the default route.

@@ -1,6 +1,8 @@
 # A drained balancer keeps a small fleet from giving verdicts
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), a verdict needs only the balancers that the operator has stated. Our client needs none. What follows describes the design before it.
 
 The independent test of the fleet's second fixes found three ways to it, on real processes, with two balancers and two backends. Release 0.2 has none of them. A lost backend's stock phones get
 no close, and no living session ends.

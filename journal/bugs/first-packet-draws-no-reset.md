@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Since the redesign.** A balancer now waits 240 ms from the last heartbeat, or 750 ms if the worker has spoken behind its closed port. The case still fails. What follows describes the design before it.
+
 The independent reading of the checks found it, in dense seed 700001501. A backend died just after a slow spell. Its phone was reset 2.3 s after its first unanswered packet, where P2 allows a round trip and 1 s.
 
 **Cause.** There were two. A balancer held packets for a verdict only once the port was reported closed, so those that drew the report had gone, and the reset waited for the phone's next packet.

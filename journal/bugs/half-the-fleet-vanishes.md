@@ -2,6 +2,8 @@
 
 Status: proven impossible
 
+**Since the redesign.** With [the stated quorum](../quorum.md), our client still gets its close from doubts. Stock clients get theirs once a quorum runs, or the operator lowers it. What follows describes the design before it.
+
 The manual listed it as a limit, though it breaks a promise. P2 promises a close within 25 s. Homing's client leaves once another backend serves it,
 but a stock client waits for its idle timeout. The simulator's checker and the audit both excuse it.
 

@@ -1,6 +1,8 @@
 # An unused IPv6 route takes out a spare whose IPv4 has no plain default route
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What follows describes the design before it.
 
 The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against X7.
 A spare on `[::]` had its IPv4 default route by source, or only a route to its phones. Its one client had come by IPv6, and the IPv6 default route went.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Since the redesign.** A balancer now grades itself from what it reaches, and the router prefers one that hears a quorum ([why](../quorum.md)). If a cut leaves no quorum, both sides serve, and our client tries other ports. What follows describes the design before it.
+
 The independent test of the fleet found it. A balancer lost the zone that held the other balancer and one backend. It stayed ready for 30 s, and
 served none of that backend's five stock phones.
 

@@ -1,6 +1,8 @@
 # With no reverse-path filter, a balancer whose public link is down stays ready
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What follows describes the design before it.
 
 The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against P4 and F1.
 The public link went down with the default route. The balancer stayed ready if a recent client had come over another link, or if it had served nobody.

@@ -2,6 +2,8 @@
 
 Status: proven impossible
 
+**Since the redesign.** A closed port is now proof if the quorum is 1, or as soon as any other node answers. P2 says so, and the case checks that. What follows describes the design before it.
+
 The manual listed it as a limit, though it breaks a promise. Variations of a dense seed found it. P2 asks only for a serving balancer, but with the
 other balancers paused a killed backend's phones get no reset. Old dense seeds with late resets (3329325, 5212927) have no recorded fix, and no longer
 draw the same scenarios.

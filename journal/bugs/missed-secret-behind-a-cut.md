@@ -1,6 +1,8 @@
 # A balancer that missed a new secret and starts behind a cut is ready, and drops packets
 
-Status: proven impossible
+Status: fixed
+
+**Since the redesign.** A balancer now grades itself from what it reaches, and the router prefers one that hears a quorum ([why](../quorum.md)). What follows describes the design before it.
 
 It was found by reading the code, and then shown on real processes. A balancer and a backend were stopped while the secret was replaced, and started behind a cut.
 The balancer was ready, and served none of the phones that came to it.

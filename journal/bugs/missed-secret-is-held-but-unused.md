@@ -1,6 +1,8 @@
 # A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it
 
-Status: open
+Status: fixed
+
+**Since the redesign.** The secret file now states its stage, so no node works out from the others which secret to use ([why](../quorum.md)). What follows describes the design before it.
 
 The simulator found it at plain seed 980107027. A ready balancer dropped valid IDs until it was given the file, against P4.
 

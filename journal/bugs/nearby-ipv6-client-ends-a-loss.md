@@ -1,6 +1,8 @@
 # One client on its IPv6 subnet makes a balancer with no way out ready again
 
-Status: open
+Status: fixed
+
+**Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What follows describes the design before it.
 
 The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against P4 and F1.
 A balancer on `[::]` had `rp_filter` on and no IPv6 default route. It served a client on its own IPv6 subnet and a far IPv4 phone, and lost its IPv4 default route.

@@ -1,6 +1,8 @@
 # A fleet that starts again without a balancer, and with new backends, has no majority
 
-Status: proven impossible
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), backends have no votes. What follows describes the design before it.
 
 It is what remains of [an earlier bug](stale-count-doubles.md). One balancer of two started again, with three new backends in place of the old three. It refused to rotate the key.
 

@@ -1,6 +1,8 @@
 # A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** A balancer now grades itself from what it reaches, and the router prefers one that hears a quorum ([why](../quorum.md)). What follows describes the design before it.
 
 The independent test of the fleet found it. In both cases it was ready for 30 s, and its five old phones were neither served nor closed. A balancer
 that does stand aside returns after ten minutes of the cut, which no case waits for.

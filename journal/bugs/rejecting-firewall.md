@@ -2,6 +2,8 @@
 
 Status: proven impossible
 
+**Since the redesign.** A silent worker whose machine rejects packets now counts as dead. The manual says so, and the case checks that. What follows describes the design before it.
+
 The manual listed this as a limit, though sessions are promised to survive a cut of 8 s. The backend's machine answers with the same ICMP message as for a dead process, and the verdict came in 300 ms.
 
 A firewall that rejects what comes in still lets heartbeats out. The verdict on a closed port therefore also waits until a heartbeat is overdue. A process that is still heard 550 ms after the report counts only as

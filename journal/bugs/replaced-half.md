@@ -1,6 +1,8 @@
 # Replacing a lost half of the fleet no longer brought verdicts back
 
-Status: proven impossible
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), verdicts return as soon as that many balancers run, at any addresses. What follows describes the design before it.
 
 The independent test of the fleet's fixes found it. Release 0.2 did not have it. One of two machines was lost, and the fleet was refilled to 11 nodes. It rotated no key and gave no verdict, while `homing status` exited with 0.
 

@@ -1,6 +1,8 @@
 # A backend that restarted used the old secret, which a balancer without heartbeats had dropped
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** The secret file now states its stage, so no node works out from the others which secret to use ([why](../quorum.md)). What follows describes the design before it.
 
 The simulator found it at plain seed 913052117. One balancer was stopped while the fleet moved to a new secret, and then the other's heartbeats were cut.
 The first returned beside a backend with an empty disk, and nothing told those two of the move. The other took the last secret file, and dropped that backend's IDs.

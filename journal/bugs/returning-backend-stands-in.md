@@ -1,6 +1,8 @@
 # A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), backends have no votes. What follows describes the design before it.
 
 The simulator found it at plain seed 920116585. A cut left three nodes on each side. On one side the backend was killed, so the count fell to five, and both balancers restarted.
 When the backend returned, that side took itself for three of five, and condemned a living backend of the other.

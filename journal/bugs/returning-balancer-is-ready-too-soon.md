@@ -1,6 +1,8 @@
 # A balancer that returns from a cut can be ready before it learns that it lacks the secret
 
-Status: open
+Status: fixed
+
+**Since the redesign.** The secret file now states its stage, so no node works out from the others which secret to use ([why](../quorum.md)). A balancer is also unfit until a backend has answered it. What follows describes the design before it.
 
 The simulator found it at plain seed 961106923, which is one of 18,000. A ready balancer dropped valid IDs for about 0.1 s, against P4.
 

@@ -1,6 +1,8 @@
 # A fleet that is stopped and started with half of its nodes or fewer gives no verdict on silence
 
-Status: partly fixed
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), a smaller fleet needs only a lower setting. What follows describes the design before it.
 
 The independent review of [the fleet's remembered size](../size-of-the-fleet.md) found it. Release 0.2 did not have it. Ten nodes drained, and four started again.
 The key did not rotate, and a lost machine's phones were never reset. It also shows if the last balancer restarts within seconds of a scale-down.

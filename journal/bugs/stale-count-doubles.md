@@ -1,6 +1,8 @@
 # After a power cut, backends with empty disks were counted twice, and no verdict came
 
-Status: proven impossible
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), nothing is counted twice. What follows describes the design before it.
 
 The independent test of the core found it. Release 0.2 did not have it. Every node restarted but one balancer, and the backends had no state. Six of seven nodes served, but a lost backend's phones got no close and the key did not rotate.
 

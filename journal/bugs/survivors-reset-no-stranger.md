@@ -1,6 +1,8 @@
 # Balancers that start beside a silent one reset no phone of a backend that they have not heard
 
-Status: proven impossible
+Status: fixed
+
+**Since the redesign.** No node counts the fleet any more. With [the stated quorum](../quorum.md), a balancer judges any worker that an ID names. What follows describes the design before it.
 
 It is the cost of [an earlier fix](old-zone-late-phones.md). No balancer ran for 15 s, and a backend and one balancer of three were lost. That backend's phones got no close.
 
