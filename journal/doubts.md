@@ -46,6 +46,9 @@ With 24 ports that all led to the faulty balancer, the 25th was answered and the
 reviewed after each NEW_CONNECTION_ID frame, so an overdue round gave up the port before the same packet's response had been read.
 They are now reviewed once, after the packet.
 
+The audit then saw a phone that moved in the last two seconds before its close end with `OutOfIds`, since the last search had taken its
+IDs. Keeping a few back would only have moved that to a later move, so such an end is now reported as `Superseded`, which is its cause.
+
 ## Wasted first handshakes
 
 Real runs of `pelican-slice.toml` had 21,525 to 25,102 failed handshakes, against 69 to 106 at 5b1a92a. The first dial had come to try

@@ -115,7 +115,11 @@ impl Connection {
     #[inline]
     pub(super) fn apply(&mut self, now: Time, change: Change) {
         if change.stranded {
-            return self.abandon(now, CloseReason::OutOfIds);
+            let reason = match self.peer_ids.is_reserve_spent {
+                true => CloseReason::Superseded,
+                false => CloseReason::OutOfIds,
+            };
+            return self.abandon(now, reason);
         }
         if change.switched {
             self.issued_ids.on_move();

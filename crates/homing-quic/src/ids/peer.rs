@@ -38,6 +38,8 @@ pub(crate) struct PeerIds {
     /// How many of those may be due to our own moves, which the peer is not to blame for.
     by_moves: u32,
     limit: u32,
+    /// A last search for the peer has taken IDs that were kept for moves, and none has come since.
+    pub is_reserve_spent: bool,
 }
 
 #[cfg(feature = "server")]
@@ -64,6 +66,7 @@ impl PeerIds {
             unacked: 0,
             by_moves: 0,
             limit,
+            is_reserve_spent: false,
         }
     }
 
@@ -155,6 +158,7 @@ impl PeerIds {
         if self.held.iter().any(conflicts) {
             return Err(ErrorCode::PROTOCOL_VIOLATION.because("conflicting connection IDs"));
         }
+        self.is_reserve_spent = false;
         self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
         while let Some(old) = self
             .held

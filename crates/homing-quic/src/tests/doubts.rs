@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use super::world::fleet::Fleet;
+use super::world::fleet::{CELL, Fleet, WIFI, path};
 use crate::dialer::SessionNumber;
 use crate::*;
 
@@ -146,4 +146,20 @@ fn no_session_is_closed_before_many_ports_have_been_tried() {
             assert!(found.is_some(), "{count} ports, doubts: {doubts}");
         }
     }
+}
+
+#[test]
+fn a_move_after_the_last_search_does_not_blame_the_ids_for_a_lost_backend() {
+    let mut fleet = doubting();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    let has_no_id = |fleet: &Fleet| {
+        let first = fleet.dialer.session(SessionNumber(0));
+        first.is_some_and(|it| it.stats().spare_ids == 0)
+    };
+    assert!(fleet.run_until(12_000, has_no_id) > Some(9000));
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.await_event(3000, Event::Closed);
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
 }

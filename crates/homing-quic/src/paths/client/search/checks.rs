@@ -42,7 +42,7 @@ impl ClientPaths {
     /// that is about to be closed has no better use for them.
     pub fn check_last_ports(&mut self, path: Path, context: &mut Context<'_>) {
         for _ in (0..LAST_PORTS).filter(|_| path.has_ports) {
-            self.check_by(path, self.fresh_port(path), context);
+            context.ids.is_reserve_spent |= self.check_by(path, self.fresh_port(path), context);
         }
     }
 }
