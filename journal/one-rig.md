@@ -14,18 +14,19 @@ because `cargo test` and the simulator must run without Python. When the store b
 | The gateway's end-to-end tests | Nine scripts ran one after another. | They are fault cases, and run side by side. |
 | One judge for the audit and the recorder | The audit decrypts every datagram of about 40 phones, and the recorder judges the apps of 390. Their rules barely overlap. | Both stay. They share the launcher, the reading of IDs, and the reading of a store and its ledger. |
 
-**It did not get smaller.** The aim was about 10,000 lines of Python, from 19,000. But launchers were only about 1,500 of those. The rest is cases, stories,
-rules and planted faults, each of which is a check. The recorder added 3,000 more.
+**It did not get smaller.** The aim was about 10,000 lines of Python. These programs had 18,000, and now have 22,700: the rig 1,800, the cases 7,500,
+the audit 9,400, the recorder 2,900 and the scripts 1,100. Launchers were a small part. The rest is cases, stories, rules and planted faults, each of which is a check.
 
 ## Keeping time on a busy machine
 
 `nice` alone did little, since the kernel shares the cores between sessions first. `sandbox.go_first` also raises the session's share. With it, the audit's recorders
-were at most 39 ms late at a load of 40 to 55 on 32 cores, and no check was void. [The case of dials](bugs/checks-fail-on-a-busy-machine.md) has the wrong guesses:
+were at most 54 ms late at a load of 30 to 120 on 32 cores, and no check was void. [The case of dials](bugs/checks-fail-on-a-busy-machine.md) has the wrong guesses:
 priority seemed not to help, until a run with no other load showed that the case needed more cores than it had been pinned to.
 
 ## CI
 
 It ran every step in turn, and stopped at the first that failed. Now the builds and lints share one stage, and the steps that mostly wait share another. The workspace's
 tests and the fault cases each keep the machine to themselves, because a simulation that fills every core makes a test that keeps time fail now and then.
-The benchmarks' workspace is only compiled, for about four minutes of CPU beside the main build.
+On a busy machine the three stages before the fault cases took 248, 296 and 64 s. The second of those would be the next to shorten, since its test programs run in turn.
+The benchmarks' workspace is only compiled, for about four minutes of CPU beside the main build. On its first day that found a benchmark that no longer built.
 `bench/uploads` compares with release 0.1, whose source is unpacked on demand. That is behind a feature, or no other benchmark could be built without it.
