@@ -73,9 +73,9 @@ probe timeouts, which take 0.2 s on a short path, passed for lost coverage.
 |---|---|---|---|---|
 | 32 kbit/s, queue 3 s | 2.06, 1.99 | 1.05, 1.03 | 1.75, 1.76 | 1.15, 1.02 |
 | 64 kbit/s, 2 ms, queue 2 s | 1.71, 1.39 | 1.03, 1.03 | 1.41, 1.43 | 1.10, 1.02 |
-| 64 kbit/s, 2 ms, policed | 22.1, 22.0 | 1.72, 1.34 | 6.38, 6.36 | 3.75, 3.44 |
-| 64 kbit/s, 30 ms, policed | 3.23, 2.19 | 1.63, 1.39 | 6.32, 6.06 | 2.34, 2.00 |
-| 128 kbit/s, 60 ms, policed | 2.12, 1.32 | 1.64, 1.26 | 2.44, 2.21 | 1.37, 1.17 |
+| 64 kbit/s, 2 ms, policed | 22.1, 22.0 | 1.72, 1.36 | 6.38, 6.36 | 3.75, 3.44 |
+| 64 kbit/s, 30 ms, policed | 3.23, 2.19 | 1.62, 1.33 | 6.32, 6.06 | 2.34, 2.00 |
+| 128 kbit/s, 60 ms, policed | 2.12, 1.32 | 1.61, 1.23 | 2.44, 2.21 | 1.37, 1.17 |
 | The worst of draw 7's twelve narrow links | 10.9 | 1.82 | 5.65 | 3.01 |
 
 **What failed.**
