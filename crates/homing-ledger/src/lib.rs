@@ -13,9 +13,9 @@
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`] |
 //! | Revocations | [`Revoke`], [`ReadRevocations`] |
 //!
-//! An operation is one transaction and one round trip, so a paused caller holds no lock. A `Vec` of
-//! operations is one too. Every answer, even a read's, waits for a commit that a failover will
-//! keep. Every operation is safe to repeat after [`Error::Unknown`].
+//! An operation, or a `Vec` of them, takes one round trip, so a paused caller holds no lock. Each
+//! operation's changes are committed together. Every answer, even a read's, waits for a commit that a
+//! failover will keep. Every operation is safe to repeat after [`Error::Unknown`].
 //!
 //! ```
 //! use homing_ledger::*;

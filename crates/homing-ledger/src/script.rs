@@ -107,7 +107,7 @@ pub struct Script {
     pub(crate) drivers: Vec<[u8; 16]>,
     /// A ledger that loses this counts as restored. The worker then ends it with a witness, which writes.
     pub(crate) must_last: bool,
-    /// Where requests that share one round trip end, as counts of statements. A database may commit at each.
+    /// Where a database may commit and free its locks, as counts of statements.
     pub(crate) ends: Vec<usize>,
 }
 

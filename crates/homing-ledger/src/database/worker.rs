@@ -181,6 +181,8 @@ impl<D: Database> Worker<D> {
                 Task::Run(script) => {
                     callers.push((script.statements.len(), answer));
                     whole.must_last |= script.must_last;
+                    let start = whole.statements.len();
+                    whole.ends.extend(script.ends.iter().map(|end| start + end));
                     whole.statements.extend(script.statements);
                     whole.ends.push(whole.statements.len());
                 }

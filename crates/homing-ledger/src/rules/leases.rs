@@ -184,6 +184,8 @@ impl Operation for Renew {
             "SELECT id, head.state, epoch, CASE leases.state WHEN 0 THEN joined ELSE 0 END FROM head, leases WHERE backend = :backend",
             backend = wide(self.backend),
         );
+        // A join is committed before the long reads, so that a whole fleet can join at once.
+        script.ends.push(script.statements.len());
         select_roll(script, Some((self.epoch, self.roll_version)));
         self.revocations().write(script);
         // The clock may have been set back, so a renewal far in the future is quiet too.

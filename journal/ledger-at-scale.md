@@ -1,0 +1,65 @@
+# The ledger at 8,300 receipts a second, and at five times that
+
+**Problem.** A trial with one plain connection for each of 400 backends did not keep up with the target. With 20 million rows its p99 was 1,281 ms. With a
+tenth of the claims on eight keys it fell to 5,000 a second, with a p99 of 6.4 s. Eight batching connections did well, which suggested a tier of writers between the
+backends and the database. We wanted to know the cause before adding a tier.
+
+**Method.** `bench/ledger/run.py`: PostgreSQL 15 with a synchronous standby, on one machine and one disk with the load, over loopback. Each backend has its own
+connection and renews a lease every second. A relay numbers and reads the events, and ten drivers are revoked a second. Photos arrive at random, are timed from
+when they were due, and are retried. A tenth come from 8 of the 2 million drivers, and 4% race a repeat or a rival. A checkpoint starts each run, and every answer is
+checked afterwards. A *busy* machine had 32 cores and other work that kept its load between 20 and 100. A *quiet* one ran nothing else.
+
+## The bottleneck was a lock held through the commit's wait
+
+Our first design locked the driver's row, and committed synchronously. Claims that had queued in a backend shared one transaction. It looked fine with the
+database in memory, where a commit takes no time: 8,300 a second with a p99 of 15 ms. On a quiet machine with a real disk it collapsed.
+
+| First design, quiet | Asked | Got, in three runs | p99 | Primaries' cores |
+|---|--:|--:|--:|--:|
+| Two parts, 4 million rows | 16,600 | 3,606, 3,290, 3,691 | 82 to 93 s | 10 of 32 |
+| One part, 20 million rows; 400 backends, then 2,000 | 8,300, then 10,400 | No run ended in 400 s | | |
+
+Most cores were idle, so it was waiting. A busy driver's lock is held for two flushes and a round trip, which caps that driver at a few hundred claims a second. Once
+its claims queue, each one blocks its backend's only connection. Other claims gather behind it, so the next batch is large and holds several busy drivers at once. The
+whole fleet then runs one batch at a time, and renewals took 7 s. The trial's fall to 5,000 with hot keys looks like the same thing. One token could have done this to a fleet.
+
+| Option | Verdict |
+|---|---|
+| A tier of batching writers | Not built: another role, and another hop that can fail |
+| More connections for each backend | Not built: the busy driver fills them all |
+| Refuse a claim whose driver is locked | Not built: honest races would cost a second upload |
+| Commit each claim without waiting, then wait once for all | Chosen |
+
+The last was free, because [every answer already waits for a later commit](ledger-rules.md#when-a-commit-counts). A lock now lasts for one claim's CPU time, and no
+backend's transaction holds two drivers. The worker no longer sorts claims to avoid deadlocks, and it sends leases and events first.
+
+| Chosen design, busy, one part | Asked | Got | Receipts' p50; p99, ms | Renewals' p99 | Events' p99 | Cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 20 million rows, 30 s | 8,300 | 8,423 | 14; 50 | 43 | 244 | 7.2 |
+| The same ledger again | 8,300 | 8,456 | 18; 64 | 59 | 491 | 7.3 |
+| And again, as the machine's load neared 100 | 8,300 | 8,443 | 17; 474 | 451 | 4,269 | 7.2 |
+| 2 million rows, 10 s, beside the fault cases | 8,300 | 8,440 | 168; 686 | 454 | 7,785 | 6.3 |
+| The same, past what the machine had to give | 16,600 | 13,381 | 1,906; 8,281 | 7,151 | 14,385 | 9.0 |
+
+Repeats get receipts too, which is why more are got than asked. Every answer was right. Overload no longer lowers the rate: batches grow, and a receipt gets cheaper.
+
+## What is left is CPU for each statement
+
+A receipt costs the primary about 0.85 ms, where the trial's single statement cost 0.42. The profile is flat, with no function above 3.1%, and its top is
+parsing `EXECUTE` and starting the executor. The same 4,000 claims a second cost 0.48 ms each over 4 connections and 0.90 ms over 400, so fewer, warmer
+processes would halve it. That is what the trial's batching gained, and its five shared cores are why it needed it. Seven cores beside 400 backends did not justify a tier.
+
+Reading the plans found two that were quadratic. A page of a listing sorted the rest of the table, and numbering could join a backlog of events with itself. Sessions now
+turn off sorts and scans, so that a plan made for an empty table suits a full one. A wrong guess: we expected much from keeping the planner from deciding the verdict
+three times. It went from 0.90 ms to between 0.89 and 1.07, which is within that machine's noise.
+
+## Five times the target
+
+That is 41,500 receipts a second from 2,000 backends. **This is a plan, and has not been measured whole.** At 0.85 ms each it takes 35 cores and 200 MB/s of log, which is more than
+one test machine has. Eight parts take 5,200 a second each, which is under the 8,300 that one part has shown. Parts share nothing on a receipt's path, and hashing spread 600 drivers evenly in a test.
+Each part then has 2,000 connections. The trial ran 4,150 a second over 2,000 connections on 2.5 cores, at 1.4 times the cost of 400.
+
+The first part also renews 2,000 leases a second, and that work grows with the square of the fleet. Each renewal scans the leases twice, and each join or goodbye sends every backend the whole roll.
+We tried 2,000 backends that all joined within one second, on the busy machine. The joins queued for the roll's lock until they timed out, and the retries used up `max_connections`. A join now commits before it reads
+the roll. The next try, at 2,000 photos a second, gave only right answers but took 16 s for each, with the machine's load near 190. The one after it failed as before. So 2,000 backends are unproven. The next steps are to send only the roll's changes,
+and to keep the least applied revision in a row instead of scanning for it.
