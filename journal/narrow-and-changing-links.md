@@ -84,6 +84,8 @@ probe timeouts, which take 0.2 s on a short path, passed for lost coverage.
 - **Believing half a second of loss on any link.** Dark spells passed for a policer, and a p99 rose from 5 to 16 s. A link that has carried 32 kB now needs 2 s, and growth is slowed only after a second finding.
 - **Three losses as proof, each counted as a full packet, between pings.** On a radio that loses a tenth, a tenth of the runs of `deterministic/lossy-rebinds.toml` then had a photo crawl.
   The benchmark has no pauses, and missed it. A first finding now needs ten packets' bytes, lost while data was waiting to be sent.
+  A recorded session also held its downlink for 44 s, once. It was not traced, but the same fault holds one for 16 s in `a_few_lost_messages_do_not_slow_the_next_download`.
+  The pacer made that worse by charging an earlier burst at the new rate, so its wait is now bounded too.
 - **Counting losses behind a delay** brought back [the crawl after a full worker](bugs/session-crawls-after-a-full-worker-drains.md). A policer adds no delay, so those losses do not count.
 
 **Cost.** A photo behind a policer takes up to 8% longer, and an echo beside it can take 0.9 s at p99, against 0.7. The p99 on one link with 9% loss in bursts rose from 37 to 40 s. On the 16 ordinary links of draw 7, a large photo's median is 1.64 times the floor, against 1.66.

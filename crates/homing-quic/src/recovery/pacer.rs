@@ -1,10 +1,12 @@
 //! Spreads a window over its round trip (RFC 9002 §7.7).
 
-use crate::Time;
+use crate::{MAX_DATAGRAM, Time};
 
 /// This much sending may happen at once, in microseconds. Timers are half as coarse, and packets
 /// that travel together cost every node less.
 const QUANTUM: u64 = 4_000;
+/// Data waits no longer for earlier bytes, unless two packets take longer.
+const LONGEST_WAIT: u64 = 500_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Rate {
@@ -51,19 +53,28 @@ impl Pacer {
             return;
         }
         let drained = rate.bytes_in(now.micros_since(self.updated));
-        let ahead = u64::from(self.ahead).saturating_sub(drained) + size;
+        let ahead = self.ahead(rate).saturating_sub(drained) + size;
         self.ahead = ahead.try_into().unwrap_or(u32::MAX);
         self.updated = now;
     }
 
     /// Once a burst is spent, the next waits until half of one may go.
     pub fn next_send(&self, rate: Rate) -> Time {
-        let ahead = u64::from(self.ahead);
+        let ahead = self.ahead(rate);
         if ahead < rate.burst {
             return Time::ZERO;
         }
         let excess = ahead - rate.burst / 2;
         self.updated.after(excess * rate.period / rate.bytes + 1)
+    }
+
+    /// A burst that a high rate allowed would hold data back for long once the rate has been cut.
+    fn ahead(&self, rate: Rate) -> u64 {
+        let most = 2 * (rate.burst + MAX_DATAGRAM as u64);
+        match u64::from(self.ahead) {
+            ahead if ahead <= most => ahead,
+            ahead => ahead.min(most.max(rate.bytes_in(LONGEST_WAIT))),
+        }
     }
 }
 
@@ -72,6 +83,16 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_burst_at_a_high_rate_is_not_paid_for_at_a_low_one() {
+        let (mut pacer, fast) = (Pacer::default(), Rate::new(10_000_000, 1_000_000, 1));
+        while pacer.next_send(fast) == Time::ZERO {
+            pacer.on_sent(Time::ZERO, 1400, fast);
+        }
+        let wait = pacer.next_send(Rate::new(8000, 1_000_000, 1)).as_micros();
+        assert!((175_000..=LONGEST_WAIT).contains(&wait), "{wait} µs");
+    }
 
     #[test]
     fn bulk_data_gets_a_part_of_the_rate_however_many_messages_pass_it() {

@@ -169,3 +169,22 @@ fn a_link_that_narrows_in_mid_transfer_is_not_kept_full() {
         assert!(kbit > 4000, "{kbit} kbit/s once it is wide again: {case:?}");
     }
 }
+
+#[test]
+fn a_few_lost_messages_do_not_slow_the_next_download() {
+    for seed in 0..10 {
+        let mut world = connect(seed, 60, 20_000);
+        world.echo(65_000);
+        for _ in 0..5 {
+            world.link().loss = 0.05;
+            for _ in 0..200 {
+                world.phone.send(0, 40);
+                world.run(100);
+            }
+            world.link().loss = 0.0;
+            world.run(500);
+            let took = world.echo(20_000);
+            assert!(took < 1000, "{took} ms with seed {seed}");
+        }
+    }
+}
