@@ -18,17 +18,18 @@ rate the guess explains the whole rise, and any growth then looks like a queue. 
 
 | Link, and its round trip before | Before | The first test | And the second | Floor |
 |---|---|---|---|---|
+| 60 ms; 20 ms | 5.0 / 45 | 5.0 / 5.0 | 4.9 / 4.9 | 4.2 |
 | 60 ms, jitter 5; 20 ms | 9.3 / 54 | 4.9 / 54 | 4.9 / 5.0 | 4.2 |
-| 45 ms, 0.5%, jitter 2; 25 ms | 7.3 / 13.8 | 4.6 / 4.8 | 4.6 / 4.8 | 4.2 |
+| 45 ms, 0.5%, jitter 2; 25 ms | 7.4 / 21 | 4.6 / 4.8 | 4.6 / 4.8 | 4.2 |
 | 150 ms, 20 Mbit/s; 30 ms | 4.5 / 4.6 | 3.8 / 3.8 | 3.4 / 3.4 | 1.2 |
-| 400 ms, 2 Mbit/s, jitter 15; 60 ms | 16 / 141 | 15 / 148 | 15 / 17 | 10.8 |
+| 400 ms, 2 Mbit/s, jitter 15; 60 ms | 16 / 148 | 15 / 148 | 15 / 17 | 10.8 |
 
 The third test was added for a link of draw 7, whose p99 it took from 58 to 6.8 s. Draw 8 was run only after the last change:
 
 | Six links of draw 8 | Before | After |
 |---|---|---|
-| Median over floor: cold, used before | 9.65, 3.35 | 2.61, 1.80 |
-| The worst p99, s | 137 | 22 |
+| Median over floor: cold, used before | 10.0, 3.03 | 2.61, 1.80 |
+| The worst p99, s | 141 | 22 |
 
 A small photo that starts just after the rise still pays for the cuts: 250 kB took 2.5 s at 150 ms, where Cubic takes 0.8. A rise that is no larger than the jitter is hardly seen at all, which is that worst p99.
 
@@ -52,11 +53,11 @@ Now any false loss sets the allowance to the lateness that it showed, as RACK do
 
 | | Before | After | Cubic | BBRv3 |
 |---|---|---|---|---|
-| 40 ms, 20 Mbit/s, half held 50 ms | 14.3 / 15.3 | 1.5 / 2.4 | 54 / 60 | 31 / 38 |
-| The same: bytes over photo | 1.95 | 1.04 | 1.29 | 1.72 |
-| Six links of draw 7: median over floor; bytes | 2.16; 1.18 | 1.33; 1.05 | 10.5; 1.12 | 3.57; 1.18 |
+| 40 ms, 20 Mbit/s, half held 50 ms | 12.6 / 25 | 1.5 / 2.4 | 54 / 60 | 31 / 38 |
+| The same: bytes over photo | 1.88 | 1.04 | 1.29 | 1.72 |
+| Six links of draw 7: median over floor; bytes | 2.11; 1.18 | 1.33; 1.05 | 10.5; 1.12 | 3.57; 1.18 |
 
-**Cost.** A held message is no longer sent again early, so its echo waits for it: 140 ms at p99 against 58, with 5% held for 100 ms.
+**Cost.** A held message is no longer sent again early, so its echo waits for it: 140 ms at p99 against 71, with 5% held for 100 ms.
 
 ## Narrow links
 
@@ -76,7 +77,7 @@ probe timeouts, which take 0.2 s on a short path, passed for lost coverage.
 | 64 kbit/s, 2 ms, policed | 22.1, 22.0 | 1.72, 1.36 | 6.38, 6.36 | 3.75, 3.44 |
 | 64 kbit/s, 30 ms, policed | 3.23, 2.19 | 1.62, 1.33 | 6.32, 6.06 | 2.34, 2.00 |
 | 128 kbit/s, 60 ms, policed | 2.12, 1.32 | 1.61, 1.23 | 2.44, 2.21 | 1.37, 1.17 |
-| The worst of draw 7's twelve narrow links | 10.9 | 1.82 | 5.65 | 3.01 |
+| The worst of draw 7's narrow links | 9.4 | 1.75 | 5.65 | 3.01 |
 
 **What failed.**
 
@@ -88,4 +89,4 @@ probe timeouts, which take 0.2 s on a short path, passed for lost coverage.
   The pacer made that worse by charging an earlier burst at the new rate, so its wait is now bounded too.
 - **Counting losses behind a delay** brought back [the crawl after a full worker](bugs/session-crawls-after-a-full-worker-drains.md). A policer adds no delay, so those losses do not count.
 
-**Cost.** A photo behind a policer takes up to 8% longer, and an echo beside it can take 0.9 s at p99, against 0.7. The p99 on one link with 9% loss in bursts rose from 37 to 40 s. On the 16 ordinary links of draw 7, a large photo's median is 1.64 times the floor, against 1.66.
+**Cost.** A photo behind a policer takes up to 8% longer, and an echo beside it can take 0.9 s at p99, against 0.7. The p99 on one link with 9% loss in bursts rose from 37 to 40 s. On the 16 ordinary links of draw 7, a large photo's median is 1.64 times the floor, as before.
