@@ -23,18 +23,18 @@ The first allowance for doubts covered every packet from a new address, and a pl
 
 ## Findings
 
-The recorder ran `planned` and `zone-cut` twice, and once each `leader-lost`, `nats-stopped`, `slow-screen`, `zone-cut-ignored`, `zone-cut-from-ledger`, `ledger-fails-over`, `ledger-away` and `chaos`,
-all on a folder, and on three builds. None had a false answer, a wrong receipt, or a lost ping or photo's event that the stream had not acknowledged. It caught all 54 planted faults.
-The audit ran each of its 20 usual stories but `recoveries+direct`, in their short form.
+The recorder ran `planned`, `leader-lost`, `zone-cut`, `zone-cut-ignored` and `slow-screen` twice, and once each `nats-stopped`, `zone-cut-from-ledger`, `ledger-fails-over`, `ledger-away`, `chaos` and
+`single`. The last was on Garage and the rest on a folder, on four builds. None had a false answer, a wrong receipt, or a lost ping or photo's event that the stream had not acknowledged. It caught all 54 planted faults.
+The audit ran each of its 20 usual stories in their short form, and the last run of each passed its checks.
 
 | Run | Finding | Outcome |
 |---|---|---|
-| `zone-cut-ignored` | After the cut healed, the stream went back to the log of the server that had been cut off. It lost 159 events that it had acknowledged, and kept 86 pings twice. | NATS 2.9's fault |
+| `zone-cut-ignored`, one run of two | After the cut healed, the stream went back to the log of the server that had been cut off. It lost 159 events that it had acknowledged, and kept 86 pings twice. | NATS 2.9's fault |
 | `zone-cut-ignored` | An arrival or departure that a backend held when it was killed in the cut was lost, which the subscriber and the stream showed three times. | By design. `homing.gone` stands for them. |
-| `zone-cut-ignored` | Two sessions timed out, with the router still sending to the balancer that was cut off. The one that was traced was quinn's. | A stated limit of cuts |
-| `slow-screen` | With no fault, one session's data from its backend waited 43.7 s, while its pings went on arriving. Two packets then came 13 ms apart. | Not traced. It did not recur in three other runs, nor in 1,200 seeds of like traffic on the virtual clock. |
-| `ledger-fails-over`, `zone-cut` | An update for a silent phone was answered `unknown` after 6.5 s, where the manual says 5. | Not seen in four later runs |
+| `zone-cut-ignored` | Two sessions timed out in one run, and four in the other, with the router still sending to the balancer that was cut off. The five that were traced were quinn's. | A stated limit of cuts |
+| `slow-screen` | With no fault, one session's data from its backend waited 43.7 s, while its pings went on arriving. Two packets then came 13 ms apart. | Not traced. It did not recur in seven other runs, nor in 1,200 seeds of like traffic on the virtual clock. |
+| `ledger-fails-over`, `zone-cut` | An update for a silent phone was answered `unknown` after 6.5 s, where the manual says 5. | Not seen in eight later runs |
 | The audit's `deaths` and `faults` | A backend was killed between a folder's link and its sync, and the repeat got a receipt with that name never synced. | Fixed: a link that exists is synced too |
-| The same | A phone that kept moving while its backend had vanished ended with `OutOfIds`, since the search before giving up had spent its IDs. | Open when this was written |
-| `faults`, one run of three | A balancer woke from a pause of 12 s, said that it was ready, and lost a packet that came 3 ms later. | Not traced |
+| The same | A phone that kept moving while its backend had vanished ended with `OutOfIds`, since the search before giving up had spent its IDs. | Fixed: that end is reported as the loss of the backend |
+| `faults`, one run of four | A balancer woke from a pause of 12 s, said that it was ready, and lost a packet that came 3 ms later. | Not traced |
 | `rolling` | The last old balancer drained for its full 90 s while old backends still ran. | Drain the old backends first |
