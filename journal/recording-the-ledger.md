@@ -32,7 +32,7 @@ The audit ran each of its 20 usual stories in their short form, and the last run
 | `zone-cut-ignored`, one run of two | After the cut healed, the stream went back to the log of the server that had been cut off. It lost 159 events that it had acknowledged, and kept 86 pings twice. | NATS 2.9's fault |
 | `zone-cut-ignored` | An arrival or departure that a backend held when it was killed in the cut was lost, which the subscriber and the stream showed three times. | By design. `homing.gone` stands for them. |
 | `zone-cut-ignored` | Two sessions timed out in one run, and four in the other, with the router still sending to the balancer that was cut off. The five that were traced were quinn's. | A stated limit of cuts |
-| `slow-screen` | With no fault, one session's data from its backend waited 43.7 s, while its pings went on arriving. Two packets then came 13 ms apart. | Not traced. It did not recur in seven other runs, nor in 1,200 seeds of like traffic on the virtual clock. |
+| `slow-screen` | With no fault, one session's data from its backend waited 43.7 s, while its pings went on arriving. Two packets then came 13 ms apart. | Not traced. It did not recur in seven other runs, nor in 1,200 seeds of like traffic on the virtual clock. The likely cause, [a long wait of the pacer](narrow-and-changing-links.md), is fixed. |
 | `ledger-fails-over`, `zone-cut` | An update for a silent phone was answered `unknown` after 6.5 s, where the manual says 5. | Not seen in eight later runs |
 | The audit's `deaths` and `faults` | A backend was killed between a folder's link and its sync, and the repeat got a receipt with that name never synced. | Fixed: a link that exists is synced too |
 | The same | A phone that kept moving while its backend had vanished ended with `OutOfIds`, since the search before giving up had spent its IDs. | Fixed: that end is reported as the loss of the backend |
