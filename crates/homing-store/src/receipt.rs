@@ -86,11 +86,17 @@ impl Inner {
         claim: &Claim,
         unwanted: &mut oneshot::Receiver<()>,
     ) -> Result<(), StoreError> {
-        let answer = self.settle(claim, unwanted).await?;
-        if !matches!(&answer, Answer::Receipt(photo) if photo.key == claim.key) {
+        let answer = self.settle(claim, unwanted).await;
+        let is_spare = match &answer {
+            Ok(Answer::Receipt(photo)) => photo.key != claim.key,
+            Ok(_) => true,
+            // A ledger that is closed has refused it for sure, and `recover` would take it for a lost receipt's.
+            Err(error) => Cause::of(error) == Cause::Wrong,
+        };
+        if is_spare {
             self.discard(claim).await;
         }
-        match answer {
+        match answer? {
             Answer::Receipt(photo) => {
                 self.link(&photo).await;
                 Ok(())

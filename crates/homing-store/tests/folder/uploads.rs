@@ -122,3 +122,12 @@ async fn photos_that_wait_for_their_turn_to_commit_are_written_and_hold_up_no_ot
     until("the others to go", || crate::count(&written) == 2).await;
     assert_eq!(listed(&store).await.len(), 2);
 }
+
+#[tokio::test]
+async fn a_photo_that_a_closed_ledger_refuses_leaves_nothing_for_a_recovery_to_find() {
+    let (root, store) = new_store();
+    let close = homing_ledger::SetState(homing_ledger::State::Importing);
+    store.ledger().run(&close).await.unwrap();
+    send(&store, "ann", "1", b"parcel").await.unwrap_err();
+    assert_eq!(crate::count(root.path().join("v2/photos/ann")), 0);
+}
