@@ -39,6 +39,7 @@ The aim was 6,000 lines. The forwarder, the guard against floods, the search for
 - That a worker which speaks behind a closed port deserves 2 s of grace. That broke P2, so it has 750 ms, which is two lost heartbeats.
 - That stopped balancers could answer challenges like any other. Two of them then answered each other without end, and a seed hung.
 - That a balancer had been listening for a worker that it first met in an ID. It had not, so a closed port was proof before the next heartbeat could come. When every balancer restarted beside a rejecting firewall, 118 seeds of 300 ended a living session, and now none does.
+- That the operator's check of the secret was enough. A balancer that was down for it could return with the old file just before the switch, and drop valid IDs, in about one plain seed of 10,000. It now stays unfit while a fit balancer holds a new secret that it lacks.
 - That a doubt would not disturb the checkers. The checker of P9 took one for a path's answer, and blamed five phones in 30,000 dense seeds for running out of IDs.
 
 ## Four seeds

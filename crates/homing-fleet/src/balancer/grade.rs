@@ -74,13 +74,24 @@ impl Balancer {
         {
             // It has yet to read what came during its pause.
             self.state
-        } else if !self.reaches_a_backend(now) || self.lacks_route || has_outsider {
+        } else if !self.reaches_a_backend(now)
+            || self.lacks_route
+            || has_outsider
+            || !self.state.is_fit() && self.lacks_secret()
+        {
             State::Unfit
         } else if self.has_quorum() {
             State::Ready
         } else {
             State::Degraded
         }
+    }
+
+    /// A fit balancer holds a new secret that this one lacks. While this one was away, the operator may
+    /// have been told that every node holds it, so workers may use it at any moment.
+    fn lacks_secret(&self) -> bool {
+        let mut new = self.peers.fit_reports().filter_map(|it| it.secrets.new);
+        new.any(|it| self.node.keys.secrets.find(it).is_none())
     }
 
     /// It hears as many workers as a running balancer does, or has listened for long enough.
