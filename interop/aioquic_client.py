@@ -30,6 +30,12 @@ class Session(QuicConnectionProtocol):
     def key_phase(self) -> int:
         return self._quic._cryptos[Epoch.ONE_RTT].recv.key_phase
 
+    async def keep_pinging(self) -> None:
+        with suppress(ConnectionError):
+            while self.close_reason is None:
+                await asyncio.sleep(1)
+                await self.ping()
+
     async def update_keys(self) -> None:
         self.request_key_update()
 
@@ -113,10 +119,14 @@ async def reset(client: Client) -> None:
     async with client.session() as session:
         await session.echo(client.size)
         print("ready for the backend to die", flush=True)
+        # A reset can only answer a packet. A client that awaits an echo has none to send if its
+        # request was acknowledged just before the death, so this one also pings.
+        pings = asyncio.create_task(session.keep_pinging())
         with suppress(ConnectionError):
             while session.close_reason is None:
                 await session.echo(client.size)
                 await asyncio.sleep(0.05)
+        pings.cancel()
         await session.wait_closed()
         assert session.close_reason == "Stateless reset", session.close_reason
 
