@@ -1,12 +1,14 @@
 //! What a balancer knows of the workers.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::Owner;
-use rustc_hash::FxHashMap;
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::search::Search;
 use super::verdict::Ballot;
@@ -24,7 +26,8 @@ const KEPT_DEATHS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Members {
-    pub by_address: BTreeMap<SocketAddrV4, Member>,
+    /// Dense, since each tick goes through it.
+    pub by_address: IndexMap<SocketAddrV4, Member, FxBuildHasher>,
     /// The backends, by their runs.
     pub processes: FxHashMap<u64, Process>,
     /// When each death was learnt.
@@ -213,11 +216,17 @@ impl Members {
         let Some(run) = running.and_then(|it| it.run) else {
             return Vec::new();
         };
-        let [first, last] = [0, u16::MAX].map(|port| SocketAddrV4::new(*worker.ip(), port));
-        (self.by_address.range(first..=last))
+        (self.by_address.iter())
             .filter(|(other, member)| **other != worker && member.run == Some(run))
             .map(|(other, _)| *other)
             .collect()
+    }
+
+    /// Those from `first` on, in the order of their addresses.
+    pub fn in_order(&self, first: SocketAddrV4) -> impl Iterator<Item = (SocketAddrV4, &Member)> {
+        let later = self.by_address.keys().filter(|it| **it >= first);
+        let mut heap: BinaryHeap<_> = later.copied().map(Reverse).collect();
+        std::iter::from_fn(move || heap.pop()).map(|Reverse(it)| (it, &self.by_address[&it]))
     }
 
     pub fn totals(&mut self) -> Totals {

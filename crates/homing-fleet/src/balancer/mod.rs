@@ -253,12 +253,12 @@ impl Balancer {
         }
         self.count_needs(now);
         if now >= self.next_ration {
-            self.changed |= self.members.forget(now, self.config.phone_memory);
             self.ration_searches(now);
         }
 
         self.update_state(now);
         if now >= self.next_beat {
+            self.changed |= self.members.forget(now, self.config.phone_memory);
             self.changed |= self.loads_changed && now - self.published >= CATCH_UP;
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.find_ways_out(now);

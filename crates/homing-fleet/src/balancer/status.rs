@@ -90,9 +90,9 @@ impl Balancer {
         let machine = after.and_then(|it| range.compress((it.ip(), *range.ports().start()).into()));
         let first = machine.unwrap_or(std::net::SocketAddrV4::new(0.into(), 0));
         let (mut backends, mut listed): (Vec<(u64, NodeStatus)>, _) = (Vec::new(), 0);
-        for (worker, member) in self.members.by_address.range(first..) {
+        for (worker, member) in self.members.in_order(first) {
             let (Some(report), Some(run), address) =
-                (member.report, member.run, range.expand(*worker))
+                (member.report, member.run, range.expand(worker))
             else {
                 continue;
             };

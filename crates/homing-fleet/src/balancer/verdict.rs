@@ -357,7 +357,7 @@ impl Balancer {
         let report = member.report.take_if(is_present);
         // Its IDs must not go straight to it, least of all from the kernel, which knows no deaths.
         if member.lives.is_empty() && (report.is_some() || !member.is_direct()) {
-            self.members.by_address.remove(&owner.worker);
+            self.members.by_address.swap_remove(&owner.worker);
         }
         if let Some(report) = report {
             self.hold_keys(report, now);
