@@ -37,11 +37,11 @@ and [settled races inside the bucket](one-photo-without-create-if-absent.md). Ea
 | Garage | 22 (21 to 24) | 83 (80 to 85) | 78 | 0.24 | 1.10, 0.99, 1.06 | 8.4, now 3.6 |
 
 **MinIO's two columns are not alike.** The new runs held MinIO to two cores, and the bare client sent the checksum that a backend must. The bare client made 984 a second in the old runs, with neither.
-So the backend keeps up with a MinIO that is the bottleneck, and its share of a faster one was not measured.
+So the backend keeps up with a MinIO that is the bottleneck. With MinIO on all cores, on a busy machine, it made 239 a second (215 to 781) where the bare client made 468 (330 to 1,709). That is about half, and misses the goal.
 
 **The folder misses the goal of 0.9, and gained nothing.** The guess that the balancers' round trip had held it back was wrong. The store alone, with no transport, makes 3,439 a second (0.72, 0.72 and 0.48 of bare),
-since a photo waits for four syncs in a row where the bare client waits for two. With one phone that is 4.1 ms against 2.2, and the transport adds 2.6. The rest of the gap is between the phones and the store, and was not traced.
-With 192 phones and 8 threads the shares were 0.50, 0.21 and 0.49, so it is not only latency.
+since a photo waits for four syncs in a row where the bare client waits for two. With one phone that is 4.1 ms against 2.2, and the transport adds 2.6. With 192 phones and 8 threads the shares were 0.50, 0.21 and 0.49.
+Part of the rest is [a few uploads that stall for about 5 s](bugs/upload-stalls-after-a-busy-moment.md), which lengthens a run of 4 s. Runs of 2 s with no such stall made about 3,100 a second on a busy machine, where the bare client makes about 4,400.
 
 ## Wrong guesses
 
