@@ -1,8 +1,10 @@
 """A ledger that is away, wrong or restored, and the commands that erase, verify and recover."""
 
 import json
+import sqlite3
 import threading
 import time
+from contextlib import closing
 from pathlib import Path
 
 from faults.cases.buckets import (
@@ -11,18 +13,19 @@ from faults.cases.buckets import (
     findings,
     give_a_receipt,
     is_photo,
+    is_refusing,
     last_sent,
     running_fleet,
     stored,
 )
 from faults.cases.store import have_receipts, upload, wait_for_store
 from faults.cases.upgrades import send
-from rig import config
+from rig import bucket, config, load
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, drain
 from rig.postgres import Ledger
-from rig.process import HOMING, run
-from rig.service import Service
+from rig.process import HOMING, Process, run
+from rig.service import Answer, Objects, Request, Service
 
 
 def ledger_of(fleet: Fleet) -> Ledger:
@@ -40,13 +43,17 @@ def restore(of_bucket: bool, of_ledger: bool, control: bool) -> None:
     if of_bucket and not control:
         service.objects = copy_of(objects)
     if of_ledger and not control:
+        # The oldest write gets the receipt back, and a bucket's times have whole seconds.
+        time.sleep(1)
         ledger.restore(rows)
-        rival = upload(fleet, "bob", "parcel", 5000)
+        # With no trace of Bob's photo, a rival's write would rightly take its place.
+        rival = upload(fleet, "cat" if of_bucket else "bob", "parcel", 5000)
         expect(not have_receipts([rival], 5), "a restored ledger gives receipts")
         rival.kill()
     is_lost = of_bucket and not control
     lost = ["missing bob"] if is_lost and not of_ledger else []
-    said = [it for it in findings(fleet, "recover") if it != "unclaimed bob"]
+    orphans = "unclaimed bob", "unclaimed cat", "cleared cat"
+    said = [it for it in findings(fleet, "recover") if it not in orphans]
     expect(said == lost, f"the loss is misstated: {said}")
     wait_for_store(*fleet.backends)
     for driver in ["ann"] if is_lost and of_ledger else ["ann", "bob"]:
@@ -116,6 +123,50 @@ def empty_bucket_meets_a_used_ledger(control: bool) -> None:
     checked = fleet.homing("check", place, check=False)
     expect(control or "is a copy" in checked.stderr, "a copy is accepted")
     expect(have_receipts([upload(fleet, "bob", "parcel", 1)], 30), "the store is lost")
+
+
+@case()
+def moved_bucket_leaves_the_old_one_in_use(control: bool) -> None:
+    """The store moves to a copy that keeps its name and times, and one backend's settings stay. In the control both endpoints lead to one bucket."""
+    service, fleet = Service(), running_fleet()
+    [backend] = fleet.backends
+    give_a_receipt(fleet)
+    drain(backend)
+    new = service.objects if control else back_up(service)
+
+    class ByEndpoint(Request):
+        def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+            is_new = self.headers["host"].startswith("localhost")
+            return super().act(new if is_new else objects, key, body)
+
+    service.RequestHandlerClass = ByEndpoint
+    bucket.name_in(fleet.config, f"http://localhost:{bucket.PORT}")
+    fleet.homing("photos", "create")
+    backend.start()
+    app = upload(fleet, "bob", "parcel", 5000)
+    until(lambda: is_refusing(backend) or app.child.poll() is not None, 60)
+    expect(
+        "missing bob" not in findings(fleet), "a receipt's photo is in the old store"
+    )
+    expect(control != is_refusing(backend), "the old endpoint is misjudged")
+
+
+@case()
+def create_follows_a_recovery_that_was_cut_short(control: bool) -> None:
+    """`recover` has made a new ledger and no more, and `create` is run. In the control `recover` has ended."""
+    _, fleet = Service(), running_fleet()
+    [backend], ledger = fleet.backends, ledger_of(fleet)
+    need("is stored" in send(fleet, "ann", "parcel", "a porch"), "no receipt")
+    drain(backend)
+    ledger.sql("DROP SCHEMA homing CASCADE")
+    fleet.homing("photos", "recover")
+    if not control:
+        ledger.sql("TRUNCATE homing.photos, homing.drivers")
+        ledger.sql("UPDATE homing.head SET state = 0, epoch = 1, label = ''")
+    fleet.homing("photos", "create")
+    wait_for_store(backend.start())
+    rival = send(fleet, "ann", "parcel", "a shed")
+    expect("different photo" in rival, "one delivery has receipts for two photos")
 
 
 @case()
@@ -198,6 +249,39 @@ def folder_moves_to_a_database(control: bool) -> None:
     expect("different photo" in rival, "one delivery has receipts for two photos")
     listed = fleet.homing("photos", "list", "--driver=ann").stdout
     expect(json.loads(listed)["sha256"], "the digest is lost")
+
+
+def is_locked(fleet: Fleet) -> bool:
+    file = fleet.home / "photos/v2/ledger.sqlite"
+    with closing(sqlite3.connect(file, timeout=2)) as ledger:
+        try:
+            ledger.execute("BEGIN IMMEDIATE")
+        except sqlite3.OperationalError:
+            return True
+    return False
+
+
+@case()
+def paused_backend_locks_a_folders_ledger(control: bool) -> None:
+    """One of two backends is paused inside a commit to a folder's own ledger. In the control it is then killed."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    [busy], logins = fleet.backends, load.logins(fleet, PUBLIC, 4)
+    other = fleet.backend(program=HOMING)
+    phones = Process("phones", load.LOAD, "phones", *logins, "--seconds=600")
+
+    def is_caught() -> bool:
+        busy.pause()
+        if not (locked := is_locked(fleet)):
+            busy.resume()
+        return locked
+
+    need(until(is_caught, 120), "the backend is never paused in a commit")
+    phones.kill()
+    if control:
+        busy.kill()
+    other.start()
+    app = upload(fleet, "ann", "parcel", 5000)
+    expect(have_receipts([app], 20), "a paused backend holds every receipt")
 
 
 @case()

@@ -244,7 +244,7 @@ async fn a_barred_key_is_never_claimed(mut ledger: Subject) {
 
 async fn erasing_keeps_the_digest_and_frees_the_quota(mut ledger: Subject) {
     let quota = Quota {
-        stored_bytes: 150,
+        stored_bytes: Quota::charge(150),
         ..Quota::default()
     };
     let limited = |delivery, key| Claim {
@@ -337,7 +337,7 @@ async fn an_import_can_be_repeated_and_is_hashed_later(mut ledger: Subject) {
     );
     assert_eq!(ledger.events().await.len(), 1);
     let quota = Quota {
-        stored_bytes: 200,
+        stored_bytes: 2 * Quota::charge(100),
         ..Quota::default()
     };
     assert!(matches!(
@@ -728,7 +728,7 @@ async fn no_order_of_requests_loses_or_doubles_a_photo(mut ledger: Subject) {
                 }
                 _ => {
                     let quota = Quota {
-                        stored_bytes: 200,
+                        stored_bytes: 2 * Quota::charge(100),
                         ..Quota::default()
                     };
                     let is_full = photos.iter().filter(|held| !held.erased).count() == 2;
@@ -810,7 +810,7 @@ fn the_daily_quota_starts_again_each_day() {
     const DAY_US: u64 = 86_400_000_000;
     let mut ledger = Model::open(LedgerId([1; 16]), LABEL);
     let quota = Quota {
-        daily_bytes: 200,
+        daily_bytes: 2 * Quota::charge(100),
         ..Quota::default()
     };
     let accepted = [0, 1, DAY_US - 1, DAY_US, DAY_US + 1, DAY_US + 2].map(|now_us| {

@@ -5,6 +5,7 @@
 
 use super::events::{Origin, announce};
 use super::lock_driver;
+use super::receipts::Quota;
 use crate::script::{Operation, Results, Row, Script, Value, fingerprint, sql};
 
 /// A SHA-256.
@@ -229,10 +230,11 @@ impl Operation for Erase {
         let id = lock_driver(script, driver);
         sql!(
             script,
-            "UPDATE drivers SET stored_bytes = stored_bytes - photos.bytes FROM photos
+            "UPDATE drivers SET stored_bytes = stored_bytes - photos.bytes - :overhead FROM photos
              WHERE id = :id AND driver = :driver AND delivery = :delivery AND object = :key AND erased = 0
              RETURNING 1",
             id = id,
+            overhead = Quota::charge(0),
             driver = driver,
             delivery = delivery,
             key = key,
@@ -289,7 +291,11 @@ impl Operation for Import {
              AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
              AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery)",
             id = id.clone(),
-            stored = if photo.erased { 0 } else { photo.bytes },
+            stored = if photo.erased {
+                0
+            } else {
+                Quota::charge(photo.bytes)
+            },
             key_id = &fingerprint(&photo.key)[..],
             driver = &photo.driver,
             delivery = &photo.delivery,

@@ -35,6 +35,13 @@ pub struct Quota {
     pub daily_bytes: u64,
 }
 
+impl Quota {
+    /// What a photo of this size counts for. Even an empty one takes a file and a row.
+    pub const fn charge(bytes: u64) -> u64 {
+        bytes + 4096
+    }
+}
+
 impl Default for Quota {
     fn default() -> Self {
         Self {
@@ -99,7 +106,7 @@ impl Operation for Claim {
             id = id.clone(),
             driver = &self.driver,
             delivery = &self.delivery,
-            bytes = self.bytes,
+            bytes = Quota::charge(self.bytes),
             label = &self.label,
             key_id = &fingerprint(&self.key)[..],
             lifted = wide(0),

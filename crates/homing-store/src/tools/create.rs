@@ -58,13 +58,10 @@ impl PhotoStore {
         let head = store.head().await?;
         let need = match &mismatch {
             None => None,
-            Some(Mismatch::Endpoint) => store.state_endpoint().await.map(|()| None)?,
+            Some(Mismatch::Endpoint) => store.state_endpoint().await.map(|()| Some(Need::Label))?,
             // A folder's own ledger was copied with it.
             Some(Mismatch::Copy) if store.settings.ledger.is_none() => Some(Need::Rebuild),
             Some(Mismatch::Copy) => Some(Need::Label),
-            Some(Mismatch::Closed) if head.as_ref().is_some_and(|it| it.epoch > 1) => {
-                Some(Need::Rebuild)
-            }
             Some(Mismatch::Closed) => Some(Need::Import),
             Some(found @ (Mismatch::NoLabel | Mismatch::EarlierRelease)) => {
                 store.expect_no_other_store(head.as_ref(), found).await?;
@@ -228,7 +225,10 @@ impl Inner {
         ))
     }
 
+    /// It may lead to a copy that kept its times. So the ledger stays closed until the store has a new
+    /// label, which the other endpoints show only if they lead to the same bucket.
     async fn state_endpoint(&self) -> io::Result<()> {
+        (self.ledger.run_everywhere(&SetState(State::Importing))).await?;
         let (label, written) = label::read(self.shelf.label().await?)?;
         let mut site = label::site(&label, written, &self.location);
         let known = self.head().await?.and_then(|it| it.site);
@@ -237,13 +237,17 @@ impl Inner {
         Ok(self.ledger.run_everywhere(&SetSite(site)).await.map(drop)?)
     }
 
-    async fn establish(&self, need: Need) -> io::Result<Created> {
+    async fn establish(&self, mut need: Need) -> io::Result<Created> {
         let (ledger, shelf, mut created) = (&self.ledger, &self.shelf, Created::default());
         shelf.in_folder(Folder::create).await?;
         if self.settings.ledger.is_none() {
             shelf.in_folder(Folder::make_ledger_file).await?;
         }
         let head = ledger.create().await?;
+        // Such photos had a ledger, and nothing shows that this one has all of their receipts.
+        if need == Need::Import && rebuild::winners(shelf).try_next().await?.is_some() {
+            need = Need::Rebuild;
+        }
         if need == Need::Rebuild {
             created.restored_to = self.last_receipt().await?;
             ledger.run_everywhere(&AcceptLoss).await?;

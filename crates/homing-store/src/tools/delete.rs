@@ -61,7 +61,9 @@ impl Inner {
         Ok(was_whole)
     }
 
+    /// The key goes first, so that a repeat or `verify` cannot link it again.
     async fn delete_bytes(&self, photo: &Photo) -> io::Result<()> {
+        self.shelf.delete(&photo.key).await?;
         let is_earlier = layout::below(PHOTOS, &photo.key).is_none();
         let named = layout::under(NAMED, &photo.driver, &photo.delivery);
         if named != photo.key && (is_earlier || self.shelf.folder().is_some()) {
@@ -70,6 +72,6 @@ impl Inner {
         if is_earlier {
             earlier::delete_claims(&self.shelf, photo).await?;
         }
-        self.shelf.delete(&photo.key).await
+        Ok(())
     }
 }

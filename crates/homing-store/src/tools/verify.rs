@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future};
-use homing_ledger::{Digest, Import, Origin, Photo, ReplaceKey};
+use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReplaceKey};
 
 use super::earlier::{self, Found};
 use super::{AT_ONCE, Selection, micros};
@@ -120,7 +120,11 @@ impl Inner {
             Some(row) if row.key == object.key && !row.erased => return Ok(None),
             Some(row) => row,
             None if is_named => {
-                let (photo, announce) = (object, true);
+                // It may have been erased and forgotten since it was listed.
+                let digest @ Some(_) = self.digest(&object.key).await? else {
+                    return Ok(None);
+                };
+                let (photo, announce) = (Photo { digest, ..object }, true);
                 let recorded = self.run(&Import { photo, announce }).await?;
                 return Ok(recorded.map(Finding::Recorded));
             }
@@ -175,8 +179,13 @@ impl Inner {
         };
         (self.shelf.put(&mend.new_key, bytes, Some(store.written))).await?;
         let mended = self.run(&mend).await?.filter(|it| it.key == mend.new_key);
-        if let Some(photo) = &mended {
-            self.link(photo).await;
+        match &mended {
+            Some(photo) => self.link(photo).await,
+            // The photo has been erased or mended meanwhile.
+            None => {
+                let key = mend.new_key;
+                rules::discard(self, PhotoKey { key, ..mend.old }).await?;
+            }
         }
         Ok(mended)
     }

@@ -196,7 +196,8 @@ async fn a_repeat_mends_a_photo_that_is_missing_or_damaged() {
 
 #[tokio::test]
 async fn a_driver_over_its_quota_stores_nothing_more_and_still_gets_its_receipts() {
-    for (stored, daily) in [(Some(10), u64::MAX), (None, 10)] {
+    // Even the smallest file takes a block of the disk.
+    for (stored, daily) in [(Some(5000), u64::MAX), (None, 5000)] {
         let (root, store) = new_store();
         store.set_limits(Limits { stored, daily });
         send(&store, "ann", "1", b"parcel").await.unwrap();

@@ -110,6 +110,34 @@ async fn verify_names_what_is_lost_mends_what_it_can_and_clears_only_what_it_may
 }
 
 #[tokio::test]
+async fn verify_does_not_bring_back_photos_that_are_forgotten_after_it_has_listed_them() {
+    let (root, store) = new_store();
+    for delivery in 0..200 {
+        let delivery = delivery.to_string();
+        send(&store, "bob", &delivery, b"parcel").await.unwrap();
+    }
+    // It is listed before Bob's, and is the first finding.
+    fs::create_dir(root.path().join("v1/photos/ann")).unwrap();
+    fs::write(store.path("ann", "1").unwrap(), "parcel").unwrap();
+    let bob = Selection {
+        driver: Some("bob".into()),
+        ..Selection::default()
+    };
+    let forget = || {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(store.delete(&bob, true)).unwrap()
+    };
+    let mut erased = None;
+    let forget_once = |_| {
+        erased.get_or_insert_with(|| std::thread::scope(|it| it.spawn(forget).join().unwrap()));
+    };
+    let everything = Selection::default();
+    store.verify(&everything, false, forget_once).await.unwrap();
+    assert_eq!((erased, listed(&store).await.len()), (Some(200), 1));
+    assert_eq!(count(root.path().join("v2/photos/bob")), 0);
+}
+
+#[tokio::test]
 async fn a_ledger_that_was_restored_or_lost_is_rebuilt_from_the_photos() {
     for is_lost in [false, true] {
         let ((root, store), backup) = (new_store(), TempDir::new().unwrap());

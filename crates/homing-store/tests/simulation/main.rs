@@ -89,7 +89,7 @@ impl Run {
             key: format!("{}/{}/{name}", delivery.0, delivery.1),
             label: "label".into(),
             quota: Quota {
-                stored_bytes: QUOTA,
+                stored_bytes: QUOTA * Quota::charge(1),
                 ..Quota::default()
             },
             ..Claim::default()
