@@ -1,6 +1,7 @@
 """A gateway's sessions need a certificate, and end with the driver whom it names."""
 
 import asyncio
+import contextlib
 import json
 import socket
 import time
@@ -11,8 +12,9 @@ from nats.aio.client import Client
 
 from rig import gateway
 from rig.case import case, expect, need, until
-from rig.fleet import PUBLIC, Fleet
+from rig.fleet import PUBLIC, Fleet, drain, setting
 from rig.nats import Nats
+from rig.postgres import Ledger
 from rig.process import HOMING, Process, run
 
 
@@ -95,3 +97,30 @@ def revoked_driver_keeps_a_tunnel(control: bool) -> None:
             await revoke(dispatcher, "0")
 
     asyncio.run(story())
+
+
+@case()
+def unread_ledger_opens_a_revoked_tunnel(control: bool) -> None:
+    """Ann is revoked, and a gateway with no `[dispatch]` table starts while the ledger is down. In the control it is up."""
+    server, ledger = Nats().start(), Ledger()
+    service = f'forward.to="{gateway.serve(gateway.Echo)}"'
+    table = f'dispatch.nats="{server.url}"'
+    fleet = Fleet(ledger=ledger).start(1, 1, PUBLIC, HOMING, [table])
+
+    async def revoke_ann() -> None:
+        await revoke(await nats.connect(server.url), "")
+
+    asyncio.run(revoke_ann())
+    drain(*fleet.backends)
+    if not control:
+        ledger.primary.kill()
+    fleet.backend(*setting(service, 'courier.photos="photos"'), program=HOMING).start()
+    ann, bob = connect_as(fleet, 8001, "ann"), connect_as(fleet, 8002, "bob")
+    with contextlib.suppress(TimeoutError):
+        link = dial(ann)
+        link.settimeout(10)
+        expect(not echoes(link), "a revoked driver opens a tunnel")
+    if not control:
+        ledger.primary.start()
+    expect(until(lambda: echoes(dial(bob)), 60), "another driver has no tunnel")
+    expect(not echoes(dial(ann)), "a revoked driver opens a tunnel")

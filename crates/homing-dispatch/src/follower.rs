@@ -12,7 +12,7 @@ use crate::queries::{Membership, Queries, enforce};
 /// What sessions wait for when a backend starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// The ledger's revocations, since the backend's own code acts on what drivers send.
+    /// The ledger's revocations, since a gateway or the backend's own code acts on what drivers send.
     UntilRead,
     /// The first try at reading them. The ledger itself refuses a revoked driver's photos, and its
     /// outage must hold up nothing else.

@@ -35,9 +35,11 @@ impl CourierSlot {
     pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
         let settings = courier_settings(config, table)?;
         let setup = &Program::running().courier;
+        let has_gateway = config.forward.is_some() || config.http3.is_some();
         let hold = match setup {
             Some(_) => Hold::UntilRead,
             None if table.discard => Hold::Never,
+            None if has_gateway => Hold::UntilRead,
             None => Hold::UntilTried,
         };
         // The first store is kept for good, so whatever can refuse these settings comes before it.
