@@ -17,3 +17,6 @@ A backend that was killed costs one such message. One that was only slow reads t
 With 400 backends, heartbeats are 3 s apart. At first the filling began after three and a half of those, and fell to the next backend in order of ID, one at a time. When 133 of 400 hung at once in the simulation,
 that missed the 15 s. With two heartbeats, a sender chosen by rendezvous hashing, and up to four at a time, NATS had dropped them all after 9.3 s, and answers were exact after 10.7 s. Those three changes were tried only together.
 NATS's default `write_deadline` of 10 s would add 8 s.
+
+A backend that was replaced at once still swallowed requests for 18 s or more, in 4 of 12 losses from a fleet of four. The hashing had chosen its replacement, which had never heard it.
+So the choice is now among the backends that were heard before the silent one's last heartbeat. Where views differ, two fill it, which costs only bytes.

@@ -29,11 +29,14 @@ pub struct Roster {
 }
 
 struct Member {
+    first_heard: Duration,
+    last_heard: Duration,
     expires: Duration,
     leaving: bool,
 }
 
 struct Silent {
+    last_heard: Duration,
     since: Duration,
     fills: u32,
 }
@@ -51,6 +54,8 @@ impl Roster {
     /// Says whether the backend is new.
     pub fn hear(&mut self, now: Duration, id: BackendId, heartbeat: &Heartbeat) -> bool {
         let member = Member {
+            first_heard: self.members.get(&id).map_or(now, |it| it.first_heard),
+            last_heard: now,
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
         };
@@ -82,10 +87,11 @@ impl Roster {
         let expired = self
             .members
             .extract_if(.., |_, member| now >= member.expires);
-        self.silent.extend(expired.map(|(id, _)| {
+        self.silent.extend(expired.map(|(id, member)| {
             (
                 id,
                 Silent {
+                    last_heard: member.last_heard,
                     since: now,
                     fills: 0,
                 },
@@ -97,15 +103,16 @@ impl Roster {
         }
     }
 
-    /// The silent backends that it falls to this one to fill now, by rendezvous hashing.
+    /// The silent backends that it falls to this one to fill now, by rendezvous hashing among
+    /// those that were there to hear it. Its replacement never did, and would not fill it.
     pub fn next_to_fill(&mut self) -> Vec<BackendId> {
         let rank = |silent: &BackendId, member: &BackendId| mix(silent.0 ^ mix(member.0));
-        let is_own = |id: &BackendId| {
-            self.members
-                .keys()
-                .all(|it| rank(id, it) <= rank(id, &self.own))
+        let is_own = |id: &BackendId, silent: &Silent| {
+            let members = self.members.iter();
+            let mut hearers = members.filter(|(_, it)| it.first_heard < silent.last_heard);
+            hearers.all(|(it, _)| rank(id, it) <= rank(id, &self.own))
         };
-        let own = self.silent.iter_mut().filter(|(id, _)| is_own(id));
+        let own = self.silent.iter_mut().filter(|(id, it)| is_own(id, it));
         let filled = own.take(MAX_FILLED).map(|(&id, silent)| {
             silent.fills += 1;
             id

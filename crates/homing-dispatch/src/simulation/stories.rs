@@ -199,6 +199,19 @@ fn hung_backends_take_no_request_after_ten_seconds() {
 }
 
 #[test]
+fn a_hung_backend_that_is_replaced_at_once_takes_no_request_after_ten_seconds() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 2, None);
+        let ids = world.ids();
+        assert!(world.connect("ann", 0, ids[0]));
+        world.pause(ids[1], LONG);
+        world.start();
+        world.run(10);
+        (0..50).for_each(|_| assert_eq!(world.ask("ann"), Some(Verdict::Read)));
+    }
+}
+
+#[test]
 fn only_a_sequence_lets_a_request_refuse_less() {
     let mut world = World::new(6, 3, None);
     for (until_s, sequence, verdict) in [
