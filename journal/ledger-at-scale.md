@@ -33,13 +33,14 @@ whole fleet then runs one batch at a time, and renewals took 7 s. The trial's fa
 The last was free, because [every answer already waits for a later commit](ledger-rules.md#when-a-commit-counts). A lock now lasts for one claim's CPU time, and no
 backend's transaction holds two drivers. The worker no longer sorts claims to avoid deadlocks, and it sends leases and events first.
 
-| Chosen design, busy, one part | Asked | Got | Receipts' p50; p99, ms | Renewals' p99 | Events' p99 | Cores |
+| Chosen design, busy | Asked | Got | Receipts' p50; p99, ms | Renewals' p99 | Events' p99 | Cores |
 |---|--:|--:|--:|--:|--:|--:|
 | 20 million rows, 30 s | 8,300 | 8,423 | 14; 50 | 43 | 244 | 7.2 |
 | The same ledger again | 8,300 | 8,456 | 18; 64 | 59 | 491 | 7.3 |
 | And again, as the machine's load neared 100 | 8,300 | 8,443 | 17; 474 | 451 | 4,269 | 7.2 |
 | 2 million rows, 10 s, beside the fault cases | 8,300 | 8,440 | 168; 686 | 454 | 7,785 | 6.3 |
 | The same, past what the machine had to give | 16,600 | 13,381 | 1,906; 8,281 | 7,151 | 14,385 | 9.0 |
+| Two parts, 2 million rows, 15 s, at a load of 32 | 8,300 | 8,446 | 3; 21 | 20 | 62 | 7.9 |
 
 Repeats get receipts too, which is why more are got than asked. Every answer was right. Overload no longer lowers the rate: batches grow, and a receipt gets cheaper.
 

@@ -160,11 +160,9 @@ def ledger_restore_is_noticed(control: bool) -> None:
     ledger, backend = opened(standby=False)
     backup = ledger.back_up()
     need(is_receipt(backend.insist("claim d 1")), "there is no receipt")
-    if control:
-        backup = ledger.back_up()
     # The second restore also undoes the operator's acceptance of the first.
     for _ in range(2):
-        ledger.restore(backup)
+        ledger.restore(ledger.back_up() if control else backup)
         wanted = "Conflict" if control else "Closed(Restored)"
         for asker in backend, Backend(ledger.url()):
             expect(asker.insist("claim d 2") == wanted, "a second photo is not refused")
