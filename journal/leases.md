@@ -18,6 +18,9 @@ The second of an `offline`'s two roll calls reuses the first one's roll. A renew
 
 The roll call also waits for backends that are heard over NATS and hold no lease, for its one second. So one that has lost only the ledger still gets its drivers' updates, and confirms revocations.
 
+An independent test found that such a backend still kept its shards, and could read no roll, so the same drivers got `unknown` on every retry. It now hands each miss to a backend whose heartbeat says that it has a roll.
+Giving up its shards would also have worked, but as an outage began they would all have crowded onto the last backend to notice.
+
 ## Who ends a lease
 
 The ledger's clock only points out leases that have been quiet for 2 s. A backend then watches the same count of renewals for 8 s by its own clock, and starts again whenever one of its own renewals
@@ -73,3 +76,12 @@ On real processes with PostgreSQL, from `faults/run --verbose`:
 |---|--:|--:|
 | Exact answers after a balancer and a backend vanish | Never, without a command | 10.0 s |
 | The ledger hangs for 600 s, and every backend is replaced | Not comparable | No session ended, each update and ping went through, and the newcomer refused both revoked drivers |
+
+An update's own way is unchanged, and so is its cost. These are from `bench/dispatch/run --phones 250000 --seconds 10`, on 32 cores without LTO, in turns with the earlier release:
+
+| What NATS adds at p99, in ms | Before | Now |
+|---|--:|--:|
+| Steady | 6.8, 9.7, 6.5 | 6.3, 7.0, 6.9 |
+| With one server killed | 7.4, 8.1, 6.2 | 6.6, 10.5, 19.9 |
+
+The two slow runs after the kill are not explained. The host kept the machine's cores waiting for 14 and 34 s in those runs, but for 28 s in the earlier release's second, which added 8.1 ms.

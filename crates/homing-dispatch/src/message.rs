@@ -83,6 +83,8 @@ pub struct Heartbeat {
     pub revocations: u64,
     /// It has had the whole list, so a newcomer may copy it.
     pub caught_up: bool,
+    /// The ledger answers it, so it can say `offline`.
+    pub has_roll: bool,
 }
 
 /// An update on its way to a phone.

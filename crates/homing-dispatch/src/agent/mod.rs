@@ -333,6 +333,7 @@ impl<H: Host> Agent<H> {
             leaving: self.leaving,
             revocations: self.lease.revocations.digest(),
             caught_up: self.lease.is_caught_up(),
+            has_roll: self.lease.recent_roll(now).is_some(),
         }
     }
 

@@ -33,6 +33,7 @@ struct Member {
     last_heard: Duration,
     expires: Duration,
     leaving: bool,
+    has_roll: bool,
 }
 
 struct Silent {
@@ -58,6 +59,7 @@ impl Roster {
             last_heard: now,
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
+            has_roll: heartbeat.has_roll,
         };
         self.silent.remove(&id);
         let before = self.members.insert(id, member).map(|old| old.leaving);
@@ -135,6 +137,13 @@ impl Roster {
 
     pub fn keeper(&self, driver: &str) -> BackendId {
         self.keepers[shard(driver)]
+    }
+
+    /// Another backend that can call the roll for this driver, for a keeper that has lost the ledger.
+    /// Shards do not move for that, or they would all move as an outage begins.
+    pub fn deputy(&self, driver: &str) -> Option<BackendId> {
+        let able = self.staying().filter(|id| self.members[id].has_roll);
+        able.max_by_key(|id| mix(id.0 ^ mix(shard(driver) as u64)))
     }
 
     pub fn keepers(&self) -> [BackendId; SHARDS] {

@@ -24,6 +24,12 @@ impl<H: Host> Agent<H> {
         push.others = places.filter(|&id| self.roster.contains(id)).collect();
         if let Some(newest) = push.others.pop() {
             self.forward(now, newest, Message::Deliver, push);
+        } else if self.lease.recent_roll(now).is_none()
+            && push.misses < MAX_MISSES
+            && let Some(deputy) = self.roster.deputy(&push.driver)
+        {
+            push.misses += 1;
+            self.forward(now, deputy, Message::Route, push);
         } else if let Some(mut push) = self.unless_stale(now, push) {
             push.denied = false;
             self.hold(now, push);

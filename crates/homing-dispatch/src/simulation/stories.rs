@@ -145,6 +145,10 @@ fn a_backend_that_has_lost_only_the_ledger_still_gets_updates_and_revocations() 
     world.run(20);
     assert!(world.checker.lapses.contains(&cut) && world.connect("ann", 0, cut));
     assert_eq!(world.ask("ann"), Some(Verdict::Read));
+    // It keeps some of these, and cannot read the roll.
+    for driver in drivers(30) {
+        assert_eq!(world.ask(&driver), Some(Verdict::Offline));
+    }
     while world.ask_to_revoke("ann", u64::MAX, Some(1)) != Some(Verdict::Revoked) {}
     assert!(world.named().is_empty() && world.backend(cut).agent.host.sessions.is_empty());
 }
