@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 import json
 import os
+import re
 import time
+from functools import partial
 from typing import Any
 
 import nats
 from nats.aio.client import Client
+from nats.aio.subscription import Subscription
 
 from faults.cases.revocations import is_admitted
 from rig.case import case, expect, need, say, until
-from rig.fleet import PUBLIC, Fleet, Node, drain, setting, wait_ready
+from rig.fleet import PUBLIC, Fleet, Node, addresses, drain, setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut, cut_tcp, drop
 from rig.postgres import Ledger
@@ -217,5 +220,67 @@ def restored_ledger_gets_its_revocations_back(control: bool) -> None:
         ledger.restore(ledger.back_up() if control else backup)
         count = "SELECT count(*) FROM homing.revocations"
         expect(until(lambda: ledger.sql(count) == "1", 30), "the revocation is lost")
+
+    asyncio.run(story())
+
+
+async def expect_gone(lapses: Subscription, lost: list[Node]) -> None:
+    names: set[str] = set()
+    while not names >= set(addresses(lost)):
+        try:
+            names.add(
+                json.loads((await lapses.next_msg(20)).data)["name"].split(":")[0]
+            )
+        except nats.errors.TimeoutError:
+            expect(False, "a lapse is never announced")
+
+
+@case()
+def lapse_falls_to_dead_leaders(control: bool) -> None:
+    """A backend dies, and before its lease lapses so do the two that would announce that. In the control they live."""
+
+    def id_of(backend: Node) -> str:
+        return str(re.findall(r'"backend":"(\w+)"', backend.process.log())[0])
+
+    async def story() -> None:
+        fleet, ledger, dispatcher = await start(4)
+        lapses = await dispatcher.subscribe("homing.gone.*")
+        await dispatcher.flush()
+        # With equal notes, the highest IDs lead.
+        notes = (
+            "SELECT count(*), count(DISTINCT note) FROM homing.leases WHERE note > 0"
+        )
+        need(until(lambda: ledger.sql(notes) == "4|1", 60), "the notes differ")
+        first, _, *leaders = sorted(fleet.backends, key=id_of)
+        lost = [first] if control else [first, *leaders]
+        first.kill()
+        await asyncio.sleep(4)
+        for backend in lost[1:]:
+            backend.kill()
+        await expect_gone(lapses, lost)
+
+    asyncio.run(story())
+
+
+@case()
+def lapse_dies_with_its_witnesses(control: bool) -> None:
+    """A lease lapses while NATS is away, and the only other backend is then replaced. In the control it lives."""
+
+    async def story() -> None:
+        fleet, _, dispatcher = await start(2)
+        lapses = await dispatcher.subscribe("homing.gone.*")
+        await dispatcher.flush()
+        lost, witness = fleet.backends
+        need(until(lambda: witness.metric("homing_dispatch_roll ") == 2, 30), "no roll")
+        mend = drop("ip daddr 127.0.2.2 meta l4proto tcp", "reject with tcp reset")
+        lost.kill()
+        has_lapsed = partial(witness.metric, "homing_dispatch_lapsed ")
+        need(await asyncio.to_thread(until, has_lapsed, 60), "no lease lapses")
+        if control:
+            mend()
+        else:
+            witness.kill()
+            await asyncio.to_thread(add_backend, fleet)
+        await expect_gone(lapses, [lost])
 
     asyncio.run(story())

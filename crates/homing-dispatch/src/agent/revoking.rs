@@ -98,9 +98,9 @@ impl<H: Host> Agent<H> {
         }
         for lapse in news.lapses {
             self.roster.suspect(lapse.backend);
-            if self.lease.is_leader() {
-                self.host.announce_lapse(&lapse);
-            }
+        }
+        for lapse in self.lease.take_lapses_to_announce() {
+            self.host.announce_lapse(&lapse);
         }
         self.conclude_calls(now);
         if let Some(roll) = self.lease.recent_roll(now) {

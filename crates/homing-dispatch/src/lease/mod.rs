@@ -80,6 +80,8 @@ pub struct Lease {
     roll_asked_at: Option<Duration>,
     least_applied: u64,
     is_leader: bool,
+    /// Lapses that were left to the leaders, who may have been dead themselves.
+    unannounced: Vec<Lapse>,
     watch: Watch,
     reach: ReachHistory,
     /// When the latest renewal began, and when the latest did that has ended.
@@ -110,6 +112,7 @@ impl Lease {
             roll_asked_at: None,
             least_applied: 0,
             is_leader: true,
+            unannounced: Vec::new(),
             watch: Watch::default(),
             reach: ReachHistory::default(),
             began_at: None,
@@ -233,9 +236,12 @@ impl Lease {
         self.least_applied
     }
 
-    /// Whether this is one of the few backends that announce a lapse.
-    pub fn is_leader(&self) -> bool {
-        self.is_leader
+    /// The lapses to announce now. Only leaders do, so a new one gives all that it has seen.
+    pub fn take_lapses_to_announce(&mut self) -> Vec<Lapse> {
+        match self.is_leader {
+            true => std::mem::take(&mut self.unannounced),
+            false => Vec::new(),
+        }
     }
 
     /// Takes how many backends NATS joins this one to, itself included. It is 0 with no connection.
@@ -271,7 +277,9 @@ impl Lease {
             name: it.name,
             lease: it.joined,
         });
-        let lapses = lapses.collect();
+        let lapses = Vec::from_iter(lapses);
+        self.unannounced.extend_from_slice(&lapses);
+        self.unannounced.retain(|it| has_lapsed(it.backend.0));
         // Those that NATS joins to the others come first.
         let own = roll
             .members
