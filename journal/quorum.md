@@ -40,6 +40,7 @@ The aim was 6,000 lines. The forwarder, the guard against floods, the search for
 - That stopped balancers could answer challenges like any other. Two of them then answered each other without end, and a seed hung.
 - That a balancer had been listening for a worker that it first met in an ID. It had not, so a closed port was proof before the next heartbeat could come. When every balancer restarted beside a rejecting firewall, 118 seeds of 300 ended a living session, and now none does.
 - That the operator's check of the secret was enough. A balancer that was down for it could return with the old file just before the switch, and drop valid IDs, in about one plain seed of 10,000. It now stays unfit while a fit balancer holds a new secret that it lacks.
+- That a balancer should be degraded as soon as it lacks a quorum. When one of two was killed, the other's grade fell within 64 ms, and the router sent everything to the dead one until it noticed. Pings in `pelican-small` took 916 ms at p99, against 427. The grade now waits until the closed balancer has been unheard for 2 s. A router that takes longer than that to drop a dead balancer still meets this.
 - That a doubt would not disturb the checkers. The checker of P9 took one for a path's answer, and blamed five phones in 30,000 dense seeds for running out of IDs.
 
 ## Four seeds
@@ -59,4 +60,14 @@ So two are mended, and two show a limit that the promise had left out. Without a
 
 `bench/scale/heartbeats.py` has one real balancer hear 2,000 idle backends of 8 workers, among 80 balancers.
 
-It takes 0.30 of a core, against a goal of 0.20.
+These are from a release build without LTO, on a shared machine.
+
+| Change | Control thread | Packet thread | Cores in all |
+|---|--:|--:|--:|
+| As first written | 0.27 | 0.05 or more | 0.31 or more |
+| Only late workers are judged, totals are counted at a beat or a change, and each worker is looked up once | 0.23 | 0.07 | 0.30 |
+| A dense table in place of a B-tree, and forgetting at each beat | 0.17 | 0.08 | 0.25 |
+
+The goal of 0.20 is missed. Before the last change, a quarter of the time went on scans of every worker, and nearly a third on system calls.
+Some samples on a machine with a load over 100 showed the packet thread at up to 0.37, which was not traced.
+The balancer is right at once after a pause of 1 or 5 s, and `homing status` takes under 0.2 s.

@@ -105,7 +105,7 @@ def outvoted(record: Record, loss: Event) -> bool:
 def lost_machine(record: Record, verdict: Verdict) -> None:
     """P2: a silent machine's sessions end within 15 s of sending, or 25 s with a stock client"""
     for session, fault, ended in bereaved(record, verdict, "vanish"):
-        if outvoted(record, fault):
+        if outvoted(record, fault) and not record.phones[session.phone].own:
             verdict.outside["no quorum was left"] += 1
             back = record.next_status(fault.node, fault.t, ready=True)
             if packet := next(answerable(record, session, back), None):

@@ -67,6 +67,16 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     } else {
         status.table()
     })?;
+    if let Role::Balancer {
+        balancers, quorum, ..
+    } = link.balancer.report.role
+        && quorum.is_none_or(|it| it.get() <= balancers / 2)
+    {
+        eprintln!(
+            "homing: {} hears {balancers} balancers; set its `fleet.quorum` to over half of those that may run at once",
+            status.seen_by
+        );
+    }
     let missing = status.nodes.iter().filter(|node| node.state == MISSING);
     let missing: Vec<_> = missing.map(|node| node.address.to_string()).collect();
     ensure!(

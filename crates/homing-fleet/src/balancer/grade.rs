@@ -12,7 +12,16 @@ use crate::{Event, State};
 impl Balancer {
     /// Call when `fleet.quorum` may have changed.
     pub fn set_quorum(&mut self, quorum: Option<NonZeroU16>) {
-        self.config.quorum = quorum;
+        if std::mem::replace(&mut self.config.quorum, quorum) != quorum {
+            self.warn_of_low_quorum();
+        }
+    }
+
+    fn warn_of_low_quorum(&mut self) {
+        let heard = self.balancers_heard();
+        if self.config.quorum.is_some_and(|it| heard / 2 >= it.get()) {
+            self.node.emit(Event::QuorumTooLow(heard));
+        }
     }
 
     /// Says whether the machine lacks a route that the operator has said phones need.
@@ -29,6 +38,17 @@ impl Balancer {
         self.config
             .quorum
             .is_some_and(|it| self.balancers_heard() >= it.get())
+    }
+
+    /// Counts those too that have just stopped or died. The router may still take one of those for ready,
+    /// and would send it everything if this balancer's grade fell first.
+    fn had_quorum(&self, now: Time) -> bool {
+        let peers = self.peers.iter().map(|(_, it)| it);
+        let recent = peers.filter(|it| it.contact.is_heard(now));
+        let count = recent.count() + 1;
+        self.config
+            .quorum
+            .is_some_and(|it| count >= it.get().into())
     }
 
     /// Packets have just gone to some worker and back.
@@ -49,10 +69,7 @@ impl Balancer {
     pub(super) fn count_peers(&mut self, now: Time) {
         if (self.peers).tick(now, self.woke, &self.config.seeds, |it| self.node.emit(it)) {
             self.reopen_ballots(now);
-            let heard = self.balancers_heard();
-            if self.config.quorum.is_some_and(|it| heard / 2 >= it.get()) {
-                self.node.emit(Event::QuorumTooLow(heard));
-            }
+            self.warn_of_low_quorum();
         }
         let hears_a_node = !self.peers.heard.is_empty()
             || self.reached_a_backend.is_some_and(|at| now - at < UNHEARD);
@@ -80,7 +97,7 @@ impl Balancer {
             || !self.state.is_fit() && self.lacks_secret()
         {
             State::Unfit
-        } else if self.has_quorum() {
+        } else if self.has_quorum() || self.state == State::Ready && self.had_quorum(now) {
             State::Ready
         } else {
             State::Degraded

@@ -230,3 +230,13 @@ fn a_stranger_that_gets_no_verdict_is_not_asked_about_for_ever() {
     assert!(rig.deaths().is_empty());
     assert!(rig.tape.unwrap().iter().all(|it| it.to != worker(0)));
 }
+
+#[test]
+fn a_survivors_grade_does_not_fall_before_the_router_can_have_dropped_the_dead() {
+    let mut rig = Rig::new(2, 2);
+    rig.balancers[0].life = Life::Killed;
+    rig.run(ms(1500));
+    assert_eq!(rig.balancers[1].core.state(), State::Ready);
+    rig.run(secs(1));
+    assert_eq!(rig.balancers[1].core.state(), State::Degraded);
+}
