@@ -48,6 +48,8 @@ Each row was added to those above it. Between the first three, the checker also 
   paused for 262 ms, behind new bytes that could not be read. The estimate may also hold an outage.
 - **That the receiver could always say what it had.** It forgot its older ranges after 1.2 s, and a probe had room for three. After a few dead paths,
   each of which leaves a gap in the numbers, the sender again repeated what had arrived.
+- **That only a switch gives up packets that have arrived.** One photo in the slice paused for 581 ms. Its flight had been overtaken just before the move, and was
+  taken for lost. So a late acknowledgement now counts for every lost packet.
 
 Sending everything again and only letting late acknowledgements cancel it was not built. It is simpler, but wastes a first window in every move, which
 takes 200 ms at 500 kbit/s for a phone and twice that for a backend.

@@ -378,7 +378,7 @@ impl Connection {
             if probe.with_copies {
                 let frames = session.streams.write_copies(out);
                 let log = &mut session.data.sent;
-                log.strays.on_copy(now, log.next_number, frames);
+                log.strays.on_doubled(now, log.next_number, frames);
             }
             Contents::default()
         });

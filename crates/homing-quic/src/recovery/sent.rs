@@ -141,6 +141,7 @@ impl SentLog {
                 || (packet.number < horizon && packet.time.after(delay) <= now)
         }) {
             let (number, sent) = (packet.number, packet.time);
+            self.strays.on_doubled(now, number, packet.frames.clone());
             self.suspects.push(number, sent, on_lost(packet));
         }
         let overtaken = self

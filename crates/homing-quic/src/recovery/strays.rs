@@ -1,5 +1,6 @@
 //! Packets outside the active path's flight, whose acknowledgement still shows that stream bytes
-//! have arrived: those that a switch left on the old path, and copies that took another.
+//! have arrived: those that a switch left on the old path, copies that took another, and those that
+//! were taken for lost.
 //!
 //! Much of what a switch leaves behind has arrived, or soon will. To send it all again would keep the
 //! new path from carrying anything new. See `journal/what-a-move-leaves-in-flight.md`.
@@ -51,8 +52,8 @@ impl Strays {
         lost
     }
 
-    /// Packet `number` repeats these frames by a path other than the active one.
-    pub fn on_copy(&mut self, now: Time, number: u64, frames: SentFrames) {
+    /// Packet `number` is a copy that takes another path, or has been taken for lost.
+    pub fn on_doubled(&mut self, now: Time, number: u64, frames: SentFrames) {
         self.0.get_or_insert_default().double(now, number, frames);
         self.tidy();
     }

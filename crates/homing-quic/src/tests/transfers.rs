@@ -188,3 +188,19 @@ fn a_few_lost_messages_do_not_slow_the_next_download() {
         }
     }
 }
+
+#[test]
+fn what_a_racer_has_made_seem_lost_is_not_sent_again_after_a_move() {
+    let mut transfer = Transfer::new(connect(1, 100, 20_000), true);
+    transfer.run(4000);
+    // One copy overtakes half of the flight, and its acknowledgement is the last by this path.
+    let world = &mut transfer.world;
+    let address = world.address(0);
+    (world.network).inject(world.now, true, address, &world.phone.last_sent);
+    transfer.run(52);
+    assert!(transfer.world.phone.session.stats().packets_lost > 40);
+    transfer.world.hard_move(60);
+    transfer.world.link().kbit = Some(1000);
+    let (_, pause) = transfer.run(3000);
+    assert!(pause <= 260, "{pause} ms");
+}
