@@ -125,7 +125,11 @@ def stream(r: Record) -> None:
         copies = kept[name]
         if not copies and told.get(name):
             r.uncovered[LOST_BY_NATS] += 1
-        elif len(copies) > 1 and len({it["id"] for it in copies} - {None}) == 1:
+        elif (
+            len(copies) > 1
+            and len({it["id"] for it in copies} - {None}) == 1
+            and r.during(t - ELECTION, r.over, node="nats")
+        ):
             r.uncovered["were kept twice under one Nats-Msg-Id"] += 1
         else:
             rule = "J1 the stream keeps each confirmed ping once"
