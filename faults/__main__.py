@@ -35,7 +35,7 @@ def judge(verdict: str | None, reason: str | None) -> tuple[bool, str]:
     if reason is None:
         return not verdict, verdict or "it passes"
     if not verdict:
-        return False, "it passes, so take it off faults/known.toml and the README"
+        return False, "it passes, so take it off faults/known.toml and the known issues"
     if reason not in verdict:
         return False, f"{verdict}, where the list expects: {reason}"
     return True, f"known: {verdict}"

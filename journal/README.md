@@ -14,6 +14,9 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [congestion-control](congestion-control.md) | Sending photos at the link's rate without delaying pings |
 | [congestion-politeness](congestion-politeness.md) | Telling our own queue from jitter and from others' |
 | [congestion-pacing](congestion-pacing.md) | Pacing at a measured rate, for shorter queues and fewer bytes |
+| [copies-by-the-standby](copies-by-the-standby.md) | Copies by the standby path |
+| [narrow-and-changing-links](narrow-and-changing-links.md) | Links that grow longer, reorder, or are narrow |
+| [what-a-move-leaves-in-flight](what-a-move-leaves-in-flight.md) | What a move leaves in flight |
 
 ## The fleet
 
@@ -36,6 +39,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [direct-return](direct-return.md) | What it is worth to reply straight to the phone |
 | [routers](routers.md) | A router that drops a failed balancer |
 | [operating](operating.md) | The settings, commands and signals |
+| [doubts](doubts.md) | What a phone does with a balancer's doubt |
+| [quorum](quorum.md) | A stated quorum in place of a census |
 
 ## Overload
 
@@ -64,9 +69,17 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-driver-for-each-courier](one-driver-for-each-courier.md) | Whose photos a phone's folder holds |
 | [dispatch](dispatch.md) | Finding a driver over NATS |
 | [nats-client](nats-client.md) | Why backends have a NATS client of their own |
-| [streams](streams.md) | Sending a JetStream stream what it missed |
 | [order-of-revocations](order-of-revocations.md) | Keeping the last confirmed revocation in force |
 | [updates-without-a-sequence](updates-without-a-sequence.md) | Numbering updates with no clock |
+| [a-ping-stays-on-its-phone](a-ping-stays-on-its-phone.md) | A ping stays on its phone until its next owner has it |
+| [discovered-streams](discovered-streams.md) | The design that discovered JetStream's streams |
+| [events](events.md) | Events stay with their source until a named stream acknowledges them |
+| [following-the-system](following-the-system.md) | A client follows the system's choice of network |
+| [hung-backends](hung-backends.md) | A hung backend's share of requests |
+| [leases](leases.md) | Leases, and what `offline` and `revoked` rest on |
+| [only-the-app-says-read](only-the-app-says-read.md) | Only the app says that it has something |
+| [order-of-photos](order-of-photos.md) | One phone's photos get their receipts in order |
+| [revoking-tunnels](revoking-tunnels.md) | A revocation closes the driver's tunnels |
 
 ## The photo store
 
@@ -77,6 +90,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-photo-without-create-if-absent](one-photo-without-create-if-absent.md) | One photo for each delivery, on Garage |
 | [ballots-for-claims](ballots-for-claims.md) | Finishing the choice for writers that died |
 | [writing-to-a-folder](writing-to-a-folder.md) | Why our own code writes to folders |
+| [ledger-at-scale](ledger-at-scale.md) | The ledger at 8,300 receipts a second, and at five times that |
+| [ledger-rules](ledger-rules.md) | Writing the ledger's rules once |
+| [receipts-by-ledger](receipts-by-ledger.md) | A receipt is one write and one commit |
+| [writes-in-flight](writes-in-flight.md) | How many photos a backend writes at once |
 
 ## Speed
 
@@ -101,6 +118,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [what-the-checks-excuse](what-the-checks-excuse.md) | Each allowance of the checkers, and why it stands |
 | [limits-and-promises](limits-and-promises.md) | Each stated limit, judged against the promises |
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
+| [one-rig](one-rig.md) | One rig for real processes |
+| [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
 
 ## Past runs
 

@@ -1,37 +1,30 @@
 # Bugs
 
 Each file says who found a bug, how it showed, what caused it, how it was fixed and which test shows it.
-The README's [known issues](../../README.md#known-issues) describe for users what is still open.
+The [known issues](../../docs/known-issues.md) describe for users what is still open.
 
 ## Open
 
 - [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
-- [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
-- [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
-- [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
-- [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
-- [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
-- [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
+- [A paused backend holds up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
+- [A few uploads stall for about 5 s after a worker has been busy](upload-stalls-after-a-busy-moment.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
 
-- [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
-- [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
-- [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
-- [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
@@ -41,46 +34,39 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
-- [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
-- [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
-- [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
-- [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
-- [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
-- [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
+- [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 
 ## Proven impossible to fix
 
-- [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
-- [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
-- [While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift](old-backend-restamps-a-revocation.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
-- [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
-- [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
 
 ## Fixed
 
+- [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [`create` on a copy excused receipts that the fleet's store gave for two minutes afterwards](acceptance-excuses-later-receipts.md)
 - [After `create` on a backup, its copy gave receipts while half copied](accepted-backup-serves-half-copied.md)
 - [The client acknowledged a stream on a session that the application never got](acknowledged-on-a-session-never-given.md)
+- [A receipt could be false if the store's address alternated between stores](address-alternates-between-stores.md)
 - [With one listed balancer switched off, a pause of the only backend made every balancer unready](all-balancers-stand-aside-for-a-heard-backend.md)
 - [One lost request of an anchor's renewal held every receipt of its backend for 30 s](anchor-renewal-holds-every-receipt.md)
 - [Announced NATS servers delayed a redial, or were not used](announced-servers-delay-a-redial.md)
 - [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [A backend that started while the photos' stream was away repeated every ping](away-photo-stream-repeats-every-ping.md)
+- [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
@@ -129,13 +115,16 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
+- [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
+- [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
-- [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
+- [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
+- [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
@@ -163,6 +152,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
 - [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
+- [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
 - [A front's error page gave false receipts and false conflicts, and then stopped the fleet's photos](error-page-gives-false-receipts.md)
 - [A short cut, stall or planned restart of NATS lost confirmed pings and photo events, uncounted](events-lost-in-a-nats-cut.md)
 - [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
@@ -194,8 +184,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Half-open handshakes held 250 MiB on a worker that allows them 4](half-open-handshakes-escape-the-budget.md)
 - [Sixty anonymous HTTP/3 sessions held 390 MiB on a budget of 32](headers-escape-memory-budget.md)
 - [A backend that did not know the revocations confirmed pings, and a drain then dropped them](held-pings-die-in-a-drain.md)
+- [A lift without `Homing-Sequence` undoes a later revocation if it is held up on its way](held-up-lift-undoes-a-revocation.md)
 - [The histogram of handovers had no `+Inf` bucket](histogram-lacks-inf.md)
 - [An update without a sequence that waited in a hung backend was shown after a newer one](hung-backend-shows-old-update-last.md)
+- [A backend that hangs swallows its share of requests, and retries can fill NATS](hung-backend-swallows-requests.md)
 - [A backend that had been held dead obeyed the requests that it had swallowed](hung-backend-undoes-revocation.md)
 - [Idle event streams were closed while memory was free](idle-event-streams-evicted.md)
 - [A worker closed idle HTTP/3 sessions past about 11,000](idle-h3-sessions-are-evicted.md)
@@ -267,6 +259,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [Behind a newer balancer, a backend of the build before gave no receipt](new-field-voids-a-heartbeats-tail.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
 - [A stream missed events when NATS's new leader listed no streams](new-leader-lists-no-stream.md)
+- [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [On Garage, each new photo fetched a list of up to 1,000 of its driver's keys](new-photo-lists-a-thousand-keys.md)
 - [A restarted balancer found a majority by an old count of the fleet, and ended living sessions](newcomer-counts-new-backends.md)
 - [While the store was down, a new backend on an old copy gave receipts](newcomer-on-copy-while-others-ail.md)
@@ -277,6 +270,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [On Garage, one odd key among a driver's photos stopped that driver's new photos](odd-key-stops-a-drivers-photos.md)
 - [A response with over 100 headers gave 502 and ran its request twice](odd-responses.md)
 - [A driver who was moving could be called `offline`](offline-during-a-move.md)
+- [While a backend of release 0.2 runs, a revocation can be `superseded` by an earlier lift](old-backend-restamps-a-revocation.md)
 - [During an upgrade, a balancer that heard all but one node had no majority](old-backends-count-twice.md)
 - [While backends of release 0.2 remain, three of five that lose NATS may keep their phones](old-backends-keep-phones-without-nats.md)
 - [Sequences that a backend of release 0.2 had picked turned off renumbering](old-backends-picks-count-as-own.md)
@@ -289,6 +283,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
+- [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
 - [One empty answer about pings or photos made a new backend forget them](one-empty-answer-spares-a-kept-kind.md)
 - [A gateway's only session was closed for memory](one-gateway-session-is-evicted.md)
@@ -307,6 +302,8 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
+- [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
+- [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
 - [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)
 - [Behind a narrow policer, a sender never slows to the link's rate](policed-upload-wastes-most-bytes.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
@@ -319,6 +316,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
 - [A maintenance page in front of the bucket gave false conflicts and false receipts](redirect-gives-false-conflict.md)
+- [A photo that a restored ledger had refused got the receipt in `recover`](refused-photo-wins-a-recovery.md)
 - [A refused reload still chose the backend's store](refused-reload-pins-its-store.md)
 - [A service's 413 became a reset or a 502](refused-upload-loses-response.md)
 - [A balancer that reaches the backends only by a relay stays ready, and loses every new session](relay-drops-handshakes.md)
@@ -337,6 +335,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
 - [Balancers that were replaced while another was lost counted as silent](replaced-balancers-count-as-silent.md)
 - [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
+- [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
 - [A photo that was sent again during its first write was uploaded up to 20 times](resent-photo-duels-with-itself.md)
 - [A drain during a NATS outage lost other drivers' confirmed pings](resent-pings-push-out-others.md)
 - [A forwarded connection was never reset while its service was not reading](reset-never-reaches-service.md)
@@ -347,9 +346,11 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
 - [Balancers stood aside for a restarted one that lacked the same route](restarted-balancer-takes-all-traffic.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
+- [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
 - [After a restore, a revocation silently ended at the next full restart](restore-forgets-revocations-later.md)
 - [An idle backend logged too early an end for the interval that a restore lost](restore-gives-wrong-times.md)
 - [The manual's restore accepted the copy before it imported the damaged store](restore-imports-too-late.md)
+- [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
 - [A restore into a new folder gave receipts before its photos came, if it got the old inode number](restored-folder-accepts-itself.md)
 - [A ticket kept a client certificate alive after its issuer had expired](resumption-ignores-issuers.md)
 - [After a store outage, a retaken photo was stored in place of the first](retake-overtakes-first-photo.md)
@@ -357,8 +358,10 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [`retire-secret` succeeded while a backend that its balancer did not hear still needed the old secret](retire-misses-a-backend.md)
 - [A node that held only a retired secret refused the current one on SIGHUP](retired-node-refuses-the-current-secret.md)
 - [Each retry at a nearly full bucket left a copy of the photo](retries-fill-a-bucket-with-claims.md)
+- [A retry with a picked sequence turned off renumbering for 16 s](retry-turns-off-renumbering.md)
 - [A backend that returned from a cut served a driver who had been revoked meanwhile](returning-backend-admits-revoked.md)
 - [A backend that returned with its disk stood in for one beyond a cut, and half of the fleet gave verdicts](returning-backend-stands-in.md)
+- [A backend that was down during a restore stopped the fleet when it returned](returning-backend-stops-a-restored-fleet.md)
 - [A balancer that returns from a cut can be ready before it learns that it lacks the secret](returning-balancer-is-ready-too-soon.md)
 - [Backends that return beside the smaller side of a cut lose their sessions](returning-nodes-are-outvoted.md)
 - [Phones that return together from an outage are closed for memory, and their photos restart](returning-phones-are-evicted.md)
@@ -390,6 +393,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
 - [A slow standby path takes over just before a slower new path answers](slow-standby-overtakes-a-slow-path.md)
 - [A store that answered every request slowly was called stalled, and its first receipt came late](slow-store-delays-the-proof.md)
+- [A slow store was given a quarter of the photos that it could take](slow-store-takes-few-photos.md)
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
@@ -421,6 +425,7 @@ The README's [known issues](../../README.md#known-issues) describe for users wha
 - [After every balancer had drained, one at a new address ended living sessions beyond a cut](successor-misses-a-drained-balancer.md)
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
+- [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
 - [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [With TLS, backends did not learn the servers that NATS 2.9 announces](tls-hides-announced-servers.md)

@@ -4,7 +4,7 @@ Status: fixed
 
 **Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What follows describes the design before it.
 
-The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against [the rules of readiness](../../docs/fleet.md#readiness).
+The independent test of [the last change to lost routes](unused-ipv6-route-isolates-a-balancer.md) found it, against [the rules of readiness](../../docs/fleet.md#heartbeats-and-states).
 Two balancers on `[::]` in a private network had `rp_filter` on, and a default route only for packets from their management addresses. A network that the first had served was retired on both.
 The first was `isolated` for five minutes, though it reached every remaining phone. It is a regression from that change.
 
