@@ -50,6 +50,8 @@ Each row was added to those above it. Between the first three, the checker also 
   each of which leaves a gap in the numbers, the sender again repeated what had arrived.
 - **That only a switch gives up packets that have arrived.** One photo in the slice paused for 581 ms. Its flight had been overtaken just before the move, and was
   taken for lost. So a late acknowledgement now counts for every lost packet.
+- **That a photo which never resumed after a move was this rule's doing** (dense seed 3600047478). Its session had heard that the fleet was full, and each challenge
+  after a rebinding then renewed "busy", which held the upload for good. A challenge now renews only "full".
 
 Sending everything again and only letting late acknowledgements cancel it was not built. It is simpler, but wastes a first window in every move, which
 takes 200 ms at 500 kbit/s for a phone and twice that for a backend.

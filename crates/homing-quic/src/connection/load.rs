@@ -73,6 +73,11 @@ impl LoadNews {
         }
     }
 
+    /// That is no news of being busy, so what was last heard still lapses in its own time.
+    pub fn on_not_full(&mut self) {
+        self.load = self.load.min(Load::Busy);
+    }
+
     /// What is left of the intervals that recent sending has taken.
     fn debt(&self, now: Time) -> Duration {
         let debt = Duration::from_millis(self.paid_until_ms.wrapping_sub(millis(now)).into());

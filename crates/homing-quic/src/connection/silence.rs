@@ -117,11 +117,10 @@ impl Connection {
 
     pub(super) fn read_load_in_challenge(&mut self, now: Time, data: u64) {
         if self.load.is_understood && !self.paths.is_server() {
-            let load = match data & FLEET_IS_FULL {
-                0 => self.fleet_load(now).min(Load::Busy),
-                _ => Load::Full,
-            };
-            self.load.set(now, load);
+            match data & FLEET_IS_FULL {
+                0 => self.load.on_not_full(),
+                _ => self.load.set(now, Load::Full),
+            }
         }
     }
 
