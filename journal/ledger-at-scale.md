@@ -44,6 +44,17 @@ backend's transaction holds two drivers. The worker no longer sorts claims to av
 
 Repeats get receipts too, which is why more are got than asked. Every answer was right. Overload no longer lowers the rate: batches grow, and a receipt gets cheaper.
 
+| Chosen design, quiet | Asked | Got | Receipts' p50; p99, ms | Renewals' p99 | Events' p99 | Cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 20 million rows, 25 s, just after the fill | 8,300 | 8,473 | 1,275; 8,194 | 8,749 | 19,154 | 7.8 |
+| The same ledger again | 8,300 | 8,452 | 7; 321 | 318 | 2,514 | 9.8 |
+| And again | 8,300 | 8,474 | 10; 527 | 529 | 5,594 | 9.3 |
+| Two parts, 4 million rows, 20 s | 16,600 | 16,940 | 30; 523 | 602 | 4,691 | 18.5 |
+
+The load that gave the first design 3,600 a second is now carried whole. **But the goal of a p99 under 250 ms is missed in every quiet run,** and met in two of the three busy ones.
+Renewals wait as long as receipts, and they share no lock with them, so the stalls are probably in the log's flush. Both servers write to one disk, and each run forces a checkpoint. That is a guess:
+the next steps are to sample the wait events, and to give each server a disk of its own. The relay also falls seconds behind, since it takes three commits for each 2,000 events.
+
 ## What is left is CPU for each statement
 
 A receipt costs the primary about 0.85 ms, where the trial's single statement cost 0.42. The profile is flat, with no function above 3.1%, and its top is
@@ -62,5 +73,5 @@ Each part then has 2,000 connections. The trial ran 4,150 a second over 2,000 co
 
 The first part also renews 2,000 leases a second, and that work grows with the square of the fleet. Each renewal scans the leases twice, and each join or goodbye sends every backend the whole roll.
 We tried 2,000 backends that all joined within one second, on the busy machine. The joins queued for the roll's lock until they timed out, and the retries used up `max_connections`. A join now commits before it reads
-the roll. The next try, at 2,000 photos a second, gave only right answers but took 16 s for each, with the machine's load near 190. The one after it failed as before. So 2,000 backends are unproven. The next steps are to send only the roll's changes,
+the roll. The next try, at 2,000 photos a second, gave only right answers but took 16 s for each, with the machine's load near 190. The one after it failed as before, and a quiet run at 5,200 a second gave no result in the 46 s that it had. So 2,000 backends are unproven. The next steps are to send only the roll's changes,
 and to keep the least applied revision in a row instead of scanning for it.
