@@ -56,5 +56,5 @@ a new port every 110 ms, and a cellular round trip with its jitter and the backe
 second first flight of 1,200 bytes and drew a Retry, for nothing.
 
 The second port now waits 200 ms, and the next three follow 80 ms apart, so the fifth is as early as before. With 6,000 cellular
-phones, failed handshakes went from 579 to 0 with real processes, and from 305 to 78 on the virtual clock. The cost is 90 ms for a
+phones, failed handshakes went from 579 to 0 with real processes, and from 305 to 78 on the virtual clock. Three real runs of the slice then had 90, 118 and 124, beside 22,924 to 31,212 for c18dcb62. The cost is 90 ms for a
 cold start whose first port leads to a dead balancer.

@@ -38,8 +38,9 @@ def burst_of_downloads_closes_sessions(control: bool) -> None:
         return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
 
     # How long 4 GB take depends on the machine, but they never stand still or are sent twice over.
+    # Each byte crosses loopback once from the service, and twice for each time that the backend sends it.
     before, deadline = carried(), time.monotonic() + 300
-    most = before + 2 * len(clients) * 200_000_000
+    most = before + (1 + 2 * 2) * len(clients) * 200_000_000
     while not until(lambda: evicted() > 0 or have_ended(), 20):
         need(carried() > before + 10_000_000, "the downloads hang")
         before = carried()

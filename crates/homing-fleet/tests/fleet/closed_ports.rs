@@ -173,6 +173,17 @@ fn a_packet_that_was_held_for_a_false_report_reaches_its_worker() {
 
 #[test]
 fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
+    judge_by_a_late_witness(650);
+}
+
+/// A known issue: a late witness costs one more probe.
+#[test]
+#[should_panic(expected = "not within 350ms: the verdict")]
+fn a_late_witness_does_not_delay_the_verdict() {
+    judge_by_a_late_witness(350);
+}
+
+fn judge_by_a_late_witness(limit_ms: u64) {
     let mut rig = Rig::new(2, 2);
     rig.cut_off([worker(1)]);
     rig.run(secs(2));
@@ -184,7 +195,7 @@ fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
     rig.heal();
     rig.workers[0].life = Life::Killed;
     rig.balancers[2].core.port_closed(rig.now, worker(0));
-    rig.until(ms(650), "the verdict", |rig| {
+    rig.until(ms(limit_ms), "the verdict", |rig| {
         rig.deaths().contains(&worker(0))
     });
 }

@@ -35,6 +35,7 @@ fn endure(id_pool: u32) -> u32 {
             world.network.totals,
         ) = Default::default();
         (world.server.events, world.phone.events) = Default::default();
+        (world.server.challenges, world.server.answered) = Default::default();
     };
     roam(&mut world, 1000);
     let growth = allocation_counter::measure(|| roam(&mut world, MOVES - 1000)).bytes_current;

@@ -17,8 +17,8 @@ pub struct Server {
     pub sent: Vec<(Time, SocketAddr, usize, Vec<u8>)>,
     pub validated: HashSet<SocketAddr>,
     /// Where each challenge was sent, and when each address's challenges were last answered.
-    challenges: HashMap<u64, SocketAddr>,
-    answered: HashMap<SocketAddr, Time>,
+    pub challenges: HashMap<u64, SocketAddr>,
+    pub answered: HashMap<SocketAddr, Time>,
     /// The way that datagrams come by, and the only one by which replies arrive.
     pub way: u32,
     streams: BTreeSet<StreamId>,
