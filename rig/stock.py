@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterable
+from typing import Any
 
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
@@ -77,6 +78,18 @@ class Stock(threading.Thread):
                 quic.handle_timer(now)
             while event := quic.next_event():
                 self.handle(event, now)
+
+    def note_losses(self, lost: list[object]) -> None:
+        """From now on, adds to this list each packet that the acknowledgements show to be lost."""
+        recovery: Any = self.quic._loss
+        declare = recovery._on_packets_lost
+
+        def note(*, packets: Iterable[object], **rest: Any) -> None:
+            listed = list(packets)
+            lost.extend(listed)
+            declare(packets=listed, **rest)
+
+        recovery._on_packets_lost = note
 
     def receive(self, data: bytes) -> None:
         # aioquic does not act on stateless resets, so they are recognised here (RFC 9000, 10.3.1).

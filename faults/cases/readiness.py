@@ -678,6 +678,10 @@ def cut_link_loses_packets(control: bool) -> None:
     for phone in phones:
         phone.gap = 0.01
     wait_served(phones)
+    # How long the loss lasts depends on when the next heartbeat is due, so the packets are counted too.
+    lost: list[object] = []
+    for phone in phones:
+        phone.note_losses(lost)
     if not control:
         cut([fleet.balancers[0].ip], [fleet.backends[0].ip])
     time.sleep(0.05)
@@ -686,8 +690,8 @@ def cut_link_loses_packets(control: bool) -> None:
     took = time.monotonic() - began
     need_served(phones)
     expect(
-        took < 0.2,
-        f"a ready balancer loses a living backend's packets for {took:.1f} s",
+        took < 0.2 and not lost,
+        f"a ready balancer loses a living backend's packets: {len(lost)}, for {took:.1f} s",
     )
 
 
