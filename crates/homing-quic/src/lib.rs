@@ -42,7 +42,7 @@ pub use event::*;
 pub use id::*;
 #[cfg(feature = "server")]
 pub use listener::*;
-pub use paths::{Path, path_of};
+pub use paths::{Kind, Path, path_of};
 pub use streams::{Dir, Inflow, Owed, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};

@@ -73,6 +73,14 @@ impl Connection {
         }
     }
 
+    /// Client: whether bulk data may leave by this port.
+    pub(crate) fn set_writable(&mut self, local: u32, is_writable: bool) {
+        if let Some(paths) = self.paths.client() {
+            paths.full_ports.retain(|&port| port != local);
+            paths.full_ports.extend((!is_writable).then_some(local));
+        }
+    }
+
     /// Client: whether this port's socket is still needed.
     pub fn uses_path(&self, local: u32) -> bool {
         let paths = self.paths.as_client();

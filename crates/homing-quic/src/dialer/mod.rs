@@ -4,6 +4,7 @@ mod backoff;
 mod false_alarms;
 mod race;
 mod scouts;
+mod tcp;
 #[cfg(all(test, feature = "server"))]
 mod tests;
 mod vigil;
@@ -71,6 +72,7 @@ pub struct Dialer {
     failure: Option<Box<CloseReason>>,
     /// The rates that earlier sessions have found.
     networks: Networks,
+    tcp: tcp::Ports,
 }
 
 /// A session or a handshake that the dialer holds.
@@ -112,6 +114,7 @@ impl Dialer {
             next_number: 0,
             failure: None,
             networks: Networks::default(),
+            tcp: tcp::Ports::default(),
         }
     }
 
@@ -232,7 +235,7 @@ impl Dialer {
         let uses = |slot: &Dialled| slot.connection.uses_path(local);
         let last = self.last_port.filter(|(_, port)| *port == local);
         let name = last.map_or(local, |(path, _)| path.name);
-        self.choice.find(name).is_some() || self.slots.iter().any(uses)
+        self.choice.find(name).is_some() || self.is_opening(local) || self.slots.iter().any(uses)
     }
 
     /// Whether this handshake may still become a session.

@@ -386,6 +386,7 @@ impl Dialer {
     fn fail(&mut self, now: Time, reason: CloseReason) {
         let timed_out = reason == CloseReason::HandshakeTimeout;
         self.judge_winner(timed_out);
+        self.want_tcp();
         self.end_race(now, None);
         let mut pause = self.backoff.pause_after_failure(timed_out);
         // A race that a wrong server cut short has not tried the other paths.

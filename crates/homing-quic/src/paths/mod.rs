@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::challenge::{FLEET_IS_FULL, SessionKey};
 pub(crate) use self::client::{Choice, ClientPaths, Questions};
-pub use self::client::{Path, path_of};
+pub use self::client::{Kind, Path, path_of};
 pub(crate) use self::gate::{Cargo, Gate, Repeat};
 pub(crate) use self::repeats::Schedule;
 #[cfg(feature = "server")]
@@ -275,6 +275,21 @@ impl Paths {
     /// `None` while a client has no path to send on.
     pub fn active(&self) -> Option<Outlet> {
         either!(self, paths => paths.active())
+    }
+
+    /// Whether the active path is a TCP connection, which mends its own losses.
+    #[allow(dead_code)]
+    pub fn is_reliable(&self) -> bool {
+        let port = self.as_client().and_then(ClientPaths::active_port);
+        port.is_some_and(|(_, local)| Kind::of(local) == Kind::Tcp)
+    }
+
+    /// False while bulk data would only wait in the active port's buffer, ahead of messages.
+    #[allow(dead_code)]
+    pub fn is_writable(&self) -> bool {
+        self.as_client().is_none_or(|paths| {
+            (paths.active_port()).is_none_or(|(_, local)| !paths.full_ports.contains(&local))
+        })
     }
 
     /// False while the peer has not been heard on the active path.

@@ -118,6 +118,7 @@ impl App {
             name: self.names[network],
             network: network as u32,
             has_ports: true,
+            has_tcp: false,
         }
     }
 

@@ -62,6 +62,7 @@ fn move_to(world: &mut World, network: u32, rtt_ms: u64, kbit: u64) {
         name,
         network,
         has_ports: false,
+        has_tcp: false,
     };
     world.phone.session.migrate(world.now, path);
     world.run(3000);

@@ -341,6 +341,7 @@ impl Attachment {
             name: self.name,
             network: self.id.0,
             has_ports: self.has_ports,
+            has_tcp: false,
         }
     }
 

@@ -2,6 +2,26 @@
 
 /// The bits of a port's name that name its path. The rest number the port, from 0.
 const PATH_BITS: u32 = 24;
+/// Ports with lower numbers are UDP sockets, and the rest are TCP connections.
+const FIRST_TCP_PORT: u32 = 224;
+
+/// What carries a port's datagrams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Udp,
+    /// A connection to a bridge.
+    Tcp,
+}
+
+impl Kind {
+    /// The kind of a client's port.
+    pub const fn of(local: u32) -> Self {
+        match local >> PATH_BITS {
+            ..FIRST_TCP_PORT => Self::Udp,
+            _ => Self::Tcp,
+        }
+    }
+}
 
 /// One attachment of a phone to a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,11 +29,15 @@ pub struct Path {
     /// The driver's name for the path and its first port. It is below 2^24, and is not used again
     /// while any session may remember it.
     pub name: u32,
-    /// Paths with the same number share a network, and so what has been learned of its speed.
+    /// Paths with the same number share a network, and so what has been learned there. It
+    /// should stay the same across starts, as a hash of the network's name does.
     pub network: u32,
     /// The driver makes a socket on this network for any port that a [`Transmit`](crate::Transmit)
     /// names. Routers hash the source port, so another port leads to another balancer.
     pub has_ports: bool,
+    /// The driver connects to a bridge on this network when
+    /// [`poll_tcp_dial`](crate::Dialer::poll_tcp_dial) asks.
+    pub has_tcp: bool,
 }
 
 impl From<u32> for Path {
@@ -23,14 +47,20 @@ impl From<u32> for Path {
             name,
             network: name,
             has_ports: false,
+            has_tcp: false,
         }
     }
 }
 
 impl Path {
-    /// The name of one of its further ports. Any 255 counts in a row give different names.
+    /// The name of one of its further UDP ports. Any 223 counts in a row give different names.
     pub(crate) fn port(self, count: u32) -> u32 {
-        self.name | (count % 255 + 1) << PATH_BITS
+        self.name | (count % (FIRST_TCP_PORT - 1) + 1) << PATH_BITS
+    }
+
+    /// The name of one of its TCP ports. Any 32 counts in a row give different names.
+    pub(crate) fn tcp_port(self, count: u32) -> u32 {
+        self.name | (FIRST_TCP_PORT + count % (256 - FIRST_TCP_PORT)) << PATH_BITS
     }
 }
 

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub(crate) use self::choice::Choice;
-pub use self::choice::{Path, path_of};
+pub use self::choice::{Kind, Path, path_of};
 use self::leg::Leg;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
@@ -79,6 +79,8 @@ pub(crate) struct ClientPaths {
     pub may_have_moved: Time,
     pub id_waits: u32,
     pub ports_tried: u32,
+    /// The TCP ports that have enough waiting to be sent.
+    pub full_ports: Vec<u32>,
 }
 
 impl ClientPaths {
@@ -122,6 +124,7 @@ impl ClientPaths {
             may_have_moved: now,
             id_waits: 0,
             ports_tried: 0,
+            full_ports: Vec::new(),
         }
     }
 

@@ -56,6 +56,7 @@ pub fn path(name: u32) -> Path {
         name,
         network: name,
         has_ports: true,
+        has_tcp: false,
     }
 }
 

@@ -95,5 +95,6 @@ fn described(name: u32, network: NetworkId) -> Path {
         name,
         network: network as u32,
         has_ports: true,
+        has_tcp: false,
     }
 }
