@@ -30,6 +30,7 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             epoch,
             client,
             public,
+            bridged,
         }) = Header::read_unchecked(bytes)
     {
         let header = Header {
@@ -38,6 +39,7 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             epoch,
             client: client.into(),
             public: public.into(),
+            bridged,
         };
         let sealed = [&header.seal(&keys.current, payload), payload].concat();
         assert_eq!(Header::open(&keys, &sealed), Ok((header, payload)));

@@ -121,6 +121,7 @@ impl Load {
                     epoch: 0,
                     client: SocketAddr::V4(phone),
                     public: PUBLIC.into(),
+                    bridged: false,
                 };
                 payload.splice(..0, header.seal(&keys.tunnel_keys().current, &payload));
             }

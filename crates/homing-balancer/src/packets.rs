@@ -244,6 +244,12 @@ impl PacketThread {
                     let reset = &buffer[HEADER_LEN..][..len];
                     self.public.push_to_phone(client, public, ecn, reset);
                 }
+                Action::ToBridge { to, len } => {
+                    tally.resets.add(1);
+                    self.tunnel
+                        .batch()
+                        .push(Envelope::to(to), &[&buffer[..len]]);
+                }
                 Action::Drop(reason) => tally.dropped(reason).add(1),
                 Action::Control | Action::Held | Action::Doubted { .. } | Action::Probe { .. } => {}
             }
@@ -304,7 +310,10 @@ impl PacketThread {
                         );
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
-                    Action::Control | Action::Held | Action::Probe { .. } => {}
+                    Action::Control
+                    | Action::Held
+                    | Action::Probe { .. }
+                    | Action::ToBridge { .. } => {}
                 }
             }
         }
@@ -340,6 +349,21 @@ impl PacketThread {
                         .tunnel
                         .batch()
                         .push(Envelope::to(to), &[datagram.bytes]),
+                    Action::Doubted { to } => {
+                        tally.doubts.add(1);
+                        for (to, bytes) in [
+                            (to, &*datagram.bytes),
+                            (datagram.from, self.forwarder.doubt()),
+                        ] {
+                            self.tunnel.batch().push(Envelope::to(to), &[bytes]);
+                        }
+                    }
+                    Action::ToBridge { to, len } => {
+                        tally.resets.add(1);
+                        self.tunnel
+                            .batch()
+                            .push(Envelope::to(to), &[&datagram.bytes[..len]]);
+                    }
                     Action::Probe { to } => {
                         if self.probes.is_full() {
                             self.tunnel.socket.send(&mut self.probes);
@@ -357,7 +381,7 @@ impl PacketThread {
                         }
                     }
                     Action::Drop(reason) => tally.dropped(reason).add(1),
-                    Action::Held | Action::Doubted { .. } => {}
+                    Action::Held => {}
                 }
             }
         }

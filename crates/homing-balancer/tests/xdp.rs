@@ -213,6 +213,7 @@ fn random_header(rng: &mut Rng) -> Header {
         epoch: 0,
         client: client.parse().unwrap(),
         public: public.parse().unwrap(),
+        bridged: false,
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a backend [`Worker`] and a [`Balancer`] decide: keys and epochs, who is alive, where new
+//! What a backend [`Worker`], a [`Balancer`] and a [`Bridge`] decide: keys and epochs, who is alive, where new
 //! sessions go, when a phone is told that its backend is gone, and how a node drains.
 //!
 //! Nothing here does I/O or reads a clock, so real processes and the deterministic simulator run
@@ -8,6 +8,7 @@
 
 pub mod admin;
 pub mod balancer;
+pub mod bridge;
 mod epoch;
 mod event;
 mod keys;
@@ -26,6 +27,7 @@ mod timing;
 pub mod worker;
 
 pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Sightings, View};
+pub use bridge::Bridge;
 pub use event::{Cause, Event};
 pub use homing_quic::Time;
 pub use homing_route::BackendRange;

@@ -44,7 +44,7 @@ pub(crate) enum Body {
         from_balancer: bool,
     },
     Backend(BackendBeat),
-    /// To another balancer, or in answer to a backend.
+    /// To another balancer, or in answer to a backend or a bridge.
     Balancer(BalancerBeat),
     /// Asks another balancer what it knows of some workers.
     Inquiry(Vec<Life>),
@@ -52,6 +52,8 @@ pub(crate) enum Body {
     Testimony(Vec<(Life, Finding)>),
     Request(Request),
     Response(Response),
+    /// A bridge's heartbeat.
+    Bridge(Report),
 }
 
 /// What every heartbeat says of the fleet as a whole.

@@ -1,4 +1,4 @@
-//! What backends and balancers have in common: keys, the epoch, and replay-proof messages.
+//! What all nodes have in common: keys, the epoch, and replay-proof messages.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -31,7 +31,7 @@ pub(crate) struct Node {
     pub epoch: Epoch,
     pub secret_holds: SecretHolds,
     pub rng: ChaCha12Rng,
-    /// The latest time that any other node has echoed.
+    /// The latest time that any balancer or backend has echoed.
     pub reached: Option<Time>,
     is_balancer: bool,
     run: u64,
@@ -190,7 +190,9 @@ impl Node {
                 heard: Some(now),
                 reached: Some(echoed),
             };
-            self.reached = self.reached.max(message.from.and(Some(echoed)));
+            if message.from.is_some() && !matches!(message.body, Body::Bridge(_)) {
+                self.reached = self.reached.max(Some(echoed));
+            }
         } else if !matches!(message.body, Body::Challenge { .. } | Body::Response(_)) {
             let from_balancer = self.is_balancer;
             self.send(

@@ -16,7 +16,7 @@ pub struct Report {
     pub epoch: u32,
     /// The oldest epoch of any ID in use: on a worker its own, on a balancer of all that it hears.
     pub oldest_epoch: Option<u32>,
-    /// A worker's sessions. A balancer has none.
+    /// A worker's sessions, or a bridge's connections. A balancer has none.
     pub sessions: u32,
     /// A worker is getting new sessions fast, and wants no more than an even share of them.
     pub busy: bool,
@@ -68,6 +68,10 @@ pub enum Role {
         backend: u32,
         /// How many workers that process has.
         workers: u16,
+    },
+    Bridge {
+        /// How many fit balancers it hears.
+        balancers: u16,
     },
 }
 

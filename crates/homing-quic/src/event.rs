@@ -1,6 +1,6 @@
 //! What crosses the boundary between a session and its driver.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::time::Duration;
 
 use crate::{Dir, StreamId, Time};
@@ -16,6 +16,39 @@ pub struct Route {
     /// On a server it is opaque: what is sent to an address carries the value that last
     /// came with an authentic packet from there.
     pub local: u32,
+}
+
+/// No interface's index has this bit.
+const BRIDGE_SCOPE: u32 = 1 << 31;
+
+impl Route {
+    /// A server's route to a client behind a bridge. Its address means nothing outside that bridge, so
+    /// `remote` is scoped to it, as a link-local address is to its link. It therefore equals no address
+    /// on UDP or on another bridge, and shares no validation, token or budget with one.
+    pub fn bridged(client: SocketAddr, bridge: u16, local: u32) -> Self {
+        let ip = match client.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let scope = BRIDGE_SCOPE | u32::from(bridge);
+        let remote = SocketAddrV6::new(ip, client.port(), 0, scope).into();
+        Self { remote, local }
+    }
+
+    /// Whether it is by TCP, through a bridge. The fleet behind the bridge can still lose datagrams.
+    #[inline]
+    pub fn is_reliable(&self) -> bool {
+        matches!(self.remote, SocketAddr::V6(it) if it.scope_id() & BRIDGE_SCOPE != 0)
+    }
+
+    /// The remote address, with no bridge's scope.
+    #[inline]
+    pub fn peer(&self) -> SocketAddr {
+        match self.is_reliable() {
+            true => (self.remote.ip().to_canonical(), self.remote.port()).into(),
+            false => self.remote,
+        }
+    }
 }
 
 /// A datagram that was written to the caller's buffer.

@@ -18,6 +18,8 @@ pub const COVERED_LEN: usize = 24;
 const VERSION: u8 = 1;
 const FIELDS_LEN: usize = 42;
 const MAC_LEN: usize = 8;
+/// A bit of the byte that holds the kind.
+const BRIDGED: u8 = 0x40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -32,18 +34,24 @@ pub enum Kind {
     Control = 3,
     /// A test of the way to a node, passed from node to node. The MAC covers all of it.
     Probe = 4,
+    /// A phone's datagram, from a bridge to a balancer.
+    FromBridge = 5,
+    /// A balancer's own reset or doubt, for a bridge to pass to its phone.
+    Verdict = 6,
     /// As `ToBackend`, but the balancer has answered it with a doubt, so it earns its source no
     /// amplification credit. It differs by one bit, which a worker's sieve ignores.
     Doubted = 32,
 }
 
 impl Kind {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::ToBackend,
         Self::ToPhone,
         Self::Relayed,
         Self::Control,
         Self::Probe,
+        Self::FromBridge,
+        Self::Verdict,
         Self::Doubted,
     ];
 }
@@ -57,8 +65,10 @@ pub struct Header<Address = SocketAddr> {
     pub epoch: u32,
     /// The phone's address. [`Header::open`] never gives an IPv4-mapped one.
     pub client: Address,
-    /// The address that the phone sends to.
+    /// The address that the phone sends to, or the address in the fleet of its bridge's socket.
     pub public: Address,
+    /// The phone is on TCP, behind a bridge.
+    pub bridged: bool,
 }
 
 impl Header {
@@ -71,6 +81,7 @@ impl Header {
             epoch,
             client: nobody,
             public: nobody,
+            bridged: false,
         }
     }
 
@@ -83,6 +94,7 @@ impl Header {
             epoch,
             client,
             public,
+            bridged,
         } = *self;
         let header = Header {
             kind,
@@ -90,6 +102,7 @@ impl Header {
             epoch,
             client: Endpoint::from(client),
             public: Endpoint::from(public),
+            bridged,
         };
         let mut bytes = [0; HEADER_LEN];
         let mac = header.mac(key, covered(kind, payload), payload.len());
@@ -118,6 +131,7 @@ impl Header {
             epoch,
             client,
             public,
+            bridged,
         } = header;
         let sealed_by = |key: &TunnelKey| key.verify(bytes, covered(kind, payload), payload.len());
         if !sealed_by(&keys.current) && !keys.other.as_ref().is_some_and(sealed_by) {
@@ -130,6 +144,7 @@ impl Header {
                 epoch,
                 client: client.into(),
                 public: public.into(),
+                bridged,
             },
             payload,
         ))
@@ -184,7 +199,7 @@ impl Header<Endpoint> {
 
     #[inline(always)]
     fn words(&self) -> [u64; 6] {
-        let flags = (self.kind as u8) << 2 | self.ecn & 3;
+        let flags = (self.kind as u8) << 2 | (u8::from(self.bridged) * BRIDGED) | self.ecn & 3;
         let first = u64::from(VERSION) << 56
             | u64::from(flags) << 48
             | u64::from(self.epoch) << 16
@@ -200,12 +215,14 @@ impl Header<Endpoint> {
         let [first, a, b, c, d, last] = words(bytes);
         let first = first.swap_bytes();
         let flags = (first >> 48) as u8;
-        let kind = match ((first >> 56) as u8, flags >> 2) {
+        let kind = match ((first >> 56) as u8, (flags & !BRIDGED) >> 2) {
             (VERSION, 0) => Kind::ToBackend,
             (VERSION, 1) => Kind::ToPhone,
             (VERSION, 2) => Kind::Relayed,
             (VERSION, 3) => Kind::Control,
             (VERSION, 4) => Kind::Probe,
+            (VERSION, 5) => Kind::FromBridge,
+            (VERSION, 6) => Kind::Verdict,
             (VERSION, 32) => Kind::Doubted,
             _ => return None,
         };
@@ -221,6 +238,7 @@ impl Header<Endpoint> {
                 ip: [c, d],
                 port: (last as u16).swap_bytes(),
             },
+            bridged: flags & BRIDGED != 0,
         })
     }
 }

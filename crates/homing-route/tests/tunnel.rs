@@ -15,6 +15,7 @@ fn header(client: &str, public: &str) -> Header {
         epoch: 0x0102_0304,
         client: client.parse().unwrap(),
         public: public.parse().unwrap(),
+        bridged: false,
     }
 }
 
@@ -27,6 +28,10 @@ fn every_kind_and_family_comes_back() {
     for addresses in [
         header("192.0.2.1:1000", "203.0.113.7:443"),
         header("[2001:db8::1]:1000", "[2001:db8::7]:443"),
+        Header {
+            bridged: true,
+            ..header("192.0.2.1:1000", "[fd00::7]:7300")
+        },
     ] {
         for kind in Kind::ALL {
             for len in [0, 1, COVERED_LEN, 1400] {
@@ -45,7 +50,11 @@ fn the_list_of_kinds_holds_each_that_can_be_read() {
     let mut bytes = Header::control(0).seal(&KEY, &[]);
     let readable = (0..64).filter_map(|number| {
         bytes[1] = number << 2;
-        Some(Header::read_unchecked(&bytes)?.kind)
+        Some(
+            Header::read_unchecked(&bytes)
+                .filter(|it| !it.bridged)?
+                .kind,
+        )
     });
     assert_eq!(Vec::from_iter(readable), Kind::ALL);
 }

@@ -35,7 +35,7 @@ pub(crate) trait Core: Send + 'static {
         false
     }
     fn peer_address(&self, key: u32) -> SocketAddr {
-        self.connection(key).route().remote
+        self.connection(key).route().peer()
     }
     /// Called once for each session, before its release.
     fn ended(&mut self, _key: u32, _started: Time, _now: Time) {}

@@ -166,6 +166,7 @@ impl Tunnellers {
             epoch: 0,
             client: ([127, 1, high, low], index as u16).into(),
             public: PUBLIC,
+            bridged: false,
         };
         while let space = self.out.space(MAX_DATAGRAM)
             && let Some(transmit) = phone.session.poll_transmit(now, &mut space[HEADER_LEN..])

@@ -1,5 +1,6 @@
 //! The settings in `homing.toml`, as `docs/configuration.md` lists them.
 
+mod bridge;
 mod load;
 mod nested;
 mod resolve;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 use serde::Deserialize;
 
+pub use bridge::Bridge;
 pub use load::{ConfigArgs, Origin, Override};
 pub use nested::Nested;
 pub use values::{HostPort, Level, NatsServers, PortRange, parse_duration};
@@ -27,6 +29,8 @@ pub struct Config {
     pub balancer: Balancer,
     #[serde(default)]
     pub backend: Backend,
+    #[serde(default)]
+    pub bridge: Bridge,
     pub courier: Option<Courier>,
     pub dispatch: Option<Dispatch>,
     pub forward: Option<Forward>,

@@ -54,6 +54,7 @@ impl Config {
         let tunnel = match role {
             Role::Balancer => self.balancer.tunnel,
             Role::Backend => self.backend.tunnel,
+            Role::Bridge => self.bridge.tunnel,
         };
         tunnel.with_context(|| {
             let key = self.origin.at(&format!("{}.tunnel", role.name()));

@@ -42,6 +42,7 @@ const LOOK_UP_SEEDS: Duration = Duration::from_secs(5);
 pub enum Role {
     Balancer,
     Backend,
+    Bridge,
 }
 
 impl Role {
@@ -49,6 +50,7 @@ impl Role {
         match self {
             Self::Balancer => "balancer",
             Self::Backend => "backend",
+            Self::Bridge => "bridge",
         }
     }
 }

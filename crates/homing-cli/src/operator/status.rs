@@ -40,6 +40,7 @@ struct Process {
     role: node::Role,
     address: SocketAddr,
     state: &'static str,
+    /// Of a bridge, its connections.
     sessions: u64,
     /// A backend's own workers, or those that a balancer hears.
     workers: u32,
@@ -59,7 +60,11 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     let status = FleetStatus {
         seen_by: link.balancer.address,
         epoch: link.balancer.report.epoch,
-        sessions: nodes.iter().map(|node| node.sessions).sum(),
+        sessions: nodes
+            .iter()
+            .filter(|it| it.role == node::Role::Backend)
+            .map(|node| node.sessions)
+            .sum(),
         nodes,
     };
     crate::print(if args.json {
@@ -140,6 +145,7 @@ impl Process {
         let (role, workers, silent) = match report.role {
             Role::Balancer { workers, .. } => (node::Role::Balancer, workers, MISSING),
             Role::Worker { workers, .. } => (node::Role::Backend, workers.into(), "silent"),
+            Role::Bridge { .. } => (node::Role::Bridge, 0, "silent"),
         };
         Self {
             role,
@@ -182,7 +188,7 @@ impl FleetStatus {
         {
             let sessions = match role {
                 node::Role::Balancer => "-".into(),
-                node::Role::Backend => sessions.to_string(),
+                _ => sessions.to_string(),
             };
             let role = role.name();
             lines.push(format!("{role:8}  {address:width$}  {state:12}  {sessions:>8}  {workers:7}  {epoch:5}  {secret}"));

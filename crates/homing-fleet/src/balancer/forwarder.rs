@@ -30,7 +30,7 @@ pub enum Action {
     ToFleet {
         to: SocketAddr,
     },
-    /// As `ToFleet`, and also send [`Forwarder::doubt`] back to the phone. Only `phone_packet` gives it.
+    /// As `ToFleet`, and also send [`Forwarder::doubt`] back to where the packet came from, by the same socket.
     Doubted {
         to: SocketAddr,
     },
@@ -43,6 +43,11 @@ pub enum Action {
         client: SocketAddr,
         public: SocketAddr,
         ecn: u8,
+        len: usize,
+    },
+    /// Send `buffer[..len]` from the balancer's address in the fleet. It is a reset for a phone behind that bridge.
+    ToBridge {
+        to: SocketAddr,
         len: usize,
     },
     /// Give the datagram to [`Balancer::handle_datagram`](super::Balancer::handle_datagram).
@@ -122,8 +127,8 @@ pub struct Forwarder {
     /// The keys of a lost epoch that this thread has found, until the view's own keys change.
     found: Option<Box<Keys>>,
     sightings: Sightings,
-    /// The last doubt, and its length.
-    doubt: ([u8; MAX_RESET_LEN], usize),
+    /// The last doubt.
+    doubt: Vec<u8>,
     rng: ChaCha12Rng,
 }
 
@@ -137,7 +142,7 @@ impl Forwarder {
             guard: Guard::new(&mut rng),
             held: Held::default(),
             sightings: Sightings::default(),
-            doubt: ([0; MAX_RESET_LEN], 0),
+            doubt: Vec::new(),
             rng,
         }
     }
@@ -203,9 +208,9 @@ impl Forwarder {
         news.then(|| std::mem::take(&mut self.sightings))
     }
 
-    /// The datagram for the phone, after [`Action::Doubted`].
+    /// The datagram for the phone or its bridge, after [`Action::Doubted`].
     pub fn doubt(&self) -> &[u8] {
-        &self.doubt.0[..self.doubt.1]
+        &self.doubt
     }
 
     /// `buffer` is `HEADER_LEN` spare bytes, then a datagram that came to the public address.
@@ -226,6 +231,7 @@ impl Forwarder {
             epoch: self.view.epoch(),
             client,
             public,
+            bridged: false,
         };
         self.forward(now, header, Source::Phone, buffer)
     }
@@ -250,8 +256,12 @@ impl Forwarder {
                 Some(Hop::Home) => Action::Control,
                 None => Action::Drop(Discard::Malformed),
             },
-            Kind::Relayed => {
-                if self.sightings.publics.len() < MAX_RELAYED {
+            Kind::Relayed | Kind::FromBridge => {
+                let source = match header.kind {
+                    Kind::Relayed => Source::Relay,
+                    _ => Source::Phone,
+                };
+                if !header.bridged && self.sightings.publics.len() < MAX_RELAYED {
                     let (public, by) = (header.public, from);
                     (self.sightings.publics).insert(Public::Relayed { public, by });
                 }
@@ -263,10 +273,15 @@ impl Forwarder {
                         epoch,
                         ..header
                     },
-                    Source::Relay,
+                    source,
                     buffer,
                 )
             }
+            // A balancer may have come to the address that a bridge had, and must not send to itself.
+            Kind::ToPhone if header.bridged => match header.public == self.view.address {
+                true => Action::Drop(Discard::Malformed),
+                false => Action::ToFleet { to: header.public },
+            },
             Kind::ToPhone if len > 0 => {
                 match self.view.elsewhere.get(&header.public) {
                     // Out-of-date views must not pass a reply round for ever.
@@ -276,7 +291,9 @@ impl Forwarder {
                     _ => to_phone(&header, header.ecn, len),
                 }
             }
-            Kind::ToBackend | Kind::Doubted | Kind::ToPhone => Action::Drop(Discard::Malformed),
+            Kind::ToBackend | Kind::Doubted | Kind::ToPhone | Kind::Verdict => {
+                Action::Drop(Discard::Malformed)
+            }
         }
     }
 
@@ -353,7 +370,13 @@ impl Forwarder {
                     })
                     .flatten()
                     .map_or(Action::Drop(Discard::DeadOwner), |len| {
-                        to_phone(&header, 0, len)
+                        if !header.bridged {
+                            return to_phone(&header, 0, len);
+                        }
+                        let (to, len) = (header.public, HEADER_LEN + len);
+                        verdict(header)
+                            .seal_in_place(&view.keys.tunnel.current, &mut buffer[..len]);
+                        Action::ToBridge { to, len }
                     });
             }
             Decision::Owner {
@@ -389,13 +412,22 @@ impl Forwarder {
                                 doubt_token(&view.keys.reset_token(decoded.attempt, wire_id));
                             let mut noise = [0; 32];
                             self.rng.fill_bytes(&mut noise);
+                            let mut doubt = [0; MAX_RESET_LEN];
                             if let Some(len) = stateless_reset(
                                 buffer.len() - HEADER_LEN,
                                 &token,
                                 &noise,
-                                &mut self.doubt.0,
+                                &mut doubt,
                             ) {
-                                (self.doubt.1, header.kind) = (len, Kind::Doubted);
+                                self.doubt.clear();
+                                if header.bridged {
+                                    self.doubt.extend(
+                                        verdict(header)
+                                            .seal(&view.keys.tunnel.current, &doubt[..len]),
+                                    );
+                                }
+                                self.doubt.extend(&doubt[..len]);
+                                header.kind = Kind::Doubted;
                             }
                         }
                         view.range.expand(worker)
@@ -416,6 +448,13 @@ impl Forwarder {
             Kind::Doubted => Action::Doubted { to },
             _ => Action::ToFleet { to },
         }
+    }
+}
+
+fn verdict(header: Header) -> Header {
+    Header {
+        kind: Kind::Verdict,
+        ..header
     }
 }
 

@@ -41,6 +41,13 @@ impl Balancer {
             )
             | (_, None) => {}
             (Body::Backend(beat), Some(sender)) => self.hear_backend(now, sender, &message, beat),
+            (&Body::Bridge(report), Some(sender)) => {
+                if (self.bridges).hear(now, &mut self.node, sender, &message, report) {
+                    let balancers = self.gossip(report.state == State::Starting);
+                    let beat = self.beat(now, balancers, None);
+                    self.node.send(now, sender, message.stamp, beat);
+                }
+            }
             (_, Some(sender)) => self.hear_peer(now, sender, &message),
         }
     }

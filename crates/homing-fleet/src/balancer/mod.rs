@@ -1,6 +1,7 @@
 //! A balancer: a control part that publishes a [`View`], and a [`Forwarder`] for each packet
 //! thread, which decides from that view alone.
 
+mod bridges;
 mod forwarder;
 mod grade;
 mod guard;
@@ -82,6 +83,7 @@ pub struct Balancer {
     node: Node,
     members: Members,
     peers: Peers,
+    bridges: bridges::Bridges,
     view: Arc<View>,
     state: State,
     started: Time,
@@ -145,6 +147,7 @@ impl Balancer {
             node,
             members: Members::default(),
             peers,
+            bridges: bridges::Bridges::default(),
             state: State::Starting,
             started: now,
             woke: now,

@@ -90,7 +90,7 @@ impl Peers {
     pub fn most_workers(&self) -> Option<u32> {
         let workers = |it: Report| match it.role {
             Role::Balancer { workers, .. } => Some(workers),
-            Role::Worker { .. } => None,
+            _ => None,
         };
         self.fit_reports().filter_map(workers).max()
     }

@@ -77,7 +77,8 @@ impl Balancer {
             suspect: false,
         };
         let mut nodes = self.backends_after(now, after, most);
-        nodes.extend(peers.chain([own]).filter(|it| Some(it.address) > after));
+        let others = peers.chain([own]).chain(self.bridges.statuses(now));
+        nodes.extend(others.filter(|it| Some(it.address) > after));
         nodes.sort_by_key(|node| node.address);
         nodes.truncate(most);
         nodes

@@ -241,7 +241,8 @@ impl Worker {
             [datagram] => match Header::open(keys, datagram) {
                 Ok((header, _)) if header.kind == Kind::ToBackend => header,
                 Ok((header, packet)) if header.kind == Kind::Doubted => {
-                    if self.listener.would_earn_credit(header.client, packet) {
+                    let route = self.links.route(from, &header);
+                    if route.is_some_and(|it| self.listener.would_earn_credit(it.remote, packet)) {
                         return self.stats.doubted += 1;
                     }
                     header
@@ -277,14 +278,10 @@ impl Worker {
             self.heartbeat().node.raise_epoch(now, header.epoch);
             self.share(now);
         }
-        let Some(local) = self.links.name(from, header.public) else {
+        let Some(route) = self.links.route(from, header) else {
             return self.stats.malformed += packets.len() as u64;
         };
-        let route = Route {
-            remote: header.client,
-            local,
-        };
-        self.count_arrivals(now, (local >> 16) as u16, packets.len());
+        self.count_arrivals(now, (route.local >> 16) as u16, packets.len());
         let ecn = Ecn::from_bits(header.ecn);
         for stray in self.listener.receive_run(now, route, ecn, packets) {
             self.reset(route, packets[stray]);
@@ -336,7 +333,8 @@ impl Worker {
             (transmit.route, transmit.len, timeouts)
         };
         let (balancer, public) = self.links.way_out(route, timeouts);
-        if direct.iter().any(|bound| can_send_from(*bound, public)) {
+        let bridged = route.is_reliable();
+        if !bridged && direct.iter().any(|bound| can_send_from(*bound, public)) {
             return Some(Transmit {
                 to: route.remote,
                 len,
@@ -350,8 +348,9 @@ impl Worker {
             kind: Kind::ToPhone,
             ecn: 0,
             epoch: self.keys.epoch(),
-            client: route.remote,
+            client: route.peer(),
             public,
+            bridged,
         };
         header.seal_in_place(&self.keys.tunnel.current, &mut buffer[..HEADER_LEN + len]);
         Some(Transmit {

@@ -26,6 +26,7 @@ fn misroute(rig: &mut Rig, to: usize, packet: &[u8]) {
         epoch: 0,
         client: FORGED.parse().unwrap(),
         public: PUBLIC,
+        bridged: false,
     };
     let sealed = header.seal(&rig.balancers[0].core.view().tunnel_keys().current, packet);
     rig.send(balancer(0), worker(to), [&sealed, packet].concat());

@@ -2,6 +2,7 @@
 
 mod admin;
 mod balancers;
+mod bridges;
 mod closed_ports;
 mod doubts;
 mod impairment;

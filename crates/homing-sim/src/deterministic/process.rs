@@ -139,6 +139,7 @@ pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
             client,
             buffer[HEADER_LEN..][..len].to_vec(),
         )),
+        Action::ToBridge { to, len } => Some(Output::ToNode(to, buffer[..len].to_vec())),
         Action::Control | Action::Held | Action::Drop(_) => None,
     }
 }

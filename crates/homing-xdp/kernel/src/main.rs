@@ -86,6 +86,7 @@ fn to_backend(
         epoch: settings.epoch,
         client: from_phone.from,
         public: from_phone.to,
+        bridged: false,
     };
     // The MAC takes about as long as the set takes to come.
     let covered = &start[..COVERED_LEN];
@@ -138,6 +139,7 @@ fn to_phone(
     let len = tunnelled.len - HEADER_LEN;
     // A newer epoch is news, and a wrong MAC may be right under the second secret.
     if header.kind != Kind::ToPhone
+        || header.bridged
         || header.epoch > settings.epoch
         || !is_public(&header.public, settings)
         || header.public.v4().is_some() != header.client.v4().is_some()

@@ -94,7 +94,7 @@ impl Core for Backend {
         let stats = connection.stats();
         tracing::info!(
             session = ?connection.first_id(),
-            peer = %connection.route().remote,
+            peer = %connection.route().peer(),
             reason = %connection.close_reason().unwrap_or(&CloseReason::Local { code: 0 }),
             age_ms = (now - started).as_millis() as u64,
             bytes_in = stats.bytes_received,

@@ -63,7 +63,7 @@ impl Observer for Trace {
             "data": {
                 "header": {"packet_type": packet_type, "packet_number": packet.number},
                 "raw": {"payload_length": packet.payload.len()},
-                "peer": route.remote.to_string(),
+                "peer": route.peer().to_string(),
                 "frames": frames,
             },
         }));

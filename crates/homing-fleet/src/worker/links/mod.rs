@@ -6,6 +6,7 @@ use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
 use homing_quic::Route;
+use homing_route::tunnel::Header;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use self::publics::{PublicSet, Publics};
@@ -37,8 +38,9 @@ struct Link {
 }
 
 impl Link {
-    fn can_send_from(&self, public: u16) -> bool {
-        self.declared.is_empty() || self.publics.contains(public)
+    /// Any balancer can send to a bridge.
+    fn can_carry(&self, route: Route) -> bool {
+        route.is_reliable() || self.declared.is_empty() || self.publics.contains(route.local as u16)
     }
 }
 
@@ -136,19 +138,23 @@ impl Links {
         risen
     }
 
-    /// The `Route::local` of a packet that came through `balancer`.
+    /// The route of a packet that came through `balancer`.
     #[inline]
-    pub fn name(&mut self, balancer: SocketAddr, public: SocketAddr) -> Option<u32> {
+    pub fn route(&mut self, balancer: SocketAddr, header: &Header) -> Option<Route> {
         let link = match self.by_address.get(&balancer) {
             Some(&index) => index,
             None => self.add_stranger(balancer).unwrap_or(0),
         };
-        let public = self.number(public)?;
+        let public = self.number(header.public)?;
         let through = &mut self.links[usize::from(link)];
         if through.address == balancer {
             through.publics.insert(public);
         }
-        Some(u32::from(link) << 16 | u32::from(public))
+        let (remote, local) = (header.client, u32::from(link) << 16 | u32::from(public));
+        Some(match header.bridged {
+            true => Route::bridged(remote, public, local),
+            false => Route { remote, local },
+        })
     }
 
     #[inline]
@@ -196,18 +202,14 @@ impl Links {
         let first = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len().max(1);
         let (before, after) = self.usable.split_at(first);
         let links = (after.iter().chain(before)).map(|&it| &self.links[usize::from(it)]);
-        links.filter(move |it| it.can_send_from(route.local as u16))
+        links.filter(move |it| it.can_carry(route))
     }
 
     /// A balancer that has no route to some phones is still better than one that is quiet or leaving.
     fn stand_in_for<'a>(&'a self, link: &'a Link, route: Route) -> &'a Link {
         let mut all = std::iter::once(link).chain(&self.links);
         (self.usable_for(route).next())
-            .or_else(|| {
-                all.find(|it| {
-                    it.standing != Standing::Absent && it.can_send_from(route.local as u16)
-                })
-            })
+            .or_else(|| all.find(|it| it.standing != Standing::Absent && it.can_carry(route)))
             .unwrap_or(link)
     }
 }

@@ -1,5 +1,6 @@
 //! Balancers, workers and phones in one thread. Packets inside the fleet take no time.
 
+mod bridges;
 mod nodes;
 mod phone;
 
@@ -11,6 +12,7 @@ use homing_fleet::admin::{Exchange, Progress, Request, Response};
 use homing_fleet::{Action, BackendRange, Event, Secrets, State, Time};
 use homing_route::tunnel::HEADER_LEN;
 
+pub use self::bridges::{BridgeNode, bridge};
 pub use self::nodes::{BalancerNode, Disk, Life, WorkerNode};
 pub use self::phone::{Phone, Tls};
 
@@ -78,6 +80,7 @@ pub struct Rig {
     pub doubts: usize,
     pub balancers: Vec<BalancerNode>,
     pub workers: Vec<WorkerNode>,
+    pub bridges: Vec<BridgeNode>,
     /// The addresses of the first workers, if they share a machine.
     pub siblings: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
@@ -114,6 +117,7 @@ impl Rig {
             doubts: 0,
             balancers: Vec::new(),
             workers: Vec::new(),
+            bridges: Vec::new(),
             siblings: Vec::new(),
 
             phones: Vec::new(),
@@ -215,6 +219,7 @@ impl Rig {
             );
         }
         (0..self.balancers.len()).for_each(|index| self.drive_balancer(index));
+        self.drive_bridges();
         self.settle();
         for index in 0..self.workers.len() {
             self.drive_worker(index);
@@ -224,6 +229,9 @@ impl Rig {
 
     /// A phone keeps to its own balancer for as long as that one is running, and no other has a better grade.
     fn route(&mut self, datagram: Datagram) {
+        if self.cross_a_bridge(&datagram) {
+            return;
+        }
         let (count, phone) = (
             self.balancers.len(),
             Phone::index_of(datagram.from).unwrap_or(0),
@@ -279,6 +287,7 @@ impl Rig {
                 };
                 self.outside.push_back((self.now + RTT / 2, datagram));
             }
+            Action::ToBridge { to, len } => self.send(balancer(index), to, bytes[..len].to_vec()),
             Action::Control | Action::Held | Action::Drop(_) => {}
         }
     }

@@ -171,6 +171,9 @@ impl Rig {
     }
 
     pub(super) fn deliver(&mut self, mut datagram: Datagram) {
+        if let Some(index) = (0..self.bridges.len()).find(|it| super::bridge(*it) == datagram.to) {
+            return self.deliver_to_bridge(index, &datagram);
+        }
         let Some((is_balancer, index)) = self.find(datagram.to) else {
             return if datagram.to == super::OPERATOR {
                 self.strays.push(datagram)
@@ -199,6 +202,10 @@ impl Rig {
                         .handle_datagram(self.now, datagram.from, &datagram.bytes);
                     node.core.handle_timeout(self.now);
                     self.flush_balancer(index);
+                }
+                if matches!(action, Action::Doubted { .. }) {
+                    let doubt = self.balancers[index].forwarder.doubt().to_vec();
+                    self.send(datagram.to, datagram.from, doubt);
                 }
                 self.act(index, action, datagram.bytes);
             }
