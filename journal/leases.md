@@ -27,7 +27,18 @@ The ledger's clock only points out leases that have been quiet for 2 s. A backen
 fails or is late. So an outage or a failover lapses nobody. A term of 10 s on top of the 2 s would have left one second of the 15 that are promised.
 
 If all 400 backends watched alike, a lost zone would bring 53,000 requests to lapse at once. Two go first, and the others wait 2 s more. Those two also announce the lapse.
-If both die in that second, nobody does. `revoked` still names the backend.
+
+At first a lapse lived only in the memory of those that saw it, so it was lost if they all stopped while NATS was away. That mattered, because `gone` is what stands for the arrivals and departures that a dead backend held.
+A lapse now follows the rule of every event: it stays with its source, the lease's row, until a leader reports that NATS has it. A goodbye that leaves events unpublished is announced in the same way.
+A late `gone` could pass the arrivals of a backend that had regained its lease, so arrivals name their lease too.
+
+Spooling arrivals to the backend's disk was not built. The disk may come back empty, and an arrival that is published after its session has died tells nobody anything.
+
+## Copies of the roll
+
+Any change used to send every backend the whole roll, and so did each revocation. At 2,000 backends that is four million rows for each second in which something changes.
+Each row now has the version of its last change, and a renewal reads those after its own. Rows that are forgotten, or a restore, can lead a copy astray, so the answer has a sum over the rows, and a copy that does not match starts again.
+Reading the whole roll after each failed renewal would have been simpler, but an overloaded ledger would then have been given more work.
 
 ## A backend without a lease
 

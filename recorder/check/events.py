@@ -87,6 +87,8 @@ def losses(r: Record) -> None:
                         r.uncovered[
                             "died with a backend that could not reach NATS"
                         ] += 1
+                        gone = by(r["on_gone"], "backend")[backend]
+                        r.holds(rule, gone, t, f"{node} lost events, and is not gone")
                     else:
                         r.holds(rule, not is_missing, t, f"{node}'s number {number}")
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use homing_courier::Courier;
+use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
@@ -23,17 +24,44 @@ pub enum Hold {
 
 /// Keeps a backend on the roll, and enforces the ledger's revocations. Clones share it.
 #[derive(Clone)]
-pub struct Follower(Arc<(Membership, AbortHandle)>);
+pub struct Follower {
+    membership: Membership,
+    gate: Arc<Mutex<Gate>>,
+    task: AbortHandle,
+}
+
+/// Until when the courier may serve drivers under each kind of hold.
+struct Gate {
+    courier: Courier,
+    hold: Hold,
+    once_tried: Instant,
+    once_read: Instant,
+}
+
+impl Gate {
+    fn apply(&self) {
+        self.courier.serve_until(match self.hold {
+            Hold::UntilRead => Some(self.once_read),
+            Hold::UntilTried => Some(self.once_tried),
+            Hold::Never => None,
+        });
+    }
+}
 
 impl Follower {
     /// It needs a Tokio runtime.
     pub fn start(courier: Courier, membership: Membership, hold: Hold) -> Self {
-        let mut lease = Lease::new(membership.backend, membership.name.clone());
-        if hold != Hold::UntilRead {
-            lease.catch_up();
-        }
+        let mut lease = Lease::new(membership.backend, membership.name.clone(), false);
         let (mut queries, started) = (Queries::new(membership.ledger.clone()), Instant::now());
-        courier.serve_until((hold != Hold::Never).then_some(started));
+        let gate = Gate {
+            courier: courier.clone(),
+            hold,
+            once_tried: started,
+            once_read: started,
+        };
+        gate.apply();
+        let gate = Arc::new(Mutex::new(gate));
+        let moved = Arc::clone(&gate);
         let task = tokio::spawn(async move {
             loop {
                 while let Some(query) = lease.poll(started.elapsed()) {
@@ -49,20 +77,33 @@ impl Follower {
                 let news = match outcome {
                     Outcome::Renewed(renewed) => lease.renewed(now, renewed).to_enforce,
                     Outcome::Mended(revoked) => Vec::from_iter(lease.mended(now, revoked)),
-                    Outcome::Lapsed | Outcome::Revoked(..) => Vec::new(),
+                    Outcome::Changed | Outcome::Revoked(..) => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
-                courier.serve_until((hold != Hold::Never).then(|| started + lease.serves_until()));
+                let mut gate = moved.lock();
+                gate.once_tried = started + lease.tried_until();
+                gate.once_read = started + lease.serves_until();
+                gate.apply();
             }
         });
-        Self(Arc::new((membership, task.abort_handle())))
+        Self {
+            membership,
+            gate,
+            task: task.abort_handle(),
+        }
+    }
+
+    /// Applies at once, to open sessions too.
+    pub fn set_hold(&self, hold: Hold) {
+        let mut gate = self.gate.lock();
+        gate.hold = hold;
+        gate.apply();
     }
 
     /// Gives up the lease, within a second. Call it once every session is closed.
     pub async fn stop(&self) {
-        let (membership, task) = &*self.0;
-        membership.say_goodbye().await;
-        task.abort();
+        self.membership.say_goodbye(false).await;
+        self.task.abort();
     }
 }
 
@@ -71,7 +112,7 @@ mod tests {
     use std::time::Duration;
 
     use homing_courier::{Config, TokenKey};
-    use homing_ledger::{Ledger, Location, Revoke, SetState, State};
+    use homing_ledger::{Ledger, Location, Renew, Roll, SetState, State};
 
     use super::*;
 
@@ -98,16 +139,23 @@ mod tests {
         assert_eq!(serving(), [true, false, false]);
         until(async || tried.0.is_serving()).await;
         assert_eq!(serving(), [true, true, false]);
+        tried.1.set_hold(Hold::UntilRead);
+        assert_eq!(serving(), [true, false, false]);
 
         ledger.create().await.unwrap();
         ledger.run(&SetState(State::Open)).await.unwrap();
         until(async || read.0.is_serving()).await;
-        let revoke = Revoke {
-            driver: "ann".into(),
-            sequence: None,
-            until_s: 1,
+        let roll = async || {
+            let (mut roll, reader) = (
+                Roll::default(),
+                Renew {
+                    backend: 9,
+                    ..Renew::default()
+                },
+            );
+            assert!(roll.apply(&ledger.run(&reader).await.unwrap().roll));
+            roll.members.len() - 1
         };
-        let roll = async || ledger.revoke(&revoke).await.unwrap().roll.members.len();
         until(async || roll().await == 3).await;
         read.1.stop().await;
         until(async || roll().await == 2).await;

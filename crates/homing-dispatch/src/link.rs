@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use homing_courier::Courier;
-use homing_ledger::Revocation;
-use serde_json::json;
+use homing_ledger::{Lease, Revocation};
 
 use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
-use crate::lease::{Lapse, Query};
+use crate::lease::Query;
 use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
 use crate::outbox::Letter;
 use crate::queries::{Queries, enforce};
@@ -112,18 +111,11 @@ impl Host for Link {
         enforce(&self.courier, revocation);
     }
 
-    fn announce_again(&mut self) {
-        self.shared.events.announce_again(&self.courier);
+    fn announce_again(&mut self, lease: u64) {
+        self.shared.events.announce_again(&self.courier, lease);
     }
 
-    fn announce_lapse(&mut self, lapse: &Lapse) {
-        tracing::warn!(backend = %lapse.backend, name = lapse.name, "a backend's lease has lapsed");
-        let body = json!({
-            "backend": lapse.backend.to_string(),
-            "name": lapse.name,
-            "lease": lapse.lease,
-            "time_ms": self.unix_micros() / 1000,
-        });
-        self.shared.events.gone(lapse.backend, lapse.lease, &body);
+    fn announce_end(&mut self, lease: &Lease) {
+        self.shared.events.gone(lease);
     }
 }

@@ -24,9 +24,10 @@ pub struct Membership {
 
 impl Membership {
     /// Leaves the roll. Call it only once every session is closed. If it fails, the lease lapses.
-    pub(crate) async fn say_goodbye(&self) {
+    pub(crate) async fn say_goodbye(&self, owes_events: bool) {
         let goodbye = Goodbye {
             backend: self.backend.0,
+            owes_events,
         };
         if let Err(error) = within(GOODBYE_LIMIT, self.ledger.run(&goodbye)).await {
             tracing::warn!(%error, "cannot give up this backend's lease");
@@ -92,7 +93,8 @@ async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
             let error = renewed.as_ref().err().cloned();
             (Outcome::Renewed(renewed.ok()), error)
         }
-        Query::Lapse(quiet) => (Outcome::Lapsed, ledger.run(&Lapse(quiet)).await.err()),
+        Query::Lapse(quiet) => (Outcome::Changed, ledger.run(&Lapse(quiet)).await.err()),
+        Query::Announced(end) => (Outcome::Changed, ledger.run(&end).await.err()),
         Query::Mend(revocation) => {
             let revoked = ledger.revoke(&revocation.into()).await;
             (

@@ -195,7 +195,10 @@ impl Dispatch {
     /// within two seconds. It logs how much is left. Call it once every session is closed.
     pub async fn stop(&self) {
         // Until this, the others' roll calls need this backend's answers.
-        self.0.membership.say_goodbye().await;
+        self.0
+            .membership
+            .say_goodbye(self.0.events.owes_any())
+            .await;
         self.0.stop.notify_one();
         let mut stopped = self.0.stopped.subscribe();
         if self.0.client.is_connected() {

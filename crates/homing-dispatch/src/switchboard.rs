@@ -60,6 +60,9 @@ impl Switchboard {
             if now >= look_at && leaves_at.is_none() {
                 look_at = now + LOOK;
                 former.follow(&self.agent.gone(), &shared.client, &shared.events.prefix);
+                for end in shared.events.take_announced() {
+                    self.agent.announced(end);
+                }
                 *shared.figures.lock() = self.agent.figures(now);
             }
             let due = leaves_at.map_or(due, |at| due.min(at));

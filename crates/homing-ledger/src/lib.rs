@@ -10,7 +10,7 @@
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Bar`], [`Erase`] |
 //! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
-//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`] |
+//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`] |
 //! | Revocations | [`Revoke`], [`ReadRevocations`] |
 //!
 //! An operation, or a `Vec` of them, takes one round trip, so a paused caller holds no lock. Each
@@ -50,10 +50,11 @@ pub use rules::events::{
     Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
-pub use rules::leases::{Goodbye, Lapse, Lapsed, Member, Quiet, Renew, Renewed, Roll};
+pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::photos::{
     Bar, Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,
 };
 pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
+pub use rules::roll::{Lease, Roll, RollChanges};
 pub use script::Operation;

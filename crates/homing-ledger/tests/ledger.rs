@@ -113,13 +113,16 @@ async fn races_have_one_winner(location: Location) {
             backend,
             ..Renew::default()
         };
-        let (revoked, renewed) =
-            tokio::join!(insist(&backends[0], revoke), insist(&backends[1], renew));
-        let is_on_the_roll = revoked
-            .roll
-            .members
-            .iter()
-            .any(|member| member.backend == backend);
+        let revoking = async {
+            let revoked = insist(&backends[0], revoke).await;
+            let own = Renew {
+                backend: 100,
+                ..Renew::default()
+            };
+            (revoked, insist(&backends[0], own).await.roll)
+        };
+        let ((revoked, roll), renewed) = tokio::join!(revoking, insist(&backends[1], renew));
+        let is_on_the_roll = roll.leases.iter().any(|it| it.backend == backend);
         assert!(is_on_the_roll || renewed.revocations.revocations.contains(&revoked.standing));
     }
 }

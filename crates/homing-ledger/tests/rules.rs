@@ -122,8 +122,10 @@ fn renew(backend: u64) -> Renew {
     }
 }
 
-fn members(roll: &Roll) -> Vec<u64> {
-    roll.members.iter().map(|member| member.backend).collect()
+/// The members, the lapsed and the unannounced, once the roll has taken these changes.
+fn lists(roll: &mut Roll, renewed: &Renewed) -> [Vec<u64>; 3] {
+    assert!(roll.apply(&renewed.roll));
+    [&roll.members, &roll.lapsed, &roll.unannounced].map(|it| it.keys().copied().collect())
 }
 
 async fn a_delivery_takes_one_photo_and_one_event(mut ledger: Subject) {
@@ -606,11 +608,9 @@ async fn revocations_come_in_pages(mut ledger: Subject) {
 async fn a_lease_lapses_only_at_the_count_that_was_watched(mut ledger: Subject) {
     let first = ledger.run(renew(u64::MAX)).await;
     let watcher = ledger.run(renew(2)).await;
-    let roll = watcher.roll.unwrap();
-    assert_eq!(
-        (members(&roll), first.joined, watcher.joined),
-        (vec![2, u64::MAX], Some(1), Some(2))
-    );
+    let mut roll = Roll::default();
+    assert_eq!(lists(&mut roll, &watcher)[0], [2, u64::MAX]);
+    assert_eq!((first.joined, watcher.joined), (Some(1), Some(2)));
     let steady = Renew {
         epoch: 1,
         roll_version: roll.version,
@@ -619,27 +619,25 @@ async fn a_lease_lapses_only_at_the_count_that_was_watched(mut ledger: Subject) 
     };
     let renewed = ledger.run(steady.clone()).await;
     assert_eq!(
-        (renewed.roll, renewed.joined, renewed.quiet),
-        (None, Some(1), vec![])
+        (renewed.roll.leases, renewed.joined, renewed.quiet),
+        (vec![], Some(1), vec![])
     );
     assert!(!ledger.run(Lapse(watcher.quiet[0])).await);
 
     let quiet = ledger.run(renew(2)).await.quiet[0];
     assert_eq!(ledger.run(vec![Lapse(quiet); 2]).await, [true; 2]);
-    let roll = ledger.run(revoke(Some(1), 1)).await.roll;
+    ledger.run(revoke(Some(1), 1)).await;
+    let listed = lists(&mut roll, &ledger.run(renew(2)).await);
     assert_eq!(
-        (roll.version, members(&roll), roll.lapsed[0].backend),
-        (3, vec![2], u64::MAX)
+        (roll.version, listed),
+        (3, [vec![2], vec![u64::MAX], vec![]])
     );
     let back = ledger.run(steady).await;
     assert_eq!(
-        (
-            back.joined,
-            back.revocations.revocations.len(),
-            back.roll.unwrap().lapsed
-        ),
-        (Some(4), 1, vec![])
+        (back.joined, back.revocations.revocations.len()),
+        (Some(4), 1)
     );
+    assert_eq!(lists(&mut roll, &back), [vec![2, u64::MAX], vec![], vec![]]);
     assert!(!ledger.run(Lapse(quiet)).await);
 }
 
@@ -657,7 +655,7 @@ async fn renewals_tell_what_the_others_have(mut ledger: Subject) {
     assert!(
         renewals
             .iter()
-            .map(|renewed| renewed.least_applied)
+            .map(|renewed| renewed.roll.least_applied)
             .eq([0, 0, revision])
     );
     let noted = ledger
@@ -667,25 +665,97 @@ async fn renewals_tell_what_the_others_have(mut ledger: Subject) {
             ..applied(1, 1)
         })
         .await;
-    assert_eq!(
-        (noted.joined, noted.roll.unwrap().members[0].note),
-        (Some(1), 7)
-    );
+    assert_eq!((noted.joined, noted.roll.leases[0].note), (Some(1), 7));
 }
 
 async fn a_goodbye_is_final(mut ledger: Subject) {
     ledger.run(renew(1)).await;
     ledger
-        .run(vec![Goodbye { backend: 1 }, Goodbye { backend: 2 }])
+        .run(Vec::from([1, 2].map(|backend| Goodbye {
+            backend,
+            owes_events: false,
+        })))
         .await;
     for backend in [1, 2] {
         let late = ledger.run(renew(backend)).await;
-        let roll = late.roll.unwrap();
         assert_eq!(
-            (late.joined, roll.members, roll.lapsed),
-            (None, vec![], vec![])
+            (late.joined, lists(&mut Roll::default(), &late)),
+            Default::default()
         );
     }
+}
+
+async fn a_copy_that_takes_only_changes_equals_the_whole_roll(mut ledger: Subject) {
+    let (mut random, mut copy) = (fastrand::Rng::with_seed(1), Roll::default());
+    let mut longest = [0; 3];
+    for step in 0..300 {
+        let backend = random.u64(1..6) + step / 10;
+        let whole = ledger.run(renew(0)).await;
+        if random.bool() {
+            let changes = ledger
+                .run(Renew {
+                    roll_version: copy.version,
+                    ..renew(0)
+                })
+                .await;
+            let listed = lists(&mut copy, &changes);
+            assert_eq!(listed, lists(&mut Roll::default(), &whole));
+            longest = std::array::from_fn(|it| listed[it].len().max(longest[it]));
+        }
+        match (
+            random.u8(..8),
+            random.choice(whole.quiet),
+            copy.unannounced.values().next(),
+        ) {
+            (0, ..) => {
+                ledger
+                    .run(Goodbye {
+                        backend,
+                        owes_events: random.bool(),
+                    })
+                    .await
+            }
+            (1 | 2, Some(quiet), _) => assert!(ledger.run(Lapse(quiet)).await),
+            (
+                3,
+                _,
+                Some(&Lease {
+                    backend, joined, ..
+                }),
+            ) => ledger.run(Announced { backend, joined }).await,
+            _ => {
+                _ = ledger
+                    .run(Renew {
+                        note: random.u8(..2),
+                        publishes: true,
+                        ..renew(backend)
+                    })
+                    .await
+            }
+        }
+    }
+    assert!(longest.iter().all(|&it| it > 1));
+}
+
+#[test]
+fn a_copy_of_the_roll_that_a_restore_has_left_behind_starts_again() {
+    let mut ledger = Model::open(LedgerId([1; 16]), LABEL);
+    let (mut backup, mut copy) = (ledger.clone(), Roll::default());
+    assert!(copy.apply(&ledger.run(0, &renew(1)).roll));
+    backup.run(0, &renew(2));
+    let mut read = |copy: &Roll| {
+        backup.run(
+            0,
+            &Renew {
+                roll_version: copy.version,
+                ..renew(1)
+            },
+        )
+    };
+    let changes = read(&copy);
+    assert!(!copy.apply(&changes.roll));
+    let whole = read(&copy);
+    assert_eq!(lists(&mut copy, &whole)[0], [1, 2]);
 }
 
 /// Keys are few and are used again and again, as if by backends that wake at any time.
@@ -802,6 +872,7 @@ suite!(
     a_lease_lapses_only_at_the_count_that_was_watched,
     renewals_tell_what_the_others_have,
     a_goodbye_is_final,
+    a_copy_that_takes_only_changes_equals_the_whole_roll,
     no_order_of_requests_loses_or_doubles_a_photo,
 );
 

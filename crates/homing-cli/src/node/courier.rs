@@ -38,8 +38,8 @@ impl CourierSlot {
         let has_gateway = config.forward.is_some() || config.http3.is_some();
         let hold = match setup {
             Some(_) => Hold::UntilRead,
-            None if table.discard => Hold::Never,
             None if has_gateway => Hold::UntilRead,
+            None if table.discard => Hold::Never,
             None => Hold::UntilTried,
         };
         // The first store is kept for good, so whatever can refuse these settings comes before it.
@@ -53,6 +53,7 @@ impl CourierSlot {
         let store = self.photos.store(config)?;
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
+            service.follower.iter().for_each(|it| it.set_hold(hold));
             return Ok(Arc::clone(service));
         }
         let courier = Courier::new(settings, Some(store.clone()));

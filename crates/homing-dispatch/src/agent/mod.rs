@@ -26,7 +26,7 @@ use self::ranks::Outranked;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
-use crate::lease::{Lapse, Lease, Query, Reach};
+use crate::lease::{Lease, Query, Reach};
 use crate::message::{Answer, BackendId, Heartbeat, Message, Push, Since, Verdict};
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
@@ -57,9 +57,10 @@ pub trait Host {
     fn query(&mut self, query: Query);
     /// Closes the sessions that the revocation refuses, and admits no more of them.
     fn enforce(&mut self, revocation: &Revocation);
-    /// Publishes `arrived` for every session here.
-    fn announce_again(&mut self);
-    fn announce_lapse(&mut self, lapse: &Lapse);
+    /// Publishes `arrived` for every session here, under this new lease.
+    fn announce_again(&mut self, lease: u64);
+    /// Publishes `gone`, and calls [`Agent::announced`] once its next owner has it.
+    fn announce_end(&mut self, lease: &homing_ledger::Lease);
 }
 
 pub struct Agent<H> {
@@ -111,7 +112,7 @@ impl<H: Host> Agent<H> {
         Self {
             host,
             id,
-            lease: Lease::new(id, name),
+            lease: Lease::new(id, name, true),
             roster: Roster::new(id),
             hints: Hints::default(),
             calls: Calls::default(),
@@ -255,7 +256,7 @@ impl<H: Host> Agent<H> {
             let (lease, roster) = (&self.lease, &self.roster);
             let whole_roll = |call: &Call| {
                 lease.roll_since(call.roll_since).filter(|roll| {
-                    let mut members = roll.members.iter().map(|it| BackendId(it.backend));
+                    let mut members = roll.members.keys().copied().map(BackendId);
                     call.answered.len() >= members.len()
                         && members.all(|it| call.answered.contains(&it))
                 })
@@ -281,14 +282,9 @@ impl<H: Host> Agent<H> {
 
     /// The backends that may be serving drivers without a lease, and have not answered.
     fn beyond(&self, roll: &Roll, has_answered: impl Fn(&BackendId) -> bool) -> Vec<BackendId> {
-        let is_member = |id: &BackendId| {
-            roll.members
-                .binary_search_by_key(&id.0, |it| it.backend)
-                .is_ok()
-        };
-        let lapsed = roll.lapsed.iter().map(|it| BackendId(it.backend));
+        let lapsed = roll.lapsed.keys().copied().map(BackendId);
         let mut beyond = BTreeSet::from_iter(lapsed.chain(self.roster.staying()));
-        beyond.retain(|it| !is_member(it) && !has_answered(it));
+        beyond.retain(|it| !roll.members.contains_key(&it.0) && !has_answered(it));
         beyond.into_iter().collect()
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use homing_ledger::{Renewed, Revocation, Revoke, Revoked};
+use homing_ledger::{Announced, Renewed, Revocation, Revoke, Revoked};
 
 use super::{Agent, Host};
 use crate::lease::{Outcome, Query};
@@ -60,13 +60,18 @@ impl<H: Host> Agent<H> {
     pub fn outcome(&mut self, now: Duration, outcome: Outcome) {
         match outcome {
             Outcome::Renewed(renewed) => self.renewed(now, renewed),
-            Outcome::Lapsed => self.lease.renew_soon(),
+            Outcome::Changed => self.lease.renew_soon(),
             Outcome::Mended(revoked) => {
                 let news = self.lease.mended(now, revoked);
                 news.iter().for_each(|it| self.host.enforce(it));
             }
             Outcome::Revoked(revoked, reply) => self.committed(now, revoked, reply),
         }
+    }
+
+    /// Takes the outcome of a [`Host::announce_end`].
+    pub fn announced(&mut self, end: Announced) {
+        self.lease.announced(end);
     }
 
     pub(super) fn merge(&mut self, now: Duration, revocations: &[Revocation]) {
@@ -93,15 +98,11 @@ impl<H: Host> Agent<H> {
     fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) {
         let news = self.lease.renewed(now, renewed);
         news.to_enforce.iter().for_each(|it| self.host.enforce(it));
-        if news.is_granted {
-            self.host.announce_again();
+        if let Some(lease) = news.granted {
+            self.host.announce_again(lease);
         }
-        for lapse in news.lapses {
-            self.roster.suspect(lapse.backend);
-        }
-        for lapse in self.lease.take_lapses_to_announce() {
-            self.host.announce_lapse(&lapse);
-        }
+        news.lapsed.iter().for_each(|&it| self.roster.suspect(it));
+        (news.to_announce.iter()).for_each(|it| self.host.announce_end(it));
         self.conclude_calls(now);
         if let Some(roll) = self.lease.recent_roll(now) {
             let (lapsed, applied) = (self.beyond(roll, |_| false), self.lease.least_applied());

@@ -19,6 +19,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use homing_courier::{
     Activity, ActivityKind, Courier, Mark, Name, Ping, PingOutcome, PingOwner, PingTicket, Visit,
 };
+use homing_ledger::{Announced, Lease};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::{Notify, watch};
@@ -57,6 +58,10 @@ struct State {
     declined_pings: u64,
     /// The photos' events that have been settled, by part and number, until their relay takes them.
     published: Vec<(usize, u64)>,
+    /// The same for the ends of leases, until the agent takes them.
+    announced: Vec<Announced>,
+    /// The number of this backend's latest lease, or 0.
+    lease: u64,
 }
 
 /// Who is told of an event's fate.
@@ -65,6 +70,7 @@ enum Source {
     Backend,
     /// A part of the ledger, and the event's number there.
     Ledger(usize, u64),
+    Roll(Announced),
     #[cfg(test)]
     Simulated(tokio::sync::oneshot::Sender<Fate>),
 }
@@ -87,6 +93,8 @@ impl Events {
             fates: Default::default(),
             declined_pings: 0,
             published: Vec::new(),
+            announced: Vec::new(),
+            lease: 0,
         };
         Arc::new(Self {
             backend,
@@ -129,9 +137,10 @@ impl Events {
     }
 
     /// Announces each session's arrival once more.
-    pub fn announce_again(&self, courier: &Courier) {
+    pub fn announce_again(&self, courier: &Courier, lease: u64) {
         // While this is held, no session that is present can announce its departure.
         let state = &mut self.state.lock();
+        state.lease = lease;
         for (driver, visit) in courier.present() {
             let is_coming = state.queue.has_untried(Kind::Arrived, &driver);
             if !is_coming || state.queue.has_room_for(Class::Sessions, &driver) {
@@ -141,12 +150,29 @@ impl Events {
         }
     }
 
-    /// Announces that a backend's lease has lapsed. Other backends may announce the same lapse.
-    pub fn gone(&self, backend: BackendId, lease: u64, body: &Value) {
-        let name = backend.to_string().parse().expect("an ID is a short name");
-        let id = format_args!("{backend}-gone-{lease}");
+    /// Announces that a lease has ended with events unpublished. Other backends may do the same.
+    pub fn gone(&self, lease: &Lease) {
+        let backend = BackendId(lease.backend).to_string();
+        tracing::warn!(backend, name = lease.name, "a backend is gone");
+        let body = json!({
+            "backend": backend,
+            "name": lease.name,
+            "lease": lease.joined,
+            "time_ms": unix_micros() / 1000,
+        });
+        let name = backend.parse().expect("an ID is a short name");
+        let id = format_args!("{backend}-gone-{}", lease.joined);
         let message = Message::new(Kind::Gone, name, id, body.to_string().as_bytes().into());
-        self.add(message, Source::Backend);
+        self.add(message, Source::Roll(lease.into()));
+    }
+
+    pub fn take_announced(&self) -> Vec<Announced> {
+        std::mem::take(&mut self.state.lock().announced)
+    }
+
+    /// Whether it holds an event that has no other source.
+    pub fn owes_any(&self) -> bool {
+        self.state.lock().queue.count(Class::Sessions) > 0
     }
 
     /// The lock is held from the numbering to the queueing, which keeps the numbers in order.
@@ -155,6 +181,7 @@ impl Events {
         body["driver"] = driver.as_str().into();
         body["session"] = session(visit);
         body["backend"] = self.backend.to_string().into();
+        body["lease"] = state.lease.into();
         body["time_ms"] = (unix_micros() / 1000).into();
         let number = state.next_number(kind);
         body["number"] = number.into();
@@ -263,8 +290,10 @@ impl Events {
         let settled = state.queue.take_settled();
         for (source, fate) in &settled {
             state.fates[*fate as usize] += 1;
-            if let &Source::Ledger(part, number) = source {
-                state.published.push((part, number));
+            match *source {
+                Source::Ledger(part, number) => state.published.push((part, number)),
+                Source::Roll(end) => state.announced.push(end),
+                _ => {}
             }
         }
         // A ticket locks its session, which may be waiting to add a ping.
@@ -276,7 +305,7 @@ impl Events {
                     Fate::Sent => PingOutcome::Sent,
                     Fate::Refused => PingOutcome::Refused,
                 }),
-                Source::Backend | Source::Ledger(..) => {}
+                Source::Backend | Source::Ledger(..) | Source::Roll(_) => {}
                 #[cfg(test)]
                 Source::Simulated(phone) => drop(phone.send(fate)),
             }

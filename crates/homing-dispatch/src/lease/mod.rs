@@ -4,14 +4,16 @@
 //! answer to a dispatcher rests on a lease's timing: each uses a roll that the ledger read after the
 //! request came. `model/` checks these rules, and `journal/leases.md` gives the reasons.
 
+mod ends;
 mod reach;
 mod revocations;
 mod watch;
 
 use std::time::Duration;
 
-use homing_ledger::{Quiet, Renew, Renewed, Revocation, Revoke, Revoked, Roll, State};
+use homing_ledger::{Announced, Quiet, Renew, Renewed, Revocation, Revoke, Revoked, Roll, State};
 
+use self::ends::Ends;
 pub use self::reach::Reach;
 use self::reach::ReachHistory;
 pub use self::revocations::Revocations;
@@ -37,6 +39,7 @@ const MAX_MENDING: usize = 16;
 pub enum Query {
     Renew(Renew),
     Lapse(Quiet),
+    Announced(Announced),
     /// A revocation that the ledger was found to lack.
     Mend(Revocation),
     /// A dispatcher's request, and the subject that awaits its answer.
@@ -47,7 +50,8 @@ pub enum Query {
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Renewed(Option<Renewed>),
-    Lapsed,
+    /// A query that changes the roll has ended.
+    Changed,
     Mended(Option<Revoked>),
     Revoked(Option<Revoked>, Option<String>),
 }
@@ -56,18 +60,12 @@ pub enum Outcome {
 #[derive(Debug, Default)]
 pub struct News {
     pub to_enforce: Vec<Revocation>,
-    /// The lease is new. Rolls have been without this backend, so it announces its drivers again.
-    pub is_granted: bool,
-    /// Leases that have just lapsed.
-    pub lapses: Vec<Lapse>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Lapse {
-    pub backend: BackendId,
-    pub name: String,
-    /// Tells this lease from the backend's others.
-    pub lease: u64,
+    /// The number of a new lease. Rolls have been without this backend, so it announces its drivers again.
+    pub granted: Option<u64>,
+    /// Backends whose leases have just lapsed.
+    pub lapsed: Vec<BackendId>,
+    /// Ended leases, each to be announced and then passed to [`Lease::announced`].
+    pub to_announce: Vec<homing_ledger::Lease>,
 }
 
 pub struct Lease {
@@ -80,8 +78,7 @@ pub struct Lease {
     roll_asked_at: Option<Duration>,
     least_applied: u64,
     is_leader: bool,
-    /// Lapses that were left to the leaders, who may have been dead themselves.
-    unannounced: Vec<Lapse>,
+    ends: Ends,
     watch: Watch,
     reach: ReachHistory,
     /// When the latest renewal began, and when the latest did that has ended.
@@ -97,13 +94,14 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// `name` tells people which backend this is.
-    pub fn new(backend: BackendId, name: String) -> Self {
+    /// `name` tells people which backend this is, and `publishes` whether it has events to publish.
+    pub fn new(backend: BackendId, name: String, publishes: bool) -> Self {
         Self {
             revocations: Revocations::default(),
             renew: Renew {
                 backend: backend.0,
                 name,
+                publishes,
                 quiet_us: QUIET.as_micros() as u64,
                 ..Renew::default()
             },
@@ -112,7 +110,7 @@ impl Lease {
             roll_asked_at: None,
             least_applied: 0,
             is_leader: true,
-            unannounced: Vec::new(),
+            ends: Ends::default(),
             watch: Watch::default(),
             reach: ReachHistory::default(),
             began_at: None,
@@ -167,11 +165,25 @@ impl Lease {
         if has_gone_back || page.epoch != self.renew.epoch {
             self.revocations.doubt_all(now);
         }
+        let lapsed = renewed.roll.leases.iter().filter(|it| it.has_lapsed());
+        let lapsed = lapsed.filter(|it| self.roll.members.contains_key(&it.backend));
         let mut news = News {
             to_enforce: page.revocations,
-            is_granted: std::mem::replace(&mut self.joined, renewed.joined) != renewed.joined,
-            lapses: renewed.roll.map_or(Vec::new(), |roll| self.take_roll(roll)),
+            granted: renewed
+                .joined
+                .filter(|&it| self.joined.replace(it) != Some(it)),
+            lapsed: lapsed.map(|it| BackendId(it.backend)).collect(),
+            to_announce: Vec::new(),
         };
+        let has_roll = self.roll.apply(&renewed.roll);
+        self.renew.roll_version = self.roll.version;
+        if has_roll {
+            self.is_leader = self.leads();
+            news.to_announce = self.ends.review(&self.roll, self.is_leader);
+            self.due.extend(self.ends.to_record().map(Query::Announced));
+        } else {
+            (self.roll_asked_at, self.is_urgent) = (None, true);
+        }
         news.to_enforce
             .retain(|it| self.revocations.merge_saved(now, it));
         if has_gone_back {
@@ -183,8 +195,8 @@ impl Lease {
         (self.renew.epoch, self.renew.revision) = (page.epoch, page.revision);
         self.is_caught_up |= !page.more && renewed.state == State::Open;
         // Until a migration has ended, backends may run that hold no lease.
-        if renewed.state != State::Importing {
-            (self.roll_asked_at, self.least_applied) = (Some(began_at), renewed.least_applied);
+        if has_roll && renewed.state != State::Importing {
+            (self.roll_asked_at, self.least_applied) = (Some(began_at), renewed.roll.least_applied);
         }
 
         let term = if self.is_leader { TERM } else { TERM + QUIET };
@@ -217,8 +229,12 @@ impl Lease {
     /// Until when drivers may be served. A renewal that fails counts too, so an outage of the ledger
     /// stops nothing, but a backend that wakes from a long pause first asks what it has missed.
     pub fn serves_until(&self) -> Duration {
-        let tried_at = self.tried_at.filter(|_| self.is_caught_up);
-        tried_at.map_or(Duration::ZERO, |at| at + TERM)
+        self.tried_until() * u32::from(self.is_caught_up)
+    }
+
+    /// The same, for a backend that need not have had the whole list of revocations.
+    pub fn tried_until(&self) -> Duration {
+        self.tried_at.map_or(Duration::ZERO, |at| at + TERM)
     }
 
     /// The roll, if the ledger has read it since `time`.
@@ -236,12 +252,8 @@ impl Lease {
         self.least_applied
     }
 
-    /// The lapses to announce now. Only leaders do, so a new one gives all that it has seen.
-    pub fn take_lapses_to_announce(&mut self) -> Vec<Lapse> {
-        match self.is_leader {
-            true => std::mem::take(&mut self.unannounced),
-            false => Vec::new(),
-        }
+    pub fn announced(&mut self, end: Announced) {
+        self.ends.published(end);
     }
 
     /// Takes how many backends NATS joins this one to, itself included. It is 0 with no connection.
@@ -262,34 +274,22 @@ impl Lease {
 
     /// What each other backend has steadily reached through NATS, as far as that is known.
     pub fn others_reach(&self, now: Duration) -> impl Iterator<Item = Reach> {
-        let members = self.recent_roll(now).into_iter().flat_map(|it| &it.members);
+        let members = self
+            .recent_roll(now)
+            .into_iter()
+            .flat_map(|it| it.members.values());
         let others = members.filter(|it| it.backend != self.renew.backend);
         // The note of one that has stopped renewing says nothing of the present.
         let others = others.filter(|it| !self.watch.is_quiet(it.backend));
         others.map(|it| Reach::from_note(it.note))
     }
 
-    fn take_roll(&mut self, roll: Roll) -> Vec<Lapse> {
-        let has_lapsed = |backend| roll.lapsed.iter().any(|it| it.backend == backend);
-        let before = std::mem::take(&mut self.roll.members).into_iter();
-        let lapses = before.filter(|it| has_lapsed(it.backend)).map(|it| Lapse {
-            backend: BackendId(it.backend),
-            name: it.name,
-            lease: it.joined,
-        });
-        let lapses = Vec::from_iter(lapses);
-        self.unannounced.extend_from_slice(&lapses);
-        self.unannounced.retain(|it| has_lapsed(it.backend.0));
-        // Those that NATS joins to the others come first.
-        let own = roll
-            .members
-            .iter()
-            .find(|it| it.backend == self.renew.backend);
-        let own = own.map(|it| (it.note, it.backend));
-        let ahead = (roll.members.iter()).filter(|it| Some((it.note, it.backend)) > own);
-        self.is_leader = ahead.count() < LEADERS;
-        (self.renew.roll_version, self.roll) = (roll.version, roll);
-        lapses
+    /// Whether it is among the first of the roll, where those that NATS joins to the others come first.
+    fn leads(&self) -> bool {
+        let rank = |it: &homing_ledger::Lease| (it.note, it.backend);
+        let own = self.roll.members.get(&self.renew.backend).map(rank);
+        let mut ahead = (self.roll.members.values()).filter(|it| Some(rank(it)) > own);
+        ahead.nth(LEADERS - 1).is_none()
     }
 
     /// Commits revocations that the ledger still lacks, well after this backend learnt of them.

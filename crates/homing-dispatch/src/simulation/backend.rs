@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_ledger::{Revocation, Revoke};
+use homing_ledger::{Announced, Lease, Revocation, Revoke};
 
 use super::Planted;
 use crate::agent::{Agent, Host};
-use crate::lease::{Lapse, Outcome, Query};
+use crate::lease::{Outcome, Query};
 use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
@@ -45,7 +45,6 @@ pub enum Output {
     Deliver(Push),
     Query(Query),
     AnnounceAgain,
-    AnnounceLapse(Lapse),
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +62,8 @@ pub struct SimulatedHost {
     pub is_connected: bool,
     pub unix_micros: u64,
     pub outputs: Vec<Output>,
+    /// The ends of leases that wait for NATS.
+    pub unpublished: Vec<Announced>,
     pub planted: Option<Planted>,
 }
 
@@ -149,13 +150,15 @@ impl Host for SimulatedHost {
         }
     }
 
-    fn announce_again(&mut self) {
+    fn announce_again(&mut self, _: u64) {
         if self.planted != Some(Planted::NeverAnnouncesAgain) {
             self.outputs.push(Output::AnnounceAgain);
         }
     }
 
-    fn announce_lapse(&mut self, lapse: &Lapse) {
-        self.outputs.push(Output::AnnounceLapse(lapse.clone()));
+    fn announce_end(&mut self, lease: &Lease) {
+        if self.planted != Some(Planted::AnnouncesNoEnd) {
+            self.unpublished.push(lease.into());
+        }
     }
 }

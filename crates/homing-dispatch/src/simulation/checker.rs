@@ -31,6 +31,7 @@ pub enum Rule {
     LeaseLastsATerm,
     ServesThroughAnOutage,
     ExactOnceHealed,
+    LossIsAnnounced,
 }
 
 pub struct Request {

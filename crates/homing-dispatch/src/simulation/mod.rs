@@ -33,6 +33,7 @@ pub enum Planted {
     ConfirmsForAll,
     RevocationIsNotKept,
     FastClock,
+    AnnouncesNoEnd,
 }
 
 #[test]
@@ -71,6 +72,7 @@ fn each_planted_fault_breaks_its_rule() {
         (Planted::ConfirmsForAll, Rule::RevokedIsClosed),
         (Planted::RevocationIsNotKept, Rule::RevokedIsCommitted),
         (Planted::FastClock, Rule::LeaseLastsATerm),
+        (Planted::AnnouncesNoEnd, Rule::LossIsAnnounced),
     ] {
         let is_caught = |&seed: &u64| {
             play(seed, Some(planted))
@@ -233,6 +235,10 @@ fn check_exactness(world: &mut World) {
             world.now,
             (number, given),
         );
+    }
+    for lost in &world.checker.lapses - &world.checker.announced_lapses {
+        let has_returned = world.backends.contains_key(&lost);
+        (world.checker).require(has_returned, Rule::LossIsAnnounced, world.now, lost);
     }
     let standing = standing(&mut world.ledger).into_iter();
     let standing = BTreeMap::from_iter(standing.map(|(driver, it)| (driver, it.until_s)));

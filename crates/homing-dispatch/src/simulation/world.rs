@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use homing_courier::UpdateOutcome;
 use homing_courier::protocol::Memory;
-use homing_ledger::{Goodbye, Lapse, LedgerId, Model, Revoke};
+use homing_ledger::{Goodbye, Lapse, LedgerId, Model, Renew, Revoke, RollChanges};
 
 use super::Planted;
 use super::backend::{Backend, Input, Output, Session, SimulatedHost};
@@ -106,8 +106,12 @@ impl World {
         backend.agent.leave();
         backend.due_at = Duration::ZERO;
         if backend.has_ledger && self.is_ledger_up {
-            self.ledger
-                .run(self.now.as_micros() as u64, &Goodbye { backend: id.0 });
+            let goodbye = Goodbye {
+                backend: id.0,
+                owes_events: false,
+            };
+            self.ledger.run(self.now.as_micros() as u64, &goodbye);
+            self.checker.lapses.remove(&id);
         }
         self.step();
         self.backends.remove(&id);
@@ -252,6 +256,12 @@ impl World {
             }
             backend.take(now, input);
         }
+        if backend.agent.host.is_connected && backend.nats_part == 0 {
+            for end in std::mem::take(&mut backend.agent.host.unpublished) {
+                self.checker.announced_lapses.insert(BackendId(end.backend));
+                backend.agent.announced(end);
+            }
+        }
         backend.due_at = backend.agent.poll(backend.clock(now));
         for output in std::mem::take(&mut backend.agent.host.outputs) {
             self.output(id, output);
@@ -283,7 +293,6 @@ impl World {
                 let sessions = self.backend(from).agent.host.sessions.values_mut();
                 sessions.for_each(|it| it.announced_at = now);
             }
-            Output::AnnounceLapse(lapse) => _ = self.checker.announced_lapses.insert(lapse.backend),
         }
     }
 
@@ -392,11 +401,9 @@ impl World {
                 self.checker.renewed(BackendId(renew.backend));
                 let mut renewed = self.ledger.run(now_us, &renew);
                 match self.planted {
-                    Some(Planted::StaleRoll) if renew.roll_version > 0 => renewed.roll = None,
-                    Some(Planted::HidesLapses) => {
-                        renewed.roll.iter_mut().for_each(|it| it.lapsed.clear())
-                    }
-                    Some(Planted::ConfirmsForAll) => renewed.least_applied = u64::MAX,
+                    Some(Planted::StaleRoll) => renewed.roll.leases.clear(),
+                    Some(Planted::HidesLapses) => renewed.roll = self.without_lapses(&renew),
+                    Some(Planted::ConfirmsForAll) => renewed.roll.least_applied = u64::MAX,
                     _ => {}
                 }
                 Outcome::Renewed(Some(renewed))
@@ -405,7 +412,11 @@ impl World {
                 if self.ledger.run(now_us, &Lapse(quiet)) {
                     self.checker.lapsed(self.now, BackendId(quiet.backend));
                 }
-                Outcome::Lapsed
+                Outcome::Changed
+            }
+            Query::Announced(end) => {
+                self.ledger.run(now_us, &end);
+                Outcome::Changed
             }
             Query::Mend(_) if self.planted == Some(Planted::RevocationIsNotKept) => failure(query),
             Query::Mend(revocation) => {
@@ -419,6 +430,26 @@ impl World {
                 Outcome::Revoked(Some(revoked), reply)
             }
         }
+    }
+
+    /// The roll's changes, as if every backend that has lapsed had said goodbye.
+    fn without_lapses(&self, renew: &Renew) -> RollChanges {
+        let (mut copy, now_us) = (self.ledger.clone(), self.now.as_micros() as u64);
+        let renew = Renew {
+            roll_version: 0,
+            ..renew.clone()
+        };
+        let leases = copy.run(now_us, &renew).roll.leases;
+        for lease in leases.iter().filter(|it| it.has_lapsed()) {
+            copy.run(
+                now_us,
+                &Goodbye {
+                    backend: lease.backend,
+                    owes_events: false,
+                },
+            );
+        }
+        copy.run(now_us, &renew).roll
     }
 
     fn show(&mut self, phone: usize, push: &Push) -> Verdict {
@@ -467,7 +498,7 @@ impl World {
 fn failure(query: Query) -> Outcome {
     match query {
         Query::Renew(_) => Outcome::Renewed(None),
-        Query::Lapse(_) => Outcome::Lapsed,
+        Query::Lapse(_) | Query::Announced(_) => Outcome::Changed,
         Query::Mend(_) => Outcome::Mended(None),
         Query::Revoke(_, reply) => Outcome::Revoked(None, reply),
     }

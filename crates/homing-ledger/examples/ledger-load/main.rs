@@ -108,8 +108,7 @@ impl Fleet {
             match ledger.run(&renew).await {
                 Ok(renewed) => {
                     (renew.epoch, renew.revision) = (renewed.epoch, renewed.revocations.revision);
-                    renew.roll_version =
-                        renewed.roll.map_or(renew.roll_version, |roll| roll.version);
+                    renew.roll_version = renewed.roll.version;
                     self.record
                         .lock()
                         .renewals
@@ -118,7 +117,12 @@ impl Fleet {
                 Err(error) => self.record.lock().error(&error),
             }
         }
-        let _ = ledger.run(&Goodbye { backend: *backend }).await;
+        let _ = ledger
+            .run(&Goodbye {
+                backend: *backend,
+                owes_events: false,
+            })
+            .await;
     }
 
     async fn revoke(self: Arc<Self>) {

@@ -1,4 +1,4 @@
-//! Leases. The *roll* is the backends that hold one.
+//! Leases, which put backends on the roll.
 //!
 //! The ledger ends no lease by itself. Its clock only points out quiet leases. A backend that then
 //! watches one go unrenewed for a whole term, by its own clock, may [`Lapse`] it.
@@ -7,96 +7,9 @@
 //! renewal locks only its own row.
 
 use super::revocations::{ReadRevocations, RevocationPage};
+use super::roll::{Lease, REMEMBERED_US, RollChanges};
 use crate::script::{Operation, Results, Script, sql, wide};
 use crate::{LedgerId, State};
-
-/// An ended lease is remembered for this long, by the ledger's clock.
-const REMEMBERED_US: u64 = 3_600_000_000;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Roll {
-    /// Rises whenever a backend joins, leaves or changes its note, within one epoch.
-    pub version: u64,
-    /// In order of ID.
-    pub members: Vec<Member>,
-    /// Those whose leases lapsed in the last hour, and that have neither returned nor said goodbye.
-    pub lapsed: Vec<Lapsed>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    pub backend: u64,
-    pub name: String,
-    /// The version of the roll that it last joined.
-    pub joined: u64,
-    pub note: u8,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Lapsed {
-    pub backend: u64,
-    pub name: String,
-    /// How long before this answer it lapsed, by the ledger's clock.
-    pub ago_us: u64,
-}
-
-/// One statement, so that all of it is from one moment. It leaves out the backends if the caller
-/// knows this epoch and version.
-pub(super) fn select_roll(script: &mut Script, known: Option<(u64, u64)>) {
-    let (epoch, version) = known.unwrap_or_default();
-    sql!(
-        script,
-        "SELECT -1 AS state, roll AS backend, id, epoch,
-                coalesce((SELECT min(applied) FROM leases WHERE leases.state = 0), revision), roll
-         FROM head
-         UNION ALL
-         SELECT state, backend, name, joined, :now - at_us, note FROM leases
-         WHERE (SELECT epoch <> :epoch OR roll <> :version FROM head)
-           AND (state = 0 OR (state = 1 AND at_us > :now - :remembered))
-         ORDER BY state, backend",
-        epoch = epoch,
-        version = version,
-        remembered = REMEMBERED_US,
-    );
-}
-
-/// Gives the roll, unless it is the known one, and the least revision that its members have.
-pub(super) fn read_roll(results: &mut Results, known: Option<(u64, u64)>) -> (Option<Roll>, u64) {
-    let mut rows = results.rows();
-    let mut head = rows.next().expect("the head has a row");
-    let (_, version, _, epoch, least_applied) = (
-        head.int(),
-        head.count(),
-        head.bytes(),
-        head.count(),
-        head.count(),
-    );
-    let mut roll = Roll {
-        version,
-        ..Roll::default()
-    };
-    for mut row in rows {
-        let (state, backend, name, joined, ago_us) =
-            (row.int(), row.wide(), row.text(), row.count(), row.count());
-        match state {
-            0 => roll.members.push(Member {
-                backend,
-                name,
-                joined,
-                note: row.count() as u8,
-            }),
-            _ => roll.lapsed.push(Lapsed {
-                backend,
-                name,
-                ago_us,
-            }),
-        }
-    }
-    (
-        (known != Some((epoch, version))).then_some(roll),
-        least_applied,
-    )
-}
 
 /// Takes, keeps or regains a lease, and reads what has changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -107,10 +20,12 @@ pub struct Renew {
     pub name: String,
     /// Is shown to the others in the roll.
     pub note: u8,
-    /// The epoch of the next two fields, or 0 at first.
-    pub epoch: u64,
+    /// It publishes events, so its lapse is to be announced.
+    pub publishes: bool,
     /// The version of the roll that the caller has.
     pub roll_version: u64,
+    /// The epoch of `revision`, or 0 at first.
+    pub epoch: u64,
     /// The revision up to which the caller has the revocations.
     pub revision: u64,
     /// Leases that seem to have gone unrenewed for this long are reported as quiet. 0 reports all.
@@ -126,10 +41,7 @@ pub struct Renewed {
     /// The version of the roll that the caller last joined. If it differs from that of the last
     /// answer, the lease was lost in between. It is `None` after the caller's goodbye.
     pub joined: Option<u64>,
-    /// `None` if the caller's roll is still the present one.
-    pub roll: Option<Roll>,
-    /// Every backend of the roll has said that it has the revocations up to this revision.
-    pub least_applied: u64,
+    pub roll: RollChanges,
     pub revocations: RevocationPage,
     /// Other backends only.
     pub quiet: Vec<Quiet>,
@@ -156,29 +68,25 @@ impl Operation for Renew {
     type Output = Renewed;
 
     fn write(&self, script: &mut Script) {
-        // Between these statements, a lease that has just been taken has joined roll 0. Renewals
-        // are counted from the clock, so that a lease that was forgotten repeats no count.
+        // Renewals are counted from the clock, so that a lease that was forgotten repeats no count.
         sql!(
             script,
-            "INSERT INTO leases (backend, name, state, note, renewals, joined, at_us, applied)
-             SELECT :backend, :name, 0, :note, :now, 0, :now, CASE epoch WHEN :epoch THEN :revision ELSE 0 END
+            "INSERT INTO leases (backend, name, state, note, owes_events, renewals, joined, at_us, applied)
+             SELECT :backend, :name, 0, :note, :owes, :now, 0, :now, CASE epoch WHEN :epoch THEN :revision ELSE 0 END
              FROM head WHERE true
              ON CONFLICT (backend) DO UPDATE SET state = 0, renewals = leases.renewals + 1, at_us = excluded.at_us,
-                 applied = excluded.applied, joined = CASE leases.state WHEN 0 THEN leases.joined ELSE 0 END
+                 applied = excluded.applied, note = :note, owes_events = :owes,
+                 joined = CASE leases.state WHEN 0 THEN leases.joined ELSE 0 END,
+                 changed = CASE WHEN leases.state = 0 AND leases.note = :note THEN leases.changed ELSE 0 END
              WHERE leases.state <> 2",
             backend = wide(self.backend),
-            name = &self.name, note = i64::from(self.note), epoch = self.epoch, revision = self.revision,
+            name = &self.name,
+            note = i64::from(self.note),
+            owes = self.publishes,
+            epoch = self.epoch,
+            revision = self.revision,
         );
-        sql!(
-            script,
-            "UPDATE head SET roll = roll + 1
-             WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 0 AND (joined = 0 OR note <> :note))", backend = wide(self.backend), note = i64::from(self.note),
-        );
-        sql!(
-            script,
-            "UPDATE leases SET note = :note, joined = CASE joined WHEN 0 THEN (SELECT roll FROM head) ELSE joined END
-             WHERE backend = :backend AND state = 0 AND (joined = 0 OR note <> :note)", backend = wide(self.backend), note = i64::from(self.note),
-        );
+        number_change(script, self.backend);
         sql!(
             script,
             "SELECT id, head.state, epoch, CASE leases.state WHEN 0 THEN joined ELSE 0 END FROM head, leases WHERE backend = :backend",
@@ -186,7 +94,7 @@ impl Operation for Renew {
         );
         // A join is committed before the long reads, so that a whole fleet can join at once.
         script.ends.push(script.statements.len());
-        select_roll(script, Some((self.epoch, self.roll_version)));
+        RollChanges::select(script, self.roll_version);
         self.revocations().write(script);
         // The clock may have been set back, so a renewal far in the future is quiet too.
         sql!(
@@ -201,14 +109,12 @@ impl Operation for Renew {
     fn read(&self, results: &mut Results) -> Renewed {
         results.skip(3);
         let mut row = results.one();
-        let (roll, least_applied) = read_roll(results, Some((self.epoch, self.roll_version)));
         Renewed {
             ledger: LedgerId(row.bytes().try_into().unwrap_or_default()),
             state: State::from_column(row.int()),
             epoch: row.count(),
             joined: Some(row.count()).filter(|&joined| joined > 0),
-            roll,
-            least_applied,
+            roll: RollChanges::read(results),
             revocations: self.revocations().read(results),
             quiet: (results.rows())
                 .map(|mut row| Quiet {
@@ -224,6 +130,8 @@ impl Operation for Renew {
 #[derive(Clone, Copy, Debug)]
 pub struct Goodbye {
     pub backend: u64,
+    /// It takes unpublished events with it, so its end is to be announced as a lapse is.
+    pub owes_events: bool,
 }
 
 impl Operation for Goodbye {
@@ -232,17 +140,55 @@ impl Operation for Goodbye {
     fn write(&self, script: &mut Script) {
         sql!(
             script,
-            "DELETE FROM leases WHERE state <> 0 AND at_us < :now - :remembered",
+            "DELETE FROM leases WHERE state <> 0 AND owes_events = 0 AND at_us < :now - :remembered",
             remembered = REMEMBERED_US
         );
         sql!(
             script,
-            "INSERT INTO leases (backend, name, state, renewals, joined, at_us) VALUES (:backend, :none, 2, 0, 0, :now)
-             ON CONFLICT (backend) DO UPDATE SET state = 2, at_us = excluded.at_us",
+            "INSERT INTO leases (backend, name, state, renewals, joined, at_us, owes_events)
+             VALUES (:backend, :none, 2, 0, 0, :now, :owes)
+             ON CONFLICT (backend) DO UPDATE SET state = 2, at_us = excluded.at_us, owes_events = :owes, changed = 0",
             backend = wide(self.backend),
             none = &b""[..],
+            owes = self.owes_events,
         );
-        sql!(script, "UPDATE head SET roll = roll + 1");
+        number_change(script, self.backend);
+    }
+
+    fn read(&self, results: &mut Results) {
+        results.skip(4);
+    }
+}
+
+/// The end of this lease has been announced, so no backend need do that again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Announced {
+    pub backend: u64,
+    pub joined: u64,
+}
+
+impl From<&Lease> for Announced {
+    fn from(
+        &Lease {
+            backend, joined, ..
+        }: &Lease,
+    ) -> Self {
+        Self { backend, joined }
+    }
+}
+
+impl Operation for Announced {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE leases SET owes_events = 0, changed = 0
+             WHERE backend = :backend AND joined = :joined AND state <> 0 AND owes_events = 1",
+            backend = wide(self.backend),
+            joined = self.joined,
+        );
+        number_change(script, self.backend);
     }
 
     fn read(&self, results: &mut Results) {
@@ -260,23 +206,14 @@ impl Operation for Lapse {
 
     fn write(&self, script: &mut Script) {
         let (backend, renewals) = (wide(self.0.backend), self.0.renewals);
-        // State 3 lasts only until the third statement.
         sql!(
             script,
-            "UPDATE leases SET state = 3, at_us = :now WHERE backend = :backend AND state = 0 AND renewals = :renewals",
+            "UPDATE leases SET state = 1, changed = 0, at_us = :now
+             WHERE backend = :backend AND state = 0 AND renewals = :renewals",
             backend = backend.clone(),
             renewals = renewals,
         );
-        sql!(
-            script,
-            "UPDATE head SET roll = roll + 1 WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 3)",
-            backend = backend.clone(),
-        );
-        sql!(
-            script,
-            "UPDATE leases SET state = 1 WHERE backend = :backend AND state = 3",
-            backend = backend.clone()
-        );
+        number_change(script, self.0.backend);
         sql!(
             script,
             "SELECT 1 FROM leases WHERE backend = :backend AND state = 1 AND renewals = :renewals",
@@ -289,4 +226,21 @@ impl Operation for Lapse {
         results.skip(3);
         results.optional().is_some()
     }
+}
+
+/// If the script has marked this lease by setting `changed` to 0, two statements give it the roll's
+/// next version.
+fn number_change(script: &mut Script, backend: u64) {
+    sql!(
+        script,
+        "UPDATE head SET roll = roll + 1 WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND changed = 0)",
+        backend = wide(backend),
+    );
+    sql!(
+        script,
+        "UPDATE leases SET changed = (SELECT roll FROM head),
+             joined = CASE joined WHEN 0 THEN (SELECT roll FROM head) ELSE joined END
+         WHERE backend = :backend AND changed = 0",
+        backend = wide(backend),
+    );
 }

@@ -6,6 +6,7 @@ pub(crate) mod leases;
 pub(crate) mod photos;
 pub(crate) mod receipts;
 pub(crate) mod revocations;
+pub(crate) mod roll;
 pub(crate) mod witness;
 
 use crate::script::{Script, Value, fingerprint, sql};

@@ -1,7 +1,6 @@
 //! Revocations and lifts. Each change gets the next *revision*, in the order of the commits, so a
 //! backend that has read up to one revision has missed nothing before it.
 
-use super::leases::{Roll, read_roll, select_roll};
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
 
 /// Tokens of this driver that expire at or before `until_s` are refused. An `until_s` of 0 is a lift.
@@ -44,8 +43,6 @@ pub struct Revoked {
     pub superseded: bool,
     /// The revision of `standing`.
     pub revision: u64,
-    /// The roll at the commit. A backend that joins later is told of the revocation as it joins.
-    pub roll: Roll,
 }
 
 impl Operation for Revoke {
@@ -81,7 +78,6 @@ impl Operation for Revoke {
             "SELECT sequence, until_s, revision FROM revocations WHERE driver = :driver",
             driver = &self.driver
         );
-        select_roll(script, None);
     }
 
     fn read(&self, results: &mut Results) -> Revoked {
@@ -99,7 +95,6 @@ impl Operation for Revoke {
                     .is_some_and(|asked| asked != standing.sequence),
             standing,
             revision: row.count(),
-            roll: read_roll(results, None).0.expect("no version was known"),
         }
     }
 }

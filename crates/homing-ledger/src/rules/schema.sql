@@ -12,7 +12,7 @@ CREATE TABLE head (
     label_written BYTEA NOT NULL,
     bucket BYTEA NOT NULL,
     endpoints BYTEA NOT NULL,
-    roll BIGINT NOT NULL DEFAULT 0, -- rises when a backend joins or leaves the roll
+    roll BIGINT NOT NULL DEFAULT 0, -- rises with each change to leases
     revision BIGINT NOT NULL DEFAULT 0 -- rises with each change to revocations
 );
 
@@ -95,6 +95,8 @@ CREATE TABLE leases (
     applied BIGINT NOT NULL DEFAULT 0, -- the revision that the backend has
     renewals BIGINT NOT NULL,
     joined BIGINT NOT NULL, -- the roll's version when it last joined
+    changed BIGINT NOT NULL DEFAULT 0, -- the roll's version at its last change, other than a renewal
+    owes_events BIGINT NOT NULL, -- 1 if its end is still to be announced
     at_us BIGINT NOT NULL -- its last renewal, or when it ended
 );
 
