@@ -25,6 +25,7 @@ mod facts;
 mod faults;
 mod flow;
 mod gaps;
+mod groups;
 mod handover;
 mod holes;
 mod ids;
@@ -46,6 +47,7 @@ use smallvec::SmallVec;
 
 pub use distribution::Distribution;
 pub use facts::*;
+pub use groups::{GroupResults, Usage};
 pub use receipts::Receipt;
 pub use results::{Promise, Results};
 pub use wire::{Decrypt, Keys};
@@ -305,7 +307,9 @@ impl Judge {
     /// The phone knows that a backend has its pings up to this one.
     pub fn ping_acknowledged(&mut self, at: Duration, phone: u32, number: u64) {
         let phone = &mut self.phones[phone as usize];
-        let count = phone.pings.acknowledge(at, number, &mut self.results);
+        let count = phone
+            .pings
+            .acknowledge(at, number, phone.group, &mut self.results);
         self.pings_awaited -= count;
         self.results.work(phone.group, at).pings += count as u64;
     }
@@ -317,8 +321,9 @@ impl Judge {
 
     /// The application read a whole route update. A session's updates count from 0.
     pub fn update_read(&mut self, at: Duration, id: SessionId, sequence: u64, written: Duration) {
-        self.results.update_delay.record(at.saturating_sub(written));
         let phone = &mut self.phones[id.phone as usize];
+        let delays = &mut self.results.group(phone.group).update_delay;
+        delays.record(at.saturating_sub(written));
         if let Some(since) = phone.stale_since.take_if(|since| written >= *since) {
             self.results.fresh_update.record(at.saturating_sub(since));
         }
@@ -387,11 +392,6 @@ impl Judge {
         self.results.verdicts[Promise::P1 as usize].checked += 1;
     }
 
-    /// A confirmed photo took this long, from its taking.
-    pub fn photo_took(&mut self, time: Duration) {
-        self.results.photo_time.record(time);
-    }
-
     /// Call it just before the fault is made or, if that time is not known, at its earliest.
     pub fn fault_began(&mut self, at: Duration, node: Node, fault: Fault) {
         self.faults.began(at, node, fault);
@@ -442,7 +442,7 @@ impl Judge {
         for phone in &mut self.phones {
             phone.end_handover(at, Outcome::RunEnded, &self.faults, &mut self.results);
             self.results.untimed_moves += u64::from(phone.moving.is_some());
-            phone.pings.give_up(&mut self.results);
+            phone.pings.give_up(phone.group, &mut self.results);
             if phone.offline_since.is_some() {
                 self.results.reconnect.record_infinite();
             }
@@ -466,6 +466,18 @@ impl Phone {
                 .push(Session::new(at, self.number, serial, shallow_pool));
         }
         is_new
+    }
+
+    /// A handshake has begun. Says whether it is the first in a silence that no failed node explains.
+    fn raises_false_alarm(&mut self, at: Duration, faults: &FaultLog) -> bool {
+        let mut sessions = self.sessions.iter_mut().rev();
+        let Some((owner, session)) = sessions.find_map(|it| Some((it.owner?, it))) else {
+            return false;
+        };
+        let heard = session.last_heard;
+        session.alarmed_after.replace(heard) != Some(heard)
+            && !faults.hit(Node::Backend(owner), heard, at)
+            && !session.met_failed_balancer(faults, heard, at)
     }
 
     /// An open session, and the handover in progress on it.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{Judge, Results};
+use crate::scenario::GroupId;
 
 /// One phone's pings that await their acknowledgement, oldest first.
 #[derive(Default)]
@@ -19,9 +20,9 @@ struct Ping {
 
 impl Judge {
     /// The phone had no room for a ping, which will never arrive.
-    pub fn ping_refused(&mut self, at: Duration) {
+    pub fn ping_refused(&mut self, at: Duration, group: GroupId) {
         if self.load_end.is_none_or(|end| at < end) {
-            self.results.ping.record_infinite();
+            self.results.group(group).ping.record_infinite();
         }
     }
 }
@@ -48,11 +49,17 @@ impl Pings {
     }
 
     /// Records the waits of the pings up to `number`, and says how many they were.
-    pub fn acknowledge(&mut self, at: Duration, number: u64, results: &mut Results) -> usize {
+    pub fn acknowledge(
+        &mut self,
+        at: Duration,
+        number: u64,
+        group: GroupId,
+        results: &mut Results,
+    ) -> usize {
         let count = self.0.partition_point(|ping| ping.number <= number);
         for ping in self.0.drain(..count) {
             let wait = at.saturating_sub(ping.written);
-            results.ping.record(wait);
+            results.group(group).ping.record(wait);
             if ping.met_fault == Some(true) {
                 results.ping_met_fault.record(wait);
             }
@@ -62,9 +69,9 @@ impl Pings {
     }
 
     /// The run is over, so those that are left never arrived.
-    pub fn give_up(&mut self, results: &mut Results) {
+    pub fn give_up(&mut self, group: GroupId, results: &mut Results) {
         for ping in self.0.drain(..) {
-            results.ping.record_infinite();
+            results.group(group).ping.record_infinite();
             if ping.met_fault == Some(true) {
                 results.ping_met_fault.record_infinite();
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Distribution, Load};
+use super::{Distribution, GroupResults, Load};
 use crate::scenario::GroupId;
 
 /// The length of one step of [`Results::timeline`].
@@ -83,20 +83,16 @@ pub struct Results {
     pub late: Vec<Late>,
     /// Every handover in the percentiles whose excess passed 200 ms, whether or not it broke P8.
     pub over_bound: Vec<Late>,
-    /// From a ping's writing until the phone knows that a backend has it.
-    pub ping: Distribution,
+    pub groups: Vec<GroupResults>,
     pub ping_met_fault: Distribution,
     /// From a handover's start until the phone reads an update that was written after it.
     pub fresh_update: Distribution,
-    pub update_delay: Distribution,
     pub close: Distribution,
     pub slowest_closes: Slowest,
     /// The gaps after a stop whose phones had the most time to avoid them.
     pub avoidable_gaps: Slowest,
     /// From the end of a phone's only session until its next has been greeted.
     pub reconnect: Distribution,
-    /// From the taking of a photo to its receipt.
-    pub photo_time: Distribution,
     pub traffic: Traffic,
     pub attack: Attack,
     /// How many scheduled actions were carried out, and how many were not.
@@ -275,15 +271,15 @@ impl Results {
         self.slowest_interrupted.merge(other.slowest_interrupted);
         self.late.extend(other.late);
         self.over_bound.extend(other.over_bound);
-        self.ping.merge(&other.ping);
+        for (group, theirs) in other.groups.iter().enumerate() {
+            self.group(group).merge(theirs);
+        }
         self.ping_met_fault.merge(&other.ping_met_fault);
         self.fresh_update.merge(&other.fresh_update);
-        self.update_delay.merge(&other.update_delay);
         self.close.merge(&other.close);
         self.slowest_closes.merge(other.slowest_closes);
         self.avoidable_gaps.merge(other.avoidable_gaps);
         self.reconnect.merge(&other.reconnect);
-        self.photo_time.merge(&other.photo_time);
         self.traffic.merge(&other.traffic);
         self.attack.merge(&other.attack);
         for (load, (done, missed)) in other.offered {

@@ -49,6 +49,8 @@ pub(super) struct Session {
     /// How long its last packets took, up and down.
     pub transit: (Duration, Duration),
     pub last_heard: Duration,
+    /// What `last_heard` was when the phone last dialled another session.
+    pub alarmed_after: Option<Duration>,
     /// Deliberate moves in a row whose paths have not answered.
     pub silent_moves: u32,
     shallow_pool: bool,
@@ -123,6 +125,7 @@ impl Session {
             balancer: None,
             transit: (Duration::ZERO, Duration::ZERO),
             last_heard: at,
+            alarmed_after: None,
             silent_moves: 0,
             shallow_pool,
             last_loss: None,

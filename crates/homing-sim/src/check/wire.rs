@@ -62,7 +62,11 @@ impl Judge {
         };
         let phone = &mut self.phones[id.phone as usize];
         self.results.traffic.datagrams_sent += 1;
-        self.results.traffic.handshakes += u64::from(phone.open(at, id.serial, self.shallow_pool));
+        if phone.open(at, id.serial, self.shallow_pool) {
+            self.results.traffic.handshakes += 1;
+            let is_false = phone.raises_false_alarm(at, &self.faults);
+            self.results.group(phone.group).false_alarms += u64::from(is_false);
+        }
         let awaits_ping = phone.pings.any_unseen();
         let Some((session, handover)) = phone.watch(id.serial) else {
             return note;

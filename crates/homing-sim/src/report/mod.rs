@@ -1,6 +1,8 @@
 //! The report of a run: JSON, a summary for people, and a page with charts.
 
 mod chart;
+mod goals;
+mod groups;
 mod html;
 mod summary;
 
@@ -9,6 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::goals::GoalFigures;
+pub use self::groups::{GroupFigures, NetworkFigures};
 use crate::check::results::{Attack, Case, Class, Handovers, STEP, Slowest, Traffic, Work};
 use crate::check::{Distribution, Promise, Results};
 use crate::scenario::{MoveKind, Scenario};
@@ -97,6 +101,12 @@ pub struct Report {
     pub reconnect_ms: Percentiles,
     /// From a photo's taking to its receipt.
     pub photo_ms: Percentiles,
+    /// These three sum up the figures of that name in `groups`.
+    pub first_update_ms: Percentiles,
+    pub false_alarms: u64,
+    pub networks: BTreeMap<String, NetworkFigures>,
+    pub groups: BTreeMap<String, GroupFigures>,
+    pub goals: Vec<GoalFigures>,
     /// What each group got done in each second.
     pub work_by_second: BTreeMap<String, Vec<Work>>,
     pub traffic: Traffic,
@@ -232,12 +242,17 @@ impl Report {
     ) -> Self {
         // This compares the IDs of all shards with each other.
         results.keep_only_used_ids();
+        results
+            .groups
+            .resize_with(scenario.groups.len(), Default::default);
         let peak = peak_sessions(&results);
         let verdicts = Promise::ALL.map(|promise| (promise, results.verdict(promise)));
         let broken = verdicts
             .iter()
             .filter(|(_, verdict)| verdict.violations > 0);
-        Self {
+        let everyone = GroupFigures::new(scenario, &scenario.groups, &results.everyone());
+        let groups = scenario.groups.chunks(1).zip(&results.groups);
+        let mut report = Self {
             title: title.to_owned(),
             violations: verdicts
                 .map(|(promise, verdict)| (promise, verdict.violations))
@@ -271,15 +286,22 @@ impl Report {
             handover: HandoverFigures::new(scenario, &results),
             late_handovers: fleet.late_handovers,
             ping_ms: PingFigures {
-                all: (&results.ping).into(),
+                all: everyone.ping_ms,
                 met_fault: (&results.ping_met_fault).into(),
             },
-            update_delay_ms: (&results.update_delay).into(),
+            update_delay_ms: everyone.update_delay_ms,
             close_ms: (&results.close).into(),
             slowest_closes: incidents(&results.slowest_closes),
             avoidable_gaps: incidents(&results.avoidable_gaps),
             reconnect_ms: (&results.reconnect).into(),
-            photo_ms: (&results.photo_time).into(),
+            photo_ms: everyone.photo_ms,
+            first_update_ms: everyone.first_update_ms,
+            false_alarms: everyone.false_alarms,
+            networks: everyone.networks,
+            groups: groups
+                .map(|(one, its)| (one[0].name.clone(), GroupFigures::new(scenario, one, its)))
+                .collect(),
+            goals: Vec::new(),
             work_by_second: (results.work.iter())
                 .map(|(group, seconds)| (scenario.groups[*group].name.clone(), seconds.clone()))
                 .collect(),
@@ -295,12 +317,20 @@ impl Report {
             rotations: fleet.rotations.iter().map(RotationFigures::from).collect(),
             notes: fleet.notes,
             plots: html::Plots::new(scenario, results),
-        }
+        };
+        let figures = serde_json::to_value(&report).expect("a report's keys are text");
+        let goals = scenario.goals.iter();
+        report.goals = goals.map(|it| GoalFigures::new(it, &figures)).collect();
+        report
     }
 
-    /// 0 if every promise was kept, else 1.
+    /// 0 if every promise was kept and every goal met, else 1.
     pub fn exit_code(&self) -> u8 {
-        u8::from(self.violations.values().any(|&count| count > 0))
+        u8::from(self.violations.values().any(|&count| count > 0) || self.misses_a_goal())
+    }
+
+    fn misses_a_goal(&self) -> bool {
+        self.goals.iter().any(|goal| !goal.met)
     }
 }
 

@@ -24,11 +24,14 @@ impl Report {
         let broken = self.violations.iter().filter(|(_, count)| **count > 0);
         let broken: Vec<_> = broken.map(|(promise, _)| format!("{promise:?}")).collect();
         let offered = &self.offered;
-        let verdict = match broken.as_slice() {
+        let mut verdict = match broken.as_slice() {
             [] if offered.overloaded || offered.late => "No violation was seen.".to_owned(),
             [] => "No promise was broken.".to_owned(),
             _ => format!("BROKEN: {}.", broken.join(", ")),
         };
+        if self.misses_a_goal() {
+            verdict += " A goal was MISSED.";
+        }
         if offered.overloaded {
             format!(
                 "{verdict} This run proves nothing: the simulator was overloaded, and offered only {:.1}% of a scheduled rate.",
@@ -127,6 +130,7 @@ impl Report {
             ("Ping at a fault", &self.ping_ms.met_fault),
             ("Update delay", &self.update_delay_ms),
             ("Photo upload", &self.photo_ms),
+            ("First update", &self.first_update_ms),
             ("Explicit close", &self.close_ms),
             ("Reconnection", &self.reconnect_ms),
         ];
@@ -136,6 +140,7 @@ impl Report {
                 .filter(|(_, wait)| wait.count > 0)
                 .map(|(label, wait)| (*label, wait.to_string())),
         );
+        facts.extend(self.group_facts());
         let all = &self.handover.all;
         if all.excused_by_loss_in_fleet > 0 {
             let (met, late) = (all.met_loss_in_fleet, all.excused_by_loss_in_fleet);
@@ -212,6 +217,35 @@ impl Report {
             ),
         ));
         facts.extend(self.notes.iter().map(|note| ("Note", note.clone())));
+        let label = |met| if met { "Goal met" } else { "Goal MISSED" };
+        facts.extend(self.goals.iter().map(|it| (label(it.met), it.to_string())));
+        facts
+    }
+
+    fn group_facts(&self) -> Vec<(&'static str, String)> {
+        let mut facts = Vec::new();
+        for (name, group) in &self.groups {
+            let waits = [
+                ("ping", &group.ping_ms),
+                ("update", &group.update_delay_ms),
+                ("photo", &group.photo_ms),
+                ("first update", &group.first_update_ms),
+            ];
+            let waits = waits.iter().filter(|(_, wait)| wait.count > 0);
+            let mut parts: Vec<_> = waits
+                .map(|(what, wait)| format!("{what} p99 {} ms", millis(wait.p99)))
+                .collect();
+            parts.push(format!("{} false alarms", grouped(group.false_alarms)));
+            for (name, used) in group.networks.iter().filter(|it| it.1.bytes_up > 0) {
+                let kilobytes = grouped((used.bytes_per_phone_hour / 1e3).round() as u64);
+                let radio = match used.radio_wakes {
+                    0 => String::new(),
+                    _ => format!(" and {:.0} s awake", used.radio_s_per_phone_hour),
+                };
+                parts.push(format!("on {name} {kilobytes} kB{radio} an hour"));
+            }
+            facts.push(("Group", format!("{name}: {}", parts.join("; "))));
+        }
         facts
     }
 

@@ -73,6 +73,8 @@ pub struct NetworkChange {
     pub conditions: Conditions,
     /// Whether the event sets `rtt`, which every path then draws afresh.
     pub redraws_rtt: bool,
+    /// How long the conditions take to get there.
+    pub ramp: Duration,
     /// `None` is the rest of the run.
     pub lasts: Option<Duration>,
 }

@@ -4,8 +4,10 @@
 
 mod event;
 mod parse;
+mod recording;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use event::{
@@ -13,6 +15,7 @@ pub use event::{
     FaultKind, NetworkChange, Role, SecretChange, Storm, Target,
 };
 pub use parse::ScenarioError;
+pub use recording::{BYTES_A_CHANCE, Chances, Echoes, Recording};
 
 /// An index into [`Scenario::networks`].
 pub type NetworkId = usize;
@@ -32,6 +35,16 @@ pub struct Scenario {
     pub groups: Vec<Group>,
     /// Sorted by start; those that start together keep the file's order.
     pub events: Vec<Event>,
+    pub goals: Vec<Goal>,
+}
+
+/// A limit on one figure of the report, which is named by its keys, as in `photo_ms.p99`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Goal {
+    pub figure: String,
+    pub most: f64,
+    /// The figure that `most` multiplies, if any.
+    pub of: Option<String>,
 }
 
 impl Scenario {
@@ -40,7 +53,7 @@ impl Scenario {
         parse::load(path)
     }
 
-    /// Parses a scenario. Errors name `file` as its source.
+    /// Parses a scenario. Errors name `file` as its source, and traces are found from its folder.
     pub fn parse(file: &str, text: &str) -> Result<Self, ScenarioError> {
         parse::parse(file, text)
     }
@@ -53,6 +66,17 @@ impl Scenario {
     /// The number of a group's first phone.
     pub fn first_phone(&self, group: GroupId) -> u32 {
         self.groups[..group].iter().map(|group| group.count).sum()
+    }
+
+    /// What a ramp that begins `at` this time starts from: a change that ends then, if there is one.
+    pub fn conditions_before(&self, network: NetworkId, at: Duration) -> &Conditions {
+        let ended = self.events.iter().find_map(|event| match &event.kind {
+            EventKind::Network(it) if it.network == network && event.at + it.lasts? == at => {
+                Some(&it.conditions)
+            }
+            _ => None,
+        });
+        ended.unwrap_or(&self.networks[network].conditions)
     }
 
     /// When the last phone has been told to connect.
@@ -106,6 +130,37 @@ pub struct Network {
     pub conditions: Conditions,
     /// How many IP addresses its phones share. `None` gives every new address an IP of its own.
     pub public_ips: Option<u32>,
+    /// Up and down.
+    pub traces: [Option<Arc<Recording>>; 2],
+    pub radio: Option<Radio>,
+}
+
+/// A radio that sleeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Radio {
+    pub idle_after: Duration,
+    /// How long a packet waits for it to wake.
+    pub wake: Duration,
+    /// The most that a packet to the phone waits beyond that.
+    pub paging: Duration,
+}
+
+/// Times in which a path holds its packets, and drops none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stalls {
+    /// At least a microsecond, and no shorter than the longest stall.
+    pub every: Duration,
+    pub lasts: Range<Duration>,
+}
+
+/// What a network's firewall does to UDP alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UdpLimits {
+    pub is_blocked: bool,
+    /// Each flow is cut after this many packets, counting both directions.
+    pub flow_packets: Option<u32>,
+    /// A policer's bits a second, for each phone and direction.
+    pub speed: Option<u64>,
 }
 
 /// What a packet meets on one path, in either direction. Chances run from 0 to 1.
@@ -122,6 +177,8 @@ pub struct Conditions {
     pub speed: Option<u64>,
     pub queue: Duration,
     pub nat_timeout: Option<Duration>,
+    pub stalls: Option<Stalls>,
+    pub udp: UdpLimits,
 }
 
 impl Conditions {
@@ -137,6 +194,26 @@ impl Conditions {
             speed: None,
             queue: Duration::from_millis(200),
             nat_timeout: None,
+            stalls: None,
+            udp: UdpLimits::default(),
+        }
+    }
+
+    /// The conditions at this `share` of a ramp to `end`. As a signal weakens, its speed falls by
+    /// equal factors, while loss and jitter grow with the square of the time. The rest change at once.
+    pub fn towards(&self, end: &Self, share: f64) -> Self {
+        let between = |from: f64, to: f64| match from <= to {
+            true => from + (to - from) * share.powi(2),
+            false => to + (from - to) * (1.0 - share).powi(2),
+        };
+        let jitter = between(self.jitter.as_secs_f64(), end.jitter.as_secs_f64());
+        let speed = |(from, to)| (from as f64).powf(1.0 - share) * (to as f64).powf(share);
+        let speed = self.speed.zip(end.speed).map(speed);
+        Self {
+            loss: between(self.loss, end.loss),
+            jitter: Duration::from_secs_f64(jitter),
+            speed: speed.map(|speed| speed.round() as u64).or(end.speed),
+            ..*end
         }
     }
 }
@@ -154,6 +231,8 @@ pub struct Group {
     /// When the phones stop writing pings. They keep their sessions.
     pub pings_end: Option<Duration>,
     pub update: Option<Flow>,
+    /// The size of an update that waits for each phone when it is switched on.
+    pub first_update: Option<u64>,
     pub photo: Option<Flow>,
     pub moves: MoveRates,
     /// How long the old path keeps working after a soft move.
@@ -161,6 +240,8 @@ pub struct Group {
     /// How long a phone has no new path during a hard move.
     pub gap: Range<Duration>,
     pub standby: Option<NetworkId>,
+    /// The standby is left untouched while the other path works, as on battery.
+    pub standby_is_cold: bool,
 }
 
 /// A phone's messages of one kind.

@@ -21,6 +21,8 @@ pub(super) enum Purpose {
     Crowd,
     /// A shard's draws for each packet.
     Packets,
+    /// When a network stalls for a phone, and where in a trace the phone begins.
+    Stall,
 }
 
 pub(super) struct Dice(SmallRng);

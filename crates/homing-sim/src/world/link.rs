@@ -6,9 +6,10 @@ use homing_quic::Time;
 
 use super::dice::Dice;
 use crate::check::Loss;
-use crate::scenario::Conditions;
+use crate::scenario::{BYTES_A_CHANCE, Chances, Conditions};
 
-const IP_AND_UDP_HEADERS: usize = 28;
+/// What a policer lets pass at once, in bytes.
+const POLICER_BURST: u64 = 15_000;
 
 /// One direction of a path.
 #[derive(Default)]
@@ -16,6 +17,10 @@ pub(super) struct Link {
     /// In nanoseconds, since a packet can take less than a microsecond.
     busy_until_nanos: u64,
     last_arrival: Time,
+    /// The bytes of a trace's chances that are used or past.
+    trace_spent: u64,
+    /// When a policer next has its whole burst to give.
+    policer_full: Time,
 }
 
 /// When a packet that got through arrives.
@@ -25,16 +30,15 @@ pub(super) struct Arrivals {
 }
 
 impl Link {
-    /// Decides the fate of a datagram of `len` bytes that is sent `now`.
+    /// Decides the fate of a packet that is sent `now`.
     pub fn carry(
         &mut self,
         now: Time,
-        len: usize,
+        ip_bytes: u64,
         rtt: Duration,
         conditions: &Conditions,
         dice: &mut Dice,
     ) -> Result<Arrivals, Loss> {
-        let ip_bytes = (len + IP_AND_UDP_HEADERS) as u64;
         if ip_bytes > u64::from(conditions.mtu) {
             return Err(Loss::TooBig);
         }
@@ -51,6 +55,35 @@ impl Link {
             first: self.arrive(departure, rtt, conditions, dice),
             duplicate: twice.then(|| self.arrive(departure, rtt, conditions, dice)),
         })
+    }
+
+    /// How long a packet waits that comes `at` this point of a trace. The queue holds what the trace
+    /// passes in `queue` on average, so a stall by itself drops nothing.
+    pub fn await_chance(
+        &mut self,
+        at: Duration,
+        ip_bytes: u64,
+        trace: &Chances,
+        queue: Duration,
+    ) -> Result<Duration, Loss> {
+        let past = trace.before(at) * BYTES_A_CHANCE;
+        if self.trace_spent.saturating_sub(past) > trace.mean_bytes(queue) {
+            return Err(Loss::QueueFull);
+        }
+        self.trace_spent = self.trace_spent.max(past) + ip_bytes;
+        let leaves = trace.time((self.trace_spent - 1) / BYTES_A_CHANCE);
+        Ok(leaves.saturating_sub(at))
+    }
+
+    /// A token bucket, which drops and never delays.
+    pub fn police(&mut self, at: Time, ip_bytes: u64, bits_a_second: u64) -> Result<(), Loss> {
+        let time = |bytes: u64| Duration::from_micros(bytes * 8_000_000 / bits_a_second);
+        let full = self.policer_full.max(at) + time(ip_bytes);
+        if full > at + time(POLICER_BURST) {
+            return Err(Loss::QueueFull);
+        }
+        self.policer_full = full;
+        Ok(())
     }
 
     fn depart(&mut self, now: Time, ip_bytes: u64, conditions: &Conditions) -> Result<Time, Loss> {
@@ -92,10 +125,10 @@ mod tests {
 
     const RTT: Duration = Duration::from_millis(40);
 
-    /// Sends `count` datagrams of `len` bytes, `gap` microseconds apart.
+    /// Sends `count` packets of `len` bytes, `gap` microseconds apart.
     fn send(
         count: u64,
-        len: usize,
+        len: u64,
         gap: u64,
         change: impl FnOnce(&mut Conditions),
     ) -> Vec<Result<Arrivals, Loss>> {
@@ -116,17 +149,17 @@ mod tests {
     }
 
     #[test]
-    fn the_mtu_counts_ip_and_udp_headers() {
-        assert!(send(1, 1252, 0, |network| network.mtu = 1280)[0].is_ok());
+    fn the_mtu_is_the_largest_packet_that_passes() {
+        assert!(send(1, 1280, 0, |network| network.mtu = 1280)[0].is_ok());
         assert!(matches!(
-            send(1, 1253, 0, |network| network.mtu = 1280)[0],
+            send(1, 1281, 0, |network| network.mtu = 1280)[0],
             Err(Loss::TooBig)
         ));
     }
 
     #[test]
     fn a_slow_link_spaces_packets_and_drops_past_its_queue() {
-        let fates = send(10, 1222, 0, |network| {
+        let fates = send(10, 1250, 0, |network| {
             network.speed = Some(1_000_000);
             network.queue = Duration::from_millis(25);
         });

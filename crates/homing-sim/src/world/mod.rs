@@ -3,6 +3,7 @@
 //! The world is cut into [`Shard`]s that share nothing and do no I/O. Time is passed in, as the
 //! time since the scenario's time 0.
 
+mod access;
 mod address;
 mod agenda;
 mod attack;
@@ -39,6 +40,9 @@ use crate::scenario::{EventKind, Scenario};
 /// What one call of [`Shard::advance`] may do, in units of about one packet's work.
 const WORK_A_CALL: u32 = 64;
 const HANDSHAKE_WORK: u32 = 16;
+
+/// How often a ramp changes a network's conditions.
+const RAMP_STEP: Duration = Duration::from_millis(20);
 
 /// Takes a datagram at the public address, with its source, and says which balancer got it.
 pub type Router<'a> = dyn FnMut(SocketAddrV4, &[u8]) -> Option<u32> + 'a;
@@ -216,6 +220,9 @@ impl Shard {
             self.stage.agenda.add(due, task);
         }
         schedule::count_backlog(Time::ZERO + now, &self.phones, &mut self.stage);
+        for phone in self.phones.iter().filter(|it| it.awaits_first_update()) {
+            self.stage.judge.first_update_never_came(phone.group());
+        }
         self.stage.judge.finish(now)
     }
 
@@ -242,7 +249,7 @@ impl Shard {
                 phones[phone as usize].end_gap(network as usize, stage);
             }
             Task::EndLinger(holder) => phones[holder.phone as usize].drop_path(holder.path, stage),
-            Task::Network { event, starts } => self.change_network(event, starts),
+            Task::Network { event, starts } => self.change_network(due, event, starts),
         }
     }
 
@@ -291,7 +298,7 @@ impl Shard {
         stage.recycle(packet);
     }
 
-    fn change_network(&mut self, event: u32, starts: bool) {
+    fn change_network(&mut self, due: Time, event: u32, starts: bool) {
         let scenario = Arc::clone(&self.stage.scenario);
         let EventKind::Network(change) = &scenario.events[event as usize].kind else {
             return;
@@ -300,11 +307,22 @@ impl Shard {
         let earlier = state.conditions;
         state.conditions = scenario.networks[change.network].conditions;
         state.rtt_draw = 0;
+        let began = scenario.events[event as usize].at;
+        let elapsed = due - (Time::ZERO + began);
         if starts {
             state.conditions = change.conditions;
             state.rtt_draw = if change.redraws_rtt { event + 1 } else { 0 };
         }
-        if change.redraws_rtt || earlier.nat_timeout != state.conditions.nat_timeout {
+        if starts && elapsed < change.ramp {
+            let from = scenario.conditions_before(change.network, began);
+            let share = elapsed.div_duration_f64(change.ramp);
+            state.conditions = from.towards(&change.conditions, share);
+            if change.lasts.is_none_or(|it| elapsed + RAMP_STEP < it) {
+                (self.stage.agenda).add(due + RAMP_STEP, Task::Network { event, starts });
+            }
+        }
+        let redraws_rtt = change.redraws_rtt && (!starts || elapsed.is_zero());
+        if redraws_rtt || earlier.nat_timeout != state.conditions.nat_timeout {
             for phone in &mut self.phones {
                 phone.network_changed(change.network, &earlier, &mut self.stage);
             }

@@ -17,6 +17,10 @@ fn scenario(phones: &str, events: &[&str]) -> Scenario {
         networks.near = {{ rtt = "20ms" }}
         networks.far = {{ rtt = "100ms" }}
         networks.forgetful = {{ rtt = "20ms", nat_timeout = "2s" }}
+        networks.slow = {{ rtt = "20ms", speed = "4Mbit" }}
+        networks.sleepy = {{ rtt = "20ms", radio = {{ idle_after = "2s", wake = "300ms", paging = "1s" }} }}
+        networks.stalling = {{ rtt = "20ms", stalls = {{ every = "2s", for = "1s" }} }}
+        networks.traced = {{ rtt = "20ms", queue = "2s", trace.up = "../../scenarios/fades/drive.trace" }}
         [phones.all]
         count = 20
         ramp = "1s"
@@ -235,6 +239,71 @@ fn a_network_event_changes_live_paths_and_is_undone() {
         let delays = report(r#"networks = ["near"]"#, &[slower, &burst(at)]).update_delay_ms;
         assert_eq!(delays.count, 20);
         assert!((delays.max - delay_ms).abs() < 3.0, "{delays:?}");
+    }
+}
+
+fn burst(at: &str, kind: &str, size: &str) -> String {
+    format!(r#"at = "{at}", do = "burst", group = "all", kind = "{kind}", size = "{size}""#)
+}
+
+#[test]
+fn a_ramp_passes_through_the_speeds_between_its_ends() {
+    let ramp = r#"at = "2s", do = "network", network = "slow", set.speed = "40kbit", ramp = "4s""#;
+    // An update of 1 kB is 8.6 kbit on the wire.
+    for (at, delay_ms) in [("2s", 12.0), ("4s", 31.0), ("7s", 225.0)] {
+        let events = [ramp, &burst(at, "update", "1KB")];
+        let delays = report(r#"networks = ["slow"]"#, &events).update_delay_ms;
+        assert!((delays.p50 / delay_ms - 1.0).abs() < 0.1, "{delays:?}");
+    }
+}
+
+#[test]
+fn a_sleeping_radio_is_paged_and_its_time_is_counted() {
+    let report = report(r#"networks = ["sleepy"]"#, &[&burst("6s", "update", "1KB")]);
+    let (delays, radio) = (&report.update_delay_ms, &report.networks["sleepy"]);
+    assert!(delays.p50 > 500.0 && delays.max < 1320.0, "{delays:?}");
+    assert_eq!(radio.radio_wakes, 40);
+    let awake_s = radio.radio_s_per_phone_hour / 3600.0 * 9.5;
+    assert!((4.9..6.0).contains(&awake_s), "{awake_s}");
+}
+
+#[test]
+fn a_stall_holds_packets_for_its_length() {
+    let phones = r#"networks = ["stalling"]; update = { size = "100B", every = "200ms" }"#;
+    let delays = report(phones, &[]).update_delay_ms;
+    assert!(delays.p50 < 300.0, "{delays:?}");
+    assert!((900.0..2100.0).contains(&delays.max), "{delays:?}");
+}
+
+#[test]
+fn a_trace_limits_its_own_direction_and_each_phone_has_its_own_place_in_it() {
+    let bursts = [burst("6s", "photo", "15KB"), burst("8s", "update", "1KB")];
+    let report = report(r#"networks = ["traced"]"#, &[&bursts[0], &bursts[1]]);
+    assert!(report.photo_ms.p50 > 250.0, "{report}");
+    assert!(report.photo_ms.max > 3.0 * report.photo_ms.p50, "{report}");
+    assert!(report.update_delay_ms.p50 < 15.0, "{report}");
+}
+
+#[test]
+fn a_goal_is_missed_by_a_figure_that_is_too_large_or_absent() {
+    let goals = [
+        (r#""groups.all.first_update_round_trips.p99" = 4"#, true),
+        (r#""groups.all.first_update_round_trips.p99" = 1"#, false),
+        (
+            r#""first_update_ms.max" = { times = 9, of = "update_delay_ms.max" }"#,
+            true,
+        ),
+        (
+            r#""first_update_ms.max" = { times = 2, of = "update_delay_ms.max" }"#,
+            false,
+        ),
+        (r#""photo_ms.p99" = 1000"#, false),
+        (r#""no_such.figure" = 1000"#, false),
+    ];
+    for (goal, is_met) in goals {
+        let phones = format!(r#"networks = ["far"]; first_update = "1KB"; [goals]; {goal}"#);
+        let report = play(&scenario(&phones, &[])).unwrap();
+        assert_eq!(report.exit_code() == 0, is_met, "{report}");
     }
 }
 

@@ -26,7 +26,10 @@ fn a_ping_met_a_fault_only_if_its_first_packet_did() {
         run.judge.ping_acknowledged(run.now, 0, 0);
         assert!(!run.judge.awaits_pings());
         let results = run.results();
-        (longest(&results.ping), results.ping_met_fault.count())
+        (
+            longest(&results.everyone().ping),
+            results.ping_met_fault.count(),
+        )
     };
     assert_eq!(ping(None, None), ((1, 20.0), 0));
     assert_eq!(ping(Some((OWNER, Fault::Paused)), None).1, 1);
@@ -42,7 +45,7 @@ fn a_ping_that_is_never_acknowledged_waits_for_ever() {
     (0..3).for_each(|number| run.judge.ping_written(run.now, 0, number));
     run.judge.ping_acknowledged(run.now, 0, 1);
     assert!(run.judge.awaits_pings());
-    let pings = run.results().ping;
+    let pings = run.results().everyone().ping;
     assert_eq!((longest(&pings), pings.quantile_ms(0.6)), ((3, 1e9), 0.0));
 }
 

@@ -158,7 +158,7 @@ fn burst(table: &Table, scenario: &Scenario) -> Parsed<EventKind> {
 }
 
 fn network_change(table: &Table, scenario: &Scenario) -> Parsed<EventKind> {
-    table.allow(&[COMMON_KEYS, &["network", "set", "for"]])?;
+    table.allow(&[COMMON_KEYS, &["network", "set", "ramp", "for"]])?;
     let network = table.required("network", |name| network_named(name, scenario))?;
     let set = Table::new("`set`", table.required_raw("set")?)?;
     set.allow(&[CONDITION_KEYS])?;
@@ -166,6 +166,7 @@ fn network_change(table: &Table, scenario: &Scenario) -> Parsed<EventKind> {
         network,
         conditions: conditions(&set, &scenario.networks[network].conditions)?,
         redraws_rtt: set.raw("rtt").is_some(),
+        ramp: table.or("ramp", Duration::ZERO, duration)?,
         lasts: table.optional("for", duration)?,
     }))
 }

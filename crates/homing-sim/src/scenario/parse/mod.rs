@@ -6,16 +6,18 @@ mod tests;
 mod value;
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use toml::de::DeTable;
 
 use self::value::{
-    Mistake, Parsed, Table, Value, choice, duration, expected, integer, list, mistake, number,
-    percent, position, positive_duration, range, size, speed, wide_integer,
+    Mistake, Parsed, Table, Value, choice, duration, integer, list, mistake, number, percent,
+    period, position, positive_duration, range, size, speed, text, wide_integer,
 };
 use super::{
-    Bottleneck, Conditions, Fleet, FleetLinks, Flow, Group, MoveRates, Network, Range, Scenario,
+    Bottleneck, Conditions, Fleet, FleetLinks, Flow, Goal, Group, MoveRates, Network, Radio, Range,
+    Recording, Scenario, Stalls, UdpLimits,
 };
 
 const MOST_PHONES: u32 = 100_000_000;
@@ -31,6 +33,10 @@ const CONDITION_KEYS: &[&str] = &[
     "speed",
     "queue",
     "nat_timeout",
+    "stalls",
+    "udp",
+    "flow_packets",
+    "udp_speed",
 ];
 
 /// Why a scenario file cannot be used.
@@ -55,12 +61,13 @@ pub(super) fn load(path: &Path) -> Result<Scenario, ScenarioError> {
 }
 
 pub(super) fn parse(file: &str, text: &str) -> Result<Scenario, ScenarioError> {
+    let folder = Path::new(file).parent().unwrap_or(Path::new(""));
     DeTable::parse(text)
         .map_err(|error| Mistake {
             offset: error.span().map_or(0, |span| span.start),
             cause: error.message().to_owned(),
         })
-        .and_then(|root| scenario(&Table::root(root.get_ref())))
+        .and_then(|root| scenario(&Table::root(root.get_ref()), folder))
         .map_err(|Mistake { offset, cause }| ScenarioError::Invalid {
             file: file.to_owned(),
             line: 1 + text
@@ -72,9 +79,9 @@ pub(super) fn parse(file: &str, text: &str) -> Result<Scenario, ScenarioError> {
         })
 }
 
-fn scenario(root: &Table) -> Parsed<Scenario> {
+fn scenario(root: &Table, folder: &Path) -> Parsed<Scenario> {
     root.allow(&[&[
-        "duration", "settle", "seed", "fleet", "networks", "phones", "events",
+        "duration", "settle", "seed", "fleet", "networks", "phones", "events", "goals",
     ]])?;
     let mut scenario = Scenario {
         duration: root.required("duration", positive_duration)?,
@@ -84,9 +91,10 @@ fn scenario(root: &Table) -> Parsed<Scenario> {
         networks: Vec::new(),
         groups: Vec::new(),
         events: Vec::new(),
+        goals: root.or("goals", Vec::new(), goals)?,
     };
     for (name, table) in named_tables(root, "networks")? {
-        scenario.networks.push(network(name, &table)?);
+        scenario.networks.push(network(name, &table, folder)?);
     }
     for (name, table) in named_tables(root, "phones")? {
         scenario.groups.push(group(name, &table, &scenario)?);
@@ -154,14 +162,66 @@ fn bottleneck<'a>(value: &'a Value<'a>) -> Parsed<Bottleneck> {
     })
 }
 
-fn network(name: &str, table: &Table) -> Parsed<Network> {
-    table.allow(&[CONDITION_KEYS, &["public_ips"]])?;
+fn network(name: &str, table: &Table, folder: &Path) -> Parsed<Network> {
+    table.allow(&[CONDITION_KEYS, &["public_ips", "trace", "radio"]])?;
     let defaults = Conditions::with_rtt(table.required("rtt", range(duration))?);
     Ok(Network {
         name: name.to_owned(),
         conditions: conditions(table, &defaults)?,
         public_ips: table.optional("public_ips", integer(1, 1_000_000))?,
+        traces: table.or("trace", [None, None], |it| traces(it, folder))?,
+        radio: table.optional("radio", radio)?,
     })
+}
+
+fn traces<'a>(value: &'a Value<'a>, folder: &Path) -> Parsed<[Option<Arc<Recording>>; 2]> {
+    let table = Table::new("a trace", value)?;
+    table.allow(&[&["up", "down"]])?;
+    let read = |name: &Value| {
+        let path = folder.join(text(name)?);
+        let text = std::fs::read_to_string(&path).map_err(|cause| cause.to_string());
+        let trace = text.and_then(|text| Recording::parse(&text));
+        (trace.map(Arc::new)).map_err(|cause| mistake(name, format!("{}: {cause}", path.display())))
+    };
+    Ok([table.optional("up", read)?, table.optional("down", read)?])
+}
+
+fn radio<'a>(value: &'a Value<'a>) -> Parsed<Radio> {
+    let table = Table::new("a radio", value)?;
+    table.allow(&[&["idle_after", "wake", "paging"]])?;
+    Ok(Radio {
+        idle_after: table.or("idle_after", Duration::from_secs(10), positive_duration)?,
+        wake: table.or("wake", Duration::from_millis(260), duration)?,
+        paging: table.or("paging", Duration::from_millis(1280), duration)?,
+    })
+}
+
+fn stalls<'a>(value: &'a Value<'a>) -> Parsed<Stalls> {
+    let table = Table::new("this table", value)?;
+    table.allow(&[&["every", "for"]])?;
+    let every = table.required("every", period)?;
+    let lasts = table.required("for", range(duration))?;
+    if lasts.high > every {
+        return Err(table.mistake("for", "`for` cannot be longer than `every`"));
+    }
+    Ok(Stalls { every, lasts })
+}
+
+fn goals<'a>(value: &'a Value<'a>) -> Parsed<Vec<Goal>> {
+    let goal = |(figure, limit): (&str, &'a Value<'a>)| {
+        let (most, of) = match Table::new("a goal, whose figure must be in quotes,", limit) {
+            Ok(table) => {
+                table.allow(&[&["times", "of"]])?;
+                let of = table.required("of", text)?.to_owned();
+                (table.required("times", number)?, Some(of))
+            }
+            Err(_) => (number(limit)?, None),
+        };
+        let figure = figure.to_owned();
+        Ok(Goal { figure, most, of })
+    };
+    let goals = Table::new("[goals]", value)?.in_file_order();
+    goals.into_iter().map(goal).collect()
 }
 
 /// `base`, with the table's values laid over it.
@@ -178,6 +238,15 @@ fn conditions(table: &Table, base: &Conditions) -> Parsed<Conditions> {
         nat_timeout: table
             .optional("nat_timeout", positive_duration)?
             .or(base.nat_timeout),
+        stalls: table.optional("stalls", stalls)?.or(base.stalls),
+        udp: UdpLimits {
+            is_blocked: table.or("udp", base.udp.is_blocked, |it| {
+                choice(it, &[("open", false), ("blocked", true)])
+            })?,
+            flow_packets: (table.optional("flow_packets", integer(1, u32::MAX))?)
+                .or(base.udp.flow_packets),
+            speed: table.optional("udp_speed", speed)?.or(base.udp.speed),
+        },
     })
 }
 
@@ -187,7 +256,13 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
             "count", "networks", "start", "ramp", "ping", "update", "photo",
         ],
         &["moves", "linger", "gap", "standby", "pings_end"],
+        &["cold_standby", "first_update"],
     ])?;
+    let standby = |key| table.optional(key, |name| network_named(name, scenario));
+    let cold_standby = standby("cold_standby")?;
+    if cold_standby.is_some() {
+        table.refuse(&["standby"], "with `cold_standby`")?;
+    }
     let networks = table.required("networks", |value| match list(value)? {
         [] => Err(mistake(value, "name at least one network")),
         names => names
@@ -204,11 +279,13 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
         ping: table.optional("ping", flow)?,
         pings_end: table.optional("pings_end", duration)?,
         update: table.optional("update", flow)?,
+        first_update: table.optional("first_update", size)?,
         photo: table.optional("photo", flow)?,
         moves: table.or("moves", MoveRates::default(), move_rates)?,
         linger: table.or("linger", Duration::from_secs(2), duration)?,
         gap: table.or("gap", Range::exactly(Duration::ZERO), range(duration))?,
-        standby: table.optional("standby", |name| network_named(name, scenario))?,
+        standby: standby("standby")?.or(cold_standby),
+        standby_is_cold: cold_standby.is_some(),
     })
 }
 
@@ -217,11 +294,7 @@ fn flow<'a>(value: &'a Value<'a>) -> Parsed<Flow> {
     table.allow(&[&["size", "every"]])?;
     Ok(Flow {
         size: table.required("size", range(size))?,
-        every: table.required("every", |value| {
-            Some(duration(value)?)
-                .filter(|every| *every >= Duration::from_micros(1))
-                .ok_or_else(|| expected("at least 0.001ms", value))
-        })?,
+        every: table.required("every", period)?,
     })
 }
 

@@ -237,6 +237,17 @@ pub(super) fn positive_duration(value: &Value) -> Parsed<Duration> {
         .ok_or_else(|| expected("a duration above zero", value))
 }
 
+/// The time between things that repeat.
+pub(super) fn period(value: &Value) -> Parsed<Duration> {
+    Some(duration(value)?)
+        .filter(|every| *every >= Duration::from_micros(1))
+        .ok_or_else(|| expected("at least 0.001ms", value))
+}
+
+pub(super) fn text<'a>(value: &'a Value) -> Parsed<&'a str> {
+    (value.get_ref().as_str()).ok_or_else(|| expected("a string", value))
+}
+
 pub(super) fn size(value: &Value) -> Parsed<u64> {
     let bytes = quantity(value, &[("B", 1.0), ("KB", 1e3), ("MB", 1e6)])
         .ok_or_else(|| expected("a size such as \"200KB\" (B, KB or MB)", value))?;

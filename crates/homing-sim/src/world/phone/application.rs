@@ -39,7 +39,7 @@ impl Phone {
     pub fn send_ping(&mut self, size: u32, stage: &mut Stage) {
         match self.courier.send_ping(Contents::Test(size.into())) {
             Ok(number) => stage.judge.ping_written(stage.at(), self.index, number),
-            Err(_) => stage.judge.ping_refused(stage.at()),
+            Err(_) => stage.judge.ping_refused(stage.at(), self.group()),
         }
         self.drive(stage);
     }
@@ -56,15 +56,25 @@ impl Phone {
         self.drive(stage);
     }
 
+    pub fn awaits_first_update(&self) -> bool {
+        self.waiting_since.is_some()
+    }
+
+    fn base_rtt(&self) -> Duration {
+        (self.current_path()).map_or(Duration::ZERO, |path| path.access.rtt)
+    }
+
     pub(super) fn is_waiting(&self) -> bool {
-        self.courier.awaits_answer() || self.sessions.iter().any(|it| it.awaits_updates)
+        self.awaits_first_update()
+            || self.courier.awaits_answer()
+            || self.sessions.iter().any(|it| it.awaits_updates)
     }
 
     pub(super) fn write_probe(&mut self, onto_standby: bool, stage: &mut Stage) -> Option<()> {
         let path = self.current_path()?;
         let path = NewPath {
             path: path.name,
-            base_rtt: path.rtt,
+            base_rtt: path.access.rtt,
             jitter: stage.networks[path.network()].conditions.jitter,
             standby: onto_standby,
             mid_upload: self.courier.is_uploading(),
@@ -124,11 +134,11 @@ impl Phone {
 
     /// The backend counts the plan's times from when it reads it, half a round trip from now.
     fn plan_updates(&self, number: SessionNumber, stage: &Stage) -> LoadPlan {
-        let rtt = self.current_path().map_or(Duration::ZERO, |path| path.rtt);
-        let read_at = stage.now + rtt / 2;
-        let flow = stage.scenario.groups[self.group()]
-            .update
-            .filter(|_| read_at < stage.end());
+        let read_at = stage.now + self.base_rtt() / 2;
+        let group = &stage.scenario.groups[self.group()];
+        let first = group.first_update.filter(|_| self.awaits_first_update());
+        let first = first.map(|bytes| (read_at, bytes as u32));
+        let flow = group.update.filter(|_| read_at < stage.end());
         let extras = stage.extra_updates.get(&self.index).into_iter().flatten();
         LoadPlan {
             session: number.0,
@@ -143,6 +153,7 @@ impl Phone {
             }),
             extra_updates: extras
                 .filter(|(due, _)| *due >= stage.now)
+                .chain(&first)
                 .map(|&(due, bytes)| PlannedUpdate {
                     after_us: (due - read_at).as_micros() as u64,
                     bytes,
@@ -156,6 +167,11 @@ impl Phone {
         let id = |serial| SessionId { phone, serial };
         match event {
             PhoneEvent::Session(serial, event) => {
+                let is_update = matches!(event, Event::TestUpdate { .. });
+                if let Some(since) = self.waiting_since.take_if(|_| is_update) {
+                    let (time, rtt) = (stage.now - since, self.base_rtt());
+                    stage.judge.first_update_took(self.group(), time, rtt);
+                }
                 if let Some(session) = self.sessions.iter_mut().find(|it| it.number.0 == serial) {
                     session.report(id(serial), event, stage);
                 }
@@ -179,7 +195,9 @@ impl Phone {
             PhoneEvent::PhotoDone(photo, Ok(())) => {
                 stage.judge.photo_confirmed(at, phone, &photo.delivery);
                 let taken = Duration::from_micros(photo.ticket);
-                stage.judge.photo_took(at.saturating_sub(taken));
+                stage
+                    .judge
+                    .photo_took(self.group(), at.saturating_sub(taken));
                 if let Some(receipts) = &mut stage.receipts {
                     receipts.push((phone, photo.delivery, photo.contents.size()));
                 }

@@ -42,6 +42,8 @@ pub(super) struct Phone {
     courier: protocol::Phone,
     /// A delivery is named by the microsecond at which its photo was taken.
     last_photo_micros: u64,
+    /// When it was switched on, while it awaits its `first_update`.
+    waiting_since: Option<Time>,
     /// How the stage's totals count this phone.
     counted_in_session: bool,
     counted_waiting: bool,
@@ -65,6 +67,7 @@ impl Phone {
             connections_seen: 0,
             courier: protocol::Phone::new(number.into()),
             last_photo_micros: 0,
+            waiting_since: None,
             counted_in_session: false,
             counted_waiting: false,
         }
@@ -105,7 +108,9 @@ impl Phone {
     }
 
     pub fn switch_on(&mut self, stage: &mut Stage) {
-        self.attach(stage.scenario.groups[self.group()].networks[0], stage);
+        let group = &stage.scenario.groups[self.group()];
+        self.waiting_since = group.first_update.map(|_| stage.now);
+        self.attach(group.networks[0], stage);
         self.client(stage).dial(stage.now);
         self.drive(stage);
     }

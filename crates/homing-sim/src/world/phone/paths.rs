@@ -14,9 +14,10 @@ use smallvec::{SmallVec, smallvec};
 use super::Phone;
 use crate::check::{Load, Loss, Note};
 use crate::scenario::{Conditions, MoveKind, NetworkId};
+use crate::world::access::{Access, Way};
 use crate::world::address::Holder;
 use crate::world::dice::Purpose;
-use crate::world::link::{Arrivals, Link};
+use crate::world::link::Arrivals;
 use crate::world::since_start;
 use crate::world::stage::{Packet, Stage, Task};
 use crate::world::trace::{Contents, trace};
@@ -27,14 +28,11 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 pub(super) struct Path {
     /// The client's name for it.
     pub name: u32,
-    network: u32,
-    pub rtt: Duration,
+    pub access: Access,
     /// Its first port comes first. All share the links, and each has an address of its own.
     ports: SmallVec<[Port; 1]>,
     /// How it lost all its addresses, until it has one again.
     lapse: Option<Binding>,
-    up: Link,
-    down: Link,
 }
 
 struct Port {
@@ -43,6 +41,8 @@ struct Port {
     binding: Binding,
     /// When a packet from the phone last got through.
     last_used: Time,
+    /// The packets that a firewall has passed since it got its address.
+    passed: u32,
     /// The session that it last brought a packet to, and until when it counts as answering that one.
     /// It stops when it loses a packet or its address, or leaves a question unanswered.
     answers: Option<(u32, Time)>,
@@ -59,8 +59,18 @@ enum Binding {
 }
 
 impl Port {
+    fn new(name: u32, binding: Binding, now: Time) -> Self {
+        Self {
+            name,
+            binding,
+            last_used: now,
+            passed: 0,
+            answers: None,
+        }
+    }
+
     fn release(&mut self, becomes: Binding, stage: &mut Stage) {
-        self.answers = None;
+        (self.answers, self.passed) = (None, 0);
         if let Binding::Held(address) = std::mem::replace(&mut self.binding, becomes) {
             stage.addresses.release(address);
         }
@@ -73,7 +83,7 @@ impl Port {
 
 impl Path {
     pub fn network(&self) -> NetworkId {
-        self.network as NetworkId
+        self.access.network()
     }
 
     fn revoke(&mut self, stage: &mut Stage) {
@@ -104,21 +114,14 @@ impl Path {
         stage: &mut Stage,
     ) -> Result<(SocketAddrV4, Arrivals), Loss> {
         let network = self.network();
-        let conditions = &stage.networks[network].conditions;
-        let fate = self
-            .up
-            .carry(stage.now, len, self.rtt, conditions, &mut stage.dice);
         let known = self.ports.iter().position(|port| port.name == holder.path);
         let place = known.unwrap_or_else(|| {
-            self.ports.push(Port {
-                name: holder.path,
-                binding: Binding::TimedOut,
-                last_used: stage.now,
-                answers: None,
-            });
+            self.ports
+                .push(Port::new(holder.path, Binding::TimedOut, stage.now));
             self.ports.len() - 1
         });
         let port = &mut self.ports[place];
+        let fate = (self.access).carry_udp((stage.now, Way::Up), len, &mut port.passed, stage);
         let needs_address = match port.binding {
             Binding::Held(_) => false,
             Binding::Revoked => true,
@@ -165,7 +168,7 @@ impl Phone {
             .filter(|path| path.network() == network)
         {
             path.apply_timeout(earlier.nat_timeout, stage);
-            path.rtt = draw_rtt(self.number, path.name, network, stage);
+            path.access.rtt = draw_rtt(self.number, path.name, network, stage);
         }
     }
 
@@ -176,13 +179,11 @@ impl Phone {
             .path_mut(packet.holder.path)
             .ok_or(Loss::PathGone)
             .and_then(|path| {
-                let conditions = &stage.networks[path.network()].conditions;
-                let fate = (path.down).carry(sent, len, path.rtt, conditions, &mut stage.dice);
-                let mut ports = path.ports.iter_mut().filter(|_| fate.is_err());
-                if let Some(port) = ports.find(|port| port.name == packet.holder.path) {
-                    port.answers = None;
-                }
-                fate
+                let mut ports = path.ports.iter_mut();
+                let port = ports.find(|port| port.name == packet.holder.path);
+                let port = port.ok_or(Loss::PathGone)?;
+                let fate = (path.access).carry_udp((sent, Way::Down), len, &mut port.passed, stage);
+                fate.inspect_err(|_| port.answers = None)
             });
         match fate {
             Ok(arrivals) => launch(packet, &arrivals, Task::ToPhone, stage),
@@ -249,19 +250,12 @@ impl Phone {
     pub(super) fn add_path(&mut self, network: NetworkId, stage: &Stage) -> u32 {
         let name = self.paths_made;
         self.paths_made += 1;
+        let rtt = draw_rtt(self.number, name, network, stage);
         self.paths.push(Path {
             name,
-            network: network as u32,
-            rtt: draw_rtt(self.number, name, network, stage),
-            ports: smallvec![Port {
-                name,
-                binding: Binding::Revoked,
-                last_used: stage.now,
-                answers: None,
-            }],
+            access: Access::new(self.number, self.group(), network, rtt),
+            ports: smallvec![Port::new(name, Binding::Revoked, stage.now)],
             lapse: None,
-            up: Link::default(),
-            down: Link::default(),
         });
         name
     }

@@ -1,0 +1,56 @@
+//! The scenarios that state goals, on the virtual clock.
+
+use homing_sim::deterministic::play;
+use homing_sim::scenario::Scenario;
+
+/// The goals that are not met yet, by scenario and figure.
+const OPEN: &[(&str, &str)] = &[
+    ("failures/depot-fade", "update_delay_ms.p99"),
+    ("failures/depot-fade", "ping_ms.all.p99"),
+    ("failures/depot-fade", "photo_ms.p99"),
+    (
+        "fades/cold-start",
+        "groups.starting.first_update_round_trips.p99",
+    ),
+    ("fades/edge-of-wifi", "photo_ms.p99"),
+    (
+        "fades/healthy-wifi",
+        "groups.quiet.networks.cell.radio_wakes",
+    ),
+    (
+        "fades/healthy-wifi",
+        "groups.working.networks.cell.bytes_per_phone_hour",
+    ),
+    ("fades/large-update", "update_delay_ms.p99"),
+    ("fades/stalls", "groups.traced.bytes_per_phone_hour"),
+    ("fades/stalls", "groups.stalling.bytes_per_phone_hour"),
+];
+
+fn check(name: &str) {
+    let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let mut scenario = Scenario::load(file.as_ref()).unwrap();
+    for group in &mut scenario.groups {
+        group.count = group.count.min(500);
+    }
+    let report = play(&scenario).unwrap();
+    assert!(report.violations.values().all(|it| *it == 0), "{report}");
+    assert!(!report.goals.is_empty());
+    for goal in &report.goals {
+        assert!(goal.met || OPEN.contains(&(name, &goal.figure)), "{report}");
+    }
+}
+
+macro_rules! scenarios {
+    ($($folder:ident: [$($name:ident),*]),*) => {$($(
+        #[test]
+        fn $name() {
+            check(&concat!(stringify!($folder), "/", stringify!($name)).replace('_', "-"));
+        }
+    )*)*};
+}
+
+scenarios! {
+    failures: [depot_fade, silent_wifi],
+    fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
+    fades: [quiet_rebinding, sleeping_radio, stalls, worse_standby]
+}
