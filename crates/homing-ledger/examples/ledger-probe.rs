@@ -22,7 +22,7 @@ async fn answer(ledger: &Ledger, line: &str) -> anyhow::Result<String> {
             let key = format!("{delivery}.{}", fastrand::u64(..));
             let claim = Claim {
                 driver,
-                delivery: delivery.into(),
+                item: delivery.into(),
                 digest: [digest.parse()?; 32],
                 key,
                 label,
@@ -35,7 +35,7 @@ async fn answer(ledger: &Ledger, line: &str) -> anyhow::Result<String> {
             ledger
                 .run(&Get {
                     driver,
-                    delivery: delivery.into()
+                    item: delivery.into()
                 })
                 .await?
         ),

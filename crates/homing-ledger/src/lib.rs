@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`] |
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Bar`], [`Erase`] |
+//! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`] |
@@ -23,7 +24,7 @@
 //! let mut ledger = Model::open(LedgerId([1; 16]), "the label");
 //! let claim = Claim {
 //!     driver: "ann".into(),
-//!     delivery: "parcel-7".into(),
+//!     item: "parcel-7".into(),
 //!     digest: [7; 32],
 //!     bytes: 200_000,
 //!     key: "v2/photos/ann/parcel-7.1".into(),
@@ -46,10 +47,15 @@ pub use database::postgres::url::PostgresUrl;
 pub use error::{Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
+pub use rules::drafts::{
+    AddPiece, Added, Draft, DraftId, EndDraft, ForgetDraft, ListDrafts, Piece, ReadDraft,
+    TakeDueDraft,
+};
 pub use rules::events::{
     Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
+pub use rules::items::{Extras, ItemId};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::photos::{
     Bar, Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,

@@ -11,7 +11,7 @@ use homing_ledger::*;
 fn claim(driver: &str, delivery: &str, digest: u8) -> Claim {
     Claim {
         driver: driver.into(),
-        delivery: delivery.into(),
+        item: delivery.into(),
         digest: [digest; 32],
         bytes: 1,
         key: format!("{driver}/{delivery}.{digest}"),
@@ -60,7 +60,7 @@ async fn races_have_one_winner(location: Location) {
                 .map(|(ledger, digest)| insist(ledger, claim(driver, delivery, digest)));
             let bar = Bar(PhotoKey {
                 driver: driver.clone(),
-                delivery: delivery.clone(),
+                item: delivery.into(),
                 key: claim(driver, delivery, 0).key,
             });
             let (claims, barred) = tokio::join!(join_all(claims), insist(&backends[1], bar));
@@ -100,7 +100,7 @@ async fn races_have_one_winner(location: Location) {
         events
             .iter()
             .filter(|event| event.driver == *driver)
-            .is_sorted_by_key(|event| &event.delivery)
+            .is_sorted_by_key(|event| &event.item)
     }));
 
     for backend in 0..100 {

@@ -77,7 +77,7 @@ fn site(label: &str) -> Site {
 fn claim(delivery: &str, digest: u8, key: &str) -> Claim {
     Claim {
         driver: "ann".into(),
-        delivery: delivery.into(),
+        item: delivery.into(),
         digest: [digest; 32],
         bytes: 100,
         key: key.into(),
@@ -90,7 +90,7 @@ fn claim(delivery: &str, digest: u8, key: &str) -> Claim {
 fn at(delivery: &str, key: &str) -> PhotoKey {
     PhotoKey {
         driver: "ann".into(),
-        delivery: delivery.into(),
+        item: delivery.into(),
         key: key.into(),
     }
 }
@@ -98,7 +98,7 @@ fn at(delivery: &str, key: &str) -> PhotoKey {
 fn old_photo(driver: &str, delivery: &str, at_us: u64) -> Photo {
     Photo {
         driver: driver.into(),
-        delivery: delivery.into(),
+        item: delivery.into(),
         bytes: 100,
         key: format!("v1/{driver}/{delivery}"),
         at_us,
@@ -128,6 +128,128 @@ fn lists(roll: &mut Roll, renewed: &Renewed) -> [Vec<u64>; 3] {
     [&roll.members, &roll.lapsed, &roll.unannounced].map(|it| it.keys().copied().collect())
 }
 
+async fn each_item_of_a_delivery_keeps_its_own_headers_and_small_body(mut ledger: Subject) {
+    let item = |name: &str, headers: &str, key| Claim {
+        item: ItemId {
+            delivery: "a".into(),
+            name: name.into(),
+        },
+        extras: Extras {
+            headers: headers.into(),
+            body: (name == "note").then(|| vec![0, 255]),
+        },
+        ..claim("", 1, key)
+    };
+    let claims = [
+        item("", "", "k1"),
+        claim("a\0note", 2, "k2"),
+        item("door", "h", "k3"),
+        item("note", "h", "k4"),
+    ];
+    for claim in &claims {
+        assert!(matches!(ledger.run(claim.clone()).await, Claimed::New(_)));
+    }
+    assert!(matches!(
+        ledger.run(item("note", "h", "k5")).await,
+        Claimed::Repeat(_)
+    ));
+    assert_eq!(
+        ledger.run(item("note", "other", "k6")).await,
+        Claimed::Conflict
+    );
+    let mut list = List {
+        driver: Some("ann".into()),
+        limit: 1,
+        ..List::default()
+    };
+    for (claim, event) in claims.iter().zip(ledger.events().await) {
+        list.after = ledger.run(list.clone()).await.pop();
+        assert_eq!(list.after.as_ref().unwrap().item, claim.item);
+        assert_eq!(
+            (&event.item, event.extras.as_ref()),
+            (&claim.item, Some(&claim.extras))
+        );
+    }
+    let (photo, forget) = (list.after.unwrap().photo_key(), false);
+    assert!(ledger.run(Erase { photo, forget }).await);
+    assert_eq!(ledger.events().await[3].extras, None);
+}
+
+async fn pieces_take_quota_until_their_draft_ends(mut ledger: Subject) {
+    let draft = |number| DraftId {
+        driver: "ann".into(),
+        number,
+    };
+    let two = 2 * Quota::charge(100);
+    let add = |number, start, quota| AddPiece {
+        draft: draft(number),
+        item: "a".into(),
+        piece: Piece {
+            start,
+            bytes: 100,
+            key: format!("{number}.{start}"),
+        },
+        token_expiry_s: 1000,
+        quota,
+    };
+    for (number, stored_bytes, daily_bytes) in
+        [(1, two, u64::MAX), (u64::MAX, u64::MAX, two), (3, two, two)]
+    {
+        let quota = Quota {
+            stored_bytes,
+            daily_bytes,
+        };
+        use Added::*;
+        for (start, added) in [
+            (100, Lost),
+            (0, Recorded),
+            (0, Recorded),
+            (101, Lost),
+            (50, Recorded),
+            (150, Refused),
+        ] {
+            assert_eq!(
+                ledger.run(add(number, start, quota)).await,
+                added,
+                "{start}"
+            );
+        }
+        assert_eq!(
+            ledger
+                .run(Claim {
+                    quota,
+                    ..claim("b", 1, "k")
+                })
+                .await,
+            Claimed::OverQuota
+        );
+        ledger.run(ForgetDraft(draft(number))).await;
+        let pieces = ledger.run(ReadDraft(draft(number))).await;
+        assert_eq!(pieces, [0, 50].map(|start| add(number, start, quota).piece));
+        assert!(matches!(
+            ledger.run(ListDrafts::default()).await[..],
+            [Draft {
+                bytes: 150,
+                has_ended: false,
+                ..
+            }]
+        ));
+        for _ in 0..2 {
+            assert_eq!(ledger.run(TakeDueDraft).await, None);
+            assert_eq!(ledger.run(EndDraft(draft(number))).await, pieces);
+        }
+        assert_eq!(ledger.run(ReadDraft(draft(number))).await, []);
+        assert_eq!(ledger.run(add(number, 150, quota)).await, Lost);
+        ledger.run(ForgetDraft(draft(number))).await;
+    }
+    ledger.run(revoke(None, 1000)).await;
+    assert_eq!(
+        ledger.run(add(4, 0, Quota::default())).await,
+        Added::Refused
+    );
+    assert_eq!(ledger.run(ListDrafts::default()).await, []);
+}
+
 async fn a_delivery_takes_one_photo_and_one_event(mut ledger: Subject) {
     let origin = Origin {
         backend: u64::MAX,
@@ -150,7 +272,7 @@ async fn a_delivery_takes_one_photo_and_one_event(mut ledger: Subject) {
     assert_eq!(ledger.run(claim("d", 2, "k3")).await, Claimed::Conflict);
     let Photo {
         driver,
-        delivery,
+        item,
         digest,
         bytes,
         key,
@@ -164,7 +286,8 @@ async fn a_delivery_takes_one_photo_and_one_event(mut ledger: Subject) {
             number: 1,
             epoch: 1,
             driver,
-            delivery,
+            item,
+            extras: Some(Extras::default()),
             digest,
             bytes,
             key,
@@ -199,7 +322,7 @@ async fn names_stay_text(mut ledger: Subject) {
         assert_eq!(
             listed
                 .iter()
-                .map(|photo| &photo.delivery)
+                .map(|photo| &photo.item.delivery)
                 .collect::<Vec<_>>(),
             [name]
         );
@@ -291,7 +414,7 @@ async fn erasing_keeps_the_digest_and_frees_the_quota(mut ledger: Subject) {
         ledger
             .run(Get {
                 driver: "ann".into(),
-                delivery: "a".into()
+                item: "a".into()
             })
             .await,
         None
@@ -476,9 +599,13 @@ async fn events_have_no_gap_and_stay_until_published(mut ledger: Subject) {
         (cursor.published, cursor.version, cursor.note),
         (3, 3, vec![2])
     );
-    let numbers = events
-        .iter()
-        .map(|event| (event.number, event.backend_number, event.delivery.clone()));
+    let numbers = events.iter().map(|event| {
+        (
+            event.number,
+            event.backend_number,
+            event.item.delivery.clone(),
+        )
+    });
     assert!(numbers.eq((0..5).map(|n| (n + 1, n / 2 + 1, format!("d{n}")))));
     let trim = |before_us, limit| TrimEvents { before_us, limit };
     let trims = vec![
@@ -511,7 +638,7 @@ async fn events_that_no_relay_has_ever_come_for_can_be_trimmed(mut ledger: Subje
     let trims = vec![trim(0, 9), trim(u64::MAX, 2)];
     assert_eq!(ledger.run(trims).await, [0, 2]);
     let events = ledger.events().await;
-    assert!(matches!(&events[..], [event] if (event.number, &*event.delivery) == (1, "c")));
+    assert!(matches!(&events[..], [event] if (event.number, &*event.item.delivery) == (1, "c")));
 }
 
 async fn the_greatest_revocation_stands(mut ledger: Subject) {
@@ -774,7 +901,7 @@ async fn no_order_of_requests_loses_or_doubles_a_photo(mut ledger: Subject) {
                 [(); 2].map(|()| format!("{driver}/{delivery}/{digest}.{}", random.u8(..3)));
             let photo = PhotoKey {
                 driver: driver.clone(),
-                delivery: delivery.clone(),
+                item: delivery.clone().into(),
                 key: key.clone(),
             };
             match random.u8(..6) {
@@ -858,6 +985,8 @@ macro_rules! suite {
 
 suite!(
     a_delivery_takes_one_photo_and_one_event,
+    each_item_of_a_delivery_keeps_its_own_headers_and_small_body,
+    pieces_take_quota_until_their_draft_ends,
     names_stay_text,
     only_an_open_ledger_of_this_store_gives_receipts,
     a_barred_key_is_never_claimed,

@@ -85,7 +85,7 @@ fn has_s3_marks(headers: &HeaderMap) -> bool {
         || headers.keys().any(|it| it.as_str().starts_with("x-amz-"))
 }
 
-/// A front may take its page from another bucket. Homing gives its own objects no type.
+/// A front may take its page from another bucket. Few items have such a type.
 fn is_typed_as_a_page(headers: &HeaderMap) -> bool {
     let kind = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
     kind.is_some_and(|kind| ["text/", "xml", "json"].iter().any(|it| kind.contains(it)))

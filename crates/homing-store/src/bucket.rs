@@ -10,7 +10,9 @@ use futures_util::{StreamExt, TryStreamExt, future};
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    Attribute, Attributes, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 
 use crate::Credentials;
 use crate::answer::{Doubtful, not_the_services};
@@ -86,9 +88,20 @@ impl Service {
     }
 
     /// Makes one request.
-    pub async fn put(&self, key: &str, pieces: &[Bytes]) -> io::Result<()> {
-        let payload = pieces.iter().cloned().collect();
-        Ok(self.once.put(&path(key)?, payload).await.map(drop)?)
+    pub async fn put(
+        &self,
+        key: &str,
+        pieces: &[Bytes],
+        content_type: Option<&str>,
+    ) -> io::Result<()> {
+        let (path, payload) = (path(key)?, pieces.iter().cloned().collect());
+        let typed = content_type.map(|it| (Attribute::ContentType, it.to_owned()));
+        let options = Attributes::from_iter(typed).into();
+        Ok(self
+            .once
+            .put_opts(&path, payload, options)
+            .await
+            .map(drop)?)
     }
 
     /// Begins to read an object. A missing bucket or a proxy also answers 404, so only the service's

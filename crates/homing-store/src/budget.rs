@@ -21,12 +21,13 @@ const SENDING_BLOCKS: usize = 4096;
 /// One photo of the largest size.
 const DRIVER_SENDING_BLOCKS: usize = 1024;
 /// Each unfinished photo that has left memory holds a file open.
-const DRIVER_DRAFTS: usize = 256;
+const DRIVER_SPOOLS: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Budget {
     blocks: Arc<Semaphore>,
     writes: Arc<Semaphore>,
+    commits: Arc<Semaphore>,
     sending: Arc<Semaphore>,
     shares: Registry<Share>,
 }
@@ -36,8 +37,10 @@ pub(crate) struct Budget {
 pub(crate) struct Share {
     pub blocks: Allowance,
     pub writes: Allowance,
+    /// As many again, for small items.
+    pub commits: Allowance,
     sending: Allowance,
-    pub drafts: Arc<Semaphore>,
+    pub spools: Arc<Semaphore>,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +57,7 @@ impl Budget {
         Self {
             blocks: Arc::new(Semaphore::new(BLOCKS)),
             writes: Arc::new(Semaphore::new(WRITES)),
+            commits: Arc::new(Semaphore::new(WRITES)),
             sending: Arc::new(Semaphore::new(SENDING_BLOCKS)),
             shares: Registry::new(),
         }
@@ -71,8 +75,9 @@ impl Budget {
         self.shares.get(driver, || Share {
             blocks: allowance(DRIVER_BLOCKS, &self.blocks),
             writes: allowance(DRIVER_WRITES, &self.writes),
+            commits: allowance(DRIVER_WRITES, &self.commits),
             sending: allowance(DRIVER_SENDING_BLOCKS, &self.sending),
-            drafts: Arc::new(Semaphore::new(DRIVER_DRAFTS)),
+            spools: Arc::new(Semaphore::new(DRIVER_SPOOLS)),
         })
     }
 }

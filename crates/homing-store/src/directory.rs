@@ -117,7 +117,7 @@ mod tests {
 
     /// Each call has a handle of its own, as after a restart.
     fn store(root: &Path) -> io::Result<()> {
-        Folder::new(root)?.write(&layout::fresh_key("ann", "1"), &["porch".into()])
+        Folder::new(root)?.write(&layout::fresh_key("ann", &"1".into()), &["porch".into()])
     }
 
     #[test]
@@ -143,7 +143,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (folder, key) = (
             Folder::new(root.path()).unwrap(),
-            layout::fresh_key("ann", "1"),
+            layout::fresh_key("ann", &"1".into()),
         );
         folder.create().unwrap();
         folder.write(&key, &[]).unwrap();

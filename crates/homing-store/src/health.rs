@@ -153,6 +153,7 @@ impl Health {
             Ok(()) => &self.stored,
             Err(StoreError::Conflict) => &self.conflicts,
             Err(StoreError::Revoked | StoreError::OverQuota) => &self.refusals,
+            Err(StoreError::PiecesLost) => return,
             Err(StoreError::Io(_)) => &self.failures,
         };
         counter.fetch_add(1, Relaxed);

@@ -1,9 +1,14 @@
 //! The names of everything in a store. They are the same in a folder and in a bucket.
 
+use homing_ledger::{DraftId, ItemId};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-/// Holds each write of a photo, as `DRIVER/DELIVERY.RANDOM`.
+/// Holds each write of a photo, as `DRIVER/DELIVERY.RANDOM`, or `DRIVER/DELIVERY.items/NAME.RANDOM` for a named item.
 pub(crate) const PHOTOS: &str = "v2/photos";
+/// Holds the pieces of slow uploads, as `DRIVER/DRAFT.RANDOM`. It is among the photos, so that it needs the same rights.
+pub(crate) const PIECES: &str = "v2/photos/.pieces";
+/// It sorts after every `.RANDOM`, so a listing has each item's writes side by side.
+const ITEMS: &str = ".items/";
 /// Holds a folder's writes that are under way.
 pub(crate) const INCOMING: &str = "v2/incoming";
 /// A folder's own ledger.
@@ -23,9 +28,34 @@ pub(crate) const HIDING_SUFFIX: &str = "__XLDIR__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
 /// A key that no write has used, whatever disk or clock this process started with.
-pub(crate) fn fresh_key(driver: &str, delivery: &str) -> String {
-    let (directory, delivery) = (photos_of(driver), escape(delivery));
-    format!("{directory}/{delivery}.{}", fresh_name())
+pub(crate) fn fresh_key(driver: &str, item: &ItemId) -> String {
+    format!("{}/{}.{}", photos_of(driver), item_path(item), fresh_name())
+}
+
+pub(crate) fn piece_key(draft: &DraftId) -> String {
+    format!(
+        "{}/{}.{}",
+        pieces_of(&draft.driver),
+        draft.number,
+        fresh_name()
+    )
+}
+
+pub(crate) fn draft_of(key: &str) -> Option<DraftId> {
+    let (driver, file) = below(PIECES, key)?.split_once('/')?;
+    let (driver, number) = (unescape(driver)?, file.split_once('.')?.0.parse().ok()?);
+    Some(DraftId { driver, number })
+}
+
+fn item_path(item: &ItemId) -> String {
+    match &*item.name {
+        "" => escape(&item.delivery),
+        name => format!("{}{ITEMS}{}", escape(&item.delivery), escape(name)),
+    }
+}
+
+pub(crate) fn pieces_of(driver: &str) -> String {
+    photos_of(driver).replacen(PHOTOS, PIECES, 1)
 }
 
 /// What holds one driver's keys.
@@ -54,8 +84,8 @@ pub(crate) fn is_trial(key: &str) -> bool {
     below(PHOTOS, key).is_some_and(|it| it.starts_with(TRIALS))
 }
 
-pub(crate) fn under(area: &str, driver: &str, delivery: &str) -> String {
-    format!("{area}/{}/{}", escape(driver), escape(delivery))
+pub(crate) fn under(area: &str, driver: &str, item: &ItemId) -> String {
+    format!("{area}/{}/{}", escape(driver), item_path(item))
 }
 
 pub(crate) fn below<'a>(area: &str, key: &'a str) -> Option<&'a str> {
@@ -71,18 +101,20 @@ pub(crate) fn unescape(name: &str) -> Option<String> {
     (!name.is_empty()).then(|| name.into_owned())
 }
 
-/// The driver and delivery whose photo has this key, if it is a photo's key.
-pub(crate) fn names(key: &str) -> Option<(String, String)> {
+/// The driver and the item that have this key, if it is an item's key.
+pub(crate) fn names(key: &str) -> Option<(String, ItemId)> {
     if let Some(rest) = below(PHOTOS, key) {
         let (names, random) = rest.rsplit_once('.')?;
-        let (driver, delivery) = names.split_once('/')?;
+        let (driver, item) = names.split_once('/')?;
+        let (delivery, name) = item.split_once(ITEMS).unwrap_or((item, ""));
         let is_fresh_name = hex::decode(random).is_ok_and(|it| it.len() == RANDOM_BYTES);
-        let is_plain = is_fresh_name && !names.contains('.') && !delivery.contains('/');
-        return is_plain.then_some((unescape(driver)?, unescape(delivery)?));
+        let is_plain = is_fresh_name && !([driver, delivery, name].concat()).contains(['.', '/']);
+        let (delivery, name) = (unescape(delivery)?, unescape(name).unwrap_or_default());
+        return is_plain.then_some((unescape(driver)?, ItemId { delivery, name }));
     }
     let (driver, delivery) = below(NAMED, key)?.split_once('/')?;
-    let (driver, delivery) = (unescape(driver)?, unescape(delivery)?);
-    (under(NAMED, &driver, &delivery) == key).then_some((driver, delivery))
+    let (driver, item) = (unescape(driver)?, unescape(delivery)?.into());
+    (under(NAMED, &driver, &item) == key).then_some((driver, item))
 }
 
 const RANDOM_BYTES: usize = 12;
@@ -106,10 +138,25 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(1);
         let parts = ["..", "/", ".", "%", "é", "\0", "a", "!", HIDING_SUFFIX];
         for _ in 0..2000 {
-            let [driver, delivery] = [(); 2].map(|()| {
+            let [driver, delivery, name] = [(); 3].map(|()| {
                 let count = random.usize(1..8);
                 String::from_iter((0..count).map(|_| parts[random.usize(..parts.len())]))
             });
+            let item = ItemId {
+                delivery: delivery.clone(),
+                name,
+            };
+            assert_eq!(
+                names(&fresh_key(&driver, &item)),
+                Some((driver.clone(), item))
+            );
+            let draft = DraftId {
+                driver: driver.clone(),
+                number: random.u64(..),
+            };
+            assert_eq!(names(&piece_key(&draft)), None);
+            assert_eq!(draft_of(&piece_key(&draft)), Some(draft));
+            let delivery = ItemId::from(delivery);
             let key = fresh_key(&driver, &delivery);
             assert_eq!(key.split('/').count(), 4);
             assert!(!key.split('/').any(|it| it.ends_with(HIDING_SUFFIX)));
@@ -118,7 +165,10 @@ mod tests {
             assert_eq!(names(&named), names(&key));
         }
         let longest = "é".repeat(32);
-        assert_eq!(fresh_key(&longest, &longest).len(), longest_key().len());
+        assert_eq!(
+            fresh_key(&longest, &(&longest).into()).len(),
+            longest_key().len()
+        );
         for key in [trial_key(), longest_key()] {
             assert!(is_trial(&key) && names(&key).is_none());
         }

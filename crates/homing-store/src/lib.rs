@@ -11,10 +11,13 @@ mod budget;
 mod client;
 mod credentials;
 mod directory;
+pub mod drafts;
 mod folder;
 mod health;
+mod item;
 mod label;
 mod layout;
+mod pieces;
 mod receipt;
 mod registry;
 pub mod rules;
@@ -34,7 +37,8 @@ use std::io;
 pub use bucket::Bucket;
 pub use credentials::{Credentials, Keys};
 pub use health::{Cause, Stats, Trouble};
-pub use homing_ledger::{Ledger, Photo};
+pub use homing_ledger::{Draft, ItemId, Ledger, Photo};
+pub use item::{Item, headers};
 pub use receipt::Sender;
 pub use shelf::Location;
 pub use store::{Limits, PhotoStore, Settings};
@@ -50,6 +54,8 @@ pub enum StoreError {
     Revoked,
     #[error("the photo would take the driver over its quota")]
     OverQuota,
+    #[error("the start of a resumed upload is lost or wrong")]
+    PiecesLost,
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
+use crate::item::{Item, content_type};
 use crate::layout::{self, NAMED};
 use crate::rules::{self, Answer, Request, Services};
 use crate::store::Inner;
@@ -42,6 +43,10 @@ impl Services for Inner {
         Ok(self.ledger.run(operation).await.map_err(Trouble::from)?)
     }
 
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        self.shelf.get(key).await
+    }
+
     async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
         self.shelf.digest(key).await
     }
@@ -56,13 +61,13 @@ impl Inner {
     pub async fn write_photo(
         &self,
         sender: &Sender,
-        delivery: &str,
+        item: &Item,
         photo: Vec<Bytes>,
         unwanted: &mut oneshot::Receiver<()>,
     ) -> io::Result<Claim> {
         let mut claim = Claim {
             driver: sender.driver.clone(),
-            delivery: delivery.into(),
+            item: item.id.clone(),
             digest: shelf::digest(&photo),
             bytes: photo.iter().map(|it| it.len() as u64).sum(),
             token_expiry_s: sender.token_expiry_s,
@@ -71,9 +76,16 @@ impl Inner {
                 backend: self.settings.backend,
                 note: sender.session.clone().into(),
             },
+            extras: item.extras(&photo),
             ..Claim::default()
         };
-        if let Some(photo) = hidden_photo(&self.shelf, &claim.driver, delivery).await? {
+        if item.is_small {
+            // Its key only tells this claim from any other.
+            claim.key = layout::fresh_key(&claim.driver, &claim.item);
+            claim.label = self.health.usable().await.label;
+            return Ok(claim);
+        }
+        if let Some(photo) = hidden_photo(&self.shelf, &claim.driver, &item.id).await? {
             let announce = false;
             self.run(&Import { photo, announce }).await?;
         }
@@ -81,12 +93,12 @@ impl Inner {
         Ok(claim)
     }
 
-    pub async fn give_receipt(
+    /// Acts on what [`Self::settle`] has decided.
+    pub async fn conclude(
         &self,
         claim: &Claim,
-        unwanted: &mut oneshot::Receiver<()>,
+        answer: io::Result<Answer>,
     ) -> Result<(), StoreError> {
-        let answer = self.settle(claim, unwanted).await;
         let is_spare = match &answer {
             Ok(Answer::Receipt(photo)) => photo.key != claim.key,
             Ok(_) => true,
@@ -118,6 +130,8 @@ impl Inner {
         unwanted: &mut oneshot::Receiver<()>,
     ) -> io::Result<(String, String)> {
         let given_up = || io::Error::other("the photo was given up");
+        let content_type = content_type(&claim.extras);
+        let photo = (photo, content_type.as_deref());
         let mut pauses = WRITE_PAUSES.into_iter();
         loop {
             let bytes = claim.bytes;
@@ -126,7 +140,7 @@ impl Inner {
                 ready = async { (self.writer.turn(bytes).await, self.health.usable().await) } => ready,
                 _ = &mut *unwanted => return Err(given_up()),
             };
-            let key = layout::fresh_key(&claim.driver, &claim.delivery);
+            let key = layout::fresh_key(&claim.driver, &claim.item);
             match self.write_in_turn(turn, &key, photo, store.written).await {
                 Ok(true) => return Ok((key, store.label)),
                 Ok(false) => {}
@@ -143,7 +157,7 @@ impl Inner {
     }
 
     /// Outlasts a quick failover of the ledger, so that the photo is neither sent nor written again.
-    async fn settle(
+    pub async fn settle(
         &self,
         claim: &Claim,
         unwanted: &mut oneshot::Receiver<()>,
@@ -165,9 +179,12 @@ impl Inner {
 
     /// It comes before the answer, so that a driver's spare copies count among its writes.
     pub async fn discard(&self, claim: &Claim) {
+        if claim.extras.body.is_some() {
+            return;
+        }
         let spare = PhotoKey {
             driver: claim.driver.clone(),
-            delivery: claim.delivery.clone(),
+            item: claim.item.clone(),
             key: claim.key.clone(),
         };
         if let Err(error) = rules::discard(self, spare).await {
@@ -177,8 +194,8 @@ impl Inner {
 
     /// In a folder, makes the photo's plain name lead to it. The receipt does not rest on that.
     pub async fn link(&self, photo: &Photo) {
-        let link = layout::under(NAMED, &photo.driver, &photo.delivery);
-        if photo.erased || photo.key == link {
+        let link = layout::under(NAMED, &photo.driver, &photo.item);
+        if photo.erased || photo.key == link || !photo.item.name.is_empty() {
             return;
         }
         let key = photo.key.clone();

@@ -6,6 +6,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use homing_ledger::{
     Bar, Claim, Claimed, Digest, Operation, Photo, PhotoKey, ReplaceKey, SetDigest, State,
 };
@@ -24,6 +25,8 @@ impl<T: Operation<Output: Send> + Clone + Send + Sync + 'static> Request for T {
 pub trait Services {
     fn run<T: Request>(&self, operation: &T) -> impl Future<Output = io::Result<T::Output>> + Send;
     /// Reads an object, and gives `None` if the store says that it has none.
+    fn get(&self, key: &str) -> impl Future<Output = io::Result<Option<Bytes>>> + Send;
+    /// The same, for only its digest.
     fn digest(&self, key: &str) -> impl Future<Output = io::Result<Option<Digest>>> + Send;
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
 }
@@ -48,9 +51,16 @@ pub async fn settle(services: &impl Services, claim: &Claim) -> io::Result<Answe
                 // The phone erases its copy at a receipt, so this is the last chance to mend the store's.
                 if photo.key == claim.key
                     || photo.erased
+                    || photo.body().is_some()
                     || services.digest(&photo.key).await? == Some(claim.digest)
                 {
                     return Ok(Answer::Receipt(photo));
+                }
+                if claim.extras.body.is_some() {
+                    return Err(io::Error::other(format!(
+                        "{} is missing or damaged",
+                        photo.key
+                    )));
                 }
                 let mend = ReplaceKey {
                     old: photo.photo_key(),

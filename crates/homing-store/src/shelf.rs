@@ -93,8 +93,19 @@ impl Shelf {
 
     /// Durably writes an object, with one request to a bucket. A folder must have the `label`, if one is given.
     pub async fn put(&self, key: &str, pieces: &[Bytes], label: Option<Written>) -> io::Result<()> {
+        self.put_typed(key, pieces, None, label).await
+    }
+
+    /// Like [`Self::put`]. A bucket serves the object with this type.
+    pub async fn put_typed(
+        &self,
+        key: &str,
+        pieces: &[Bytes],
+        content_type: Option<&str>,
+        label: Option<Written>,
+    ) -> io::Result<()> {
         if let Self::Bucket(service) = self {
-            return service.put(key, pieces).await;
+            return service.put(key, pieces, content_type).await;
         }
         let (key, pieces) = (key.to_owned(), pieces.to_vec());
         let write = move |folder: &Folder| {

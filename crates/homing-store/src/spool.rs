@@ -1,8 +1,10 @@
 //! The first part of a slow or large photo, kept in a file with no name.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -10,7 +12,7 @@ use bytes::Bytes;
 /// with no wait for the disk, and also finds a disk that returns the wrong bytes.
 #[derive(Debug)]
 pub(crate) struct Spool {
-    file: File,
+    file: Arc<File>,
     /// Where the file is, unless that is `$TMPDIR`.
     directory: Option<PathBuf>,
     written: crc32fast::Hasher,
@@ -21,7 +23,7 @@ impl Spool {
     pub fn new(directory: Option<PathBuf>) -> io::Result<Self> {
         let file = tempfile::tempfile_in(directory.clone().unwrap_or_else(std::env::temp_dir));
         Ok(Self {
-            file: file.map_err(|error| blame(&directory, error))?,
+            file: file.map_err(|error| blame(&directory, error))?.into(),
             directory,
             written: crc32fast::Hasher::new(),
             bytes: 0,
@@ -34,15 +36,30 @@ impl Spool {
         (self.file.write_all(piece)).map_err(|error| blame(&self.directory, error))
     }
 
+    pub fn reader(&self) -> SpoolReader {
+        SpoolReader(self.file.clone())
+    }
+
     /// Gives exactly what was written, or an error.
-    pub fn read(mut self) -> io::Result<Bytes> {
-        let mut bytes = Vec::with_capacity(self.bytes as usize);
-        self.file.rewind()?;
-        (self.file.read_to_end(&mut bytes)).map_err(|error| blame(&self.directory, error))?;
-        if (bytes.len() as u64, crc32fast::hash(&bytes)) != (self.bytes, self.written.finalize()) {
+    pub fn read(self) -> io::Result<Bytes> {
+        let bytes = self.reader().read(0, self.bytes);
+        let bytes = bytes.map_err(|error| blame(&self.directory, error))?;
+        if crc32fast::hash(&bytes) != self.written.finalize() {
             let fault = io::Error::other("the disk gave back other bytes");
             return Err(blame(&self.directory, fault));
         }
+        Ok(bytes)
+    }
+}
+
+/// Reads parts of a spool that is still growing, and checks nothing.
+#[derive(Clone)]
+pub(crate) struct SpoolReader(Arc<File>);
+
+impl SpoolReader {
+    pub fn read(&self, start: u64, length: u64) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length as usize];
+        self.0.read_exact_at(&mut bytes, start)?;
         Ok(bytes.into())
     }
 }
@@ -62,8 +79,6 @@ fn blame(directory: &Option<PathBuf>, error: io::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
 
     #[test]

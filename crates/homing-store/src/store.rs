@@ -18,7 +18,7 @@ use crate::shelf::{Location, Shelf};
 use crate::threads::{RUNTIME, blocking, detached};
 use crate::trial::FailedSpool;
 use crate::writer::Writer;
-use crate::{Sender, StoreError, Upload};
+use crate::{Item, Sender, StoreError, Upload};
 
 /// A store that any number of processes may share. Clones share one budget.
 #[derive(Clone, Debug)]
@@ -237,29 +237,31 @@ impl PhotoStore {
     /// The file that holds a folder's photo once it has a receipt. A bucket's has only its key.
     pub fn path(&self, driver: &str, delivery: &str) -> Option<PathBuf> {
         let root = &self.0.shelf.folder()?.root;
-        Some(root.join(layout::under(NAMED, driver, delivery)))
+        Some(root.join(layout::under(NAMED, driver, &delivery.into())))
     }
 
-    /// Begins a photo that arrives in pieces, from a driver who has no token.
-    pub fn upload(&self, driver: &str, delivery: &str) -> Upload {
-        self.upload_from(without_a_token(driver), delivery)
+    /// Begins an item that arrives bit by bit, from a driver who has no token.
+    pub fn upload(&self, driver: &str, item: impl Into<Item>) -> Upload {
+        self.upload_from(without_a_token(driver), item)
     }
 
-    /// Begins a photo that arrives in pieces.
-    pub fn upload_from(&self, sender: Sender, delivery: &str) -> Upload {
-        Upload::new(self.clone(), sender, delivery)
+    /// Begins an item that arrives bit by bit.
+    pub fn upload_from(&self, sender: Sender, item: impl Into<Item>) -> Upload {
+        Upload::new(self.clone(), sender, item.into())
     }
 
     /// Stores a photo that is in memory, outside the budget for uploads.
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
         let (store, sender, delivery) =
-            (self.clone(), without_a_token(driver), delivery.to_owned());
+            (self.clone(), without_a_token(driver), Item::from(delivery));
         let (_is_wanted, mut unwanted) = oneshot::channel();
         let receipt = async move {
             let claim = store
                 .0
                 .write_photo(&sender, &delivery, vec![photo], &mut unwanted);
-            store.0.give_receipt(&claim.await?, &mut unwanted).await
+            let claim = claim.await?;
+            let answer = store.0.settle(&claim, &mut unwanted).await;
+            store.0.conclude(&claim, answer).await
         };
         self.0.health.patiently(detached(receipt)).await
     }

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,9 +13,11 @@ use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
 use crate::layout::INCOMING;
+use crate::pieces::{MAX_PIECE_BYTES, OwnDraft};
+use crate::rules::Answer;
 use crate::spool::Spool;
 use crate::threads::{RUNTIME, blocking, detached};
-use crate::{PhotoStore, Sender, StoreError};
+use crate::{Item, ItemId, PhotoStore, Sender, StoreError, drafts};
 
 /// A photo of up to this many blocks reaches the store in one step, if it arrives quickly.
 const BATCH_BLOCKS: usize = 16;
@@ -23,7 +25,7 @@ const BATCH_BLOCKS: usize = 16;
 const LINGER: Duration = Duration::from_secs(2);
 
 /// Offer it bytes while it has [`room`](Self::room), and [`poll`](Self::poll) it after each change.
-/// Dropping it leaves nothing behind, though a photo that was whole may still be stored.
+/// Dropping it leaves only its saved pieces behind, though a photo that was whole may still be stored.
 pub struct Upload {
     job: Arc<Job>,
     blocks: Vec<Block>,
@@ -35,21 +37,36 @@ pub struct Upload {
     linger: Option<Pin<Box<Sleep>>>,
     /// Gives the spool back, unless the photo was whole.
     writing: Option<BoxFuture<'static, Result<Option<Kept>, StoreError>>>,
+    saving: Saving,
+}
+
+/// How far the upload's draft reaches.
+#[derive(Default)]
+struct Saving {
+    /// A piece is wanted, once `blocks` are in the spool.
+    is_asked: bool,
+    is_due: bool,
+    saved: u64,
+    /// Where the piece that is being written ends.
+    piece: Option<(u64, BoxFuture<'static, Result<bool, StoreError>>)>,
 }
 
 #[derive(Debug)]
 pub enum Progress {
     /// More bytes may be offered.
     Room,
+    /// The first `bytes` of the item are in the store, and any backend can resume from there.
+    Saved { draft: u64, bytes: u64 },
     /// `Ok` means that the store has confirmed the photo.
     Done(Result<(), StoreError>),
 }
 
-struct Job {
-    store: PhotoStore,
-    sender: Sender,
-    delivery: String,
-    share: Arc<Share>,
+pub(crate) struct Job {
+    pub store: PhotoStore,
+    pub sender: Sender,
+    pub item: Item,
+    pub draft: OwnDraft,
+    pub share: Arc<Share>,
     may_commit: watch::Sender<bool>,
 }
 
@@ -62,15 +79,20 @@ struct Block {
 struct Kept(Option<Spool>, Option<OwnedSemaphorePermit>);
 
 impl Upload {
-    pub(crate) fn new(store: PhotoStore, sender: Sender, delivery: &str) -> Self {
+    pub(crate) fn new(store: PhotoStore, sender: Sender, item: Item) -> Self {
         let job = Job {
             share: store.0.budget.share(&sender.driver),
             may_commit: watch::Sender::new(true),
             sender,
-            delivery: delivery.into(),
+            draft: OwnDraft::new(item.resumption),
+            item,
             store,
         };
         Self {
+            saving: Saving {
+                saved: job.item.offset(),
+                ..Saving::default()
+            },
             job: Arc::new(job),
             blocks: Vec::new(),
             whole: false,
@@ -81,9 +103,9 @@ impl Upload {
         }
     }
 
-    /// The driver and the delivery.
-    pub fn names(&self) -> (&str, &str) {
-        (&self.job.sender.driver, &self.job.delivery)
+    /// The driver and the item.
+    pub fn names(&self) -> (&str, &ItemId) {
+        (&self.job.sender.driver, &self.job.item.id)
     }
 
     /// How many bytes [`push`](Self::push) takes now. After a zero, wait for [`Progress::Room`].
@@ -107,6 +129,17 @@ impl Upload {
         }
     }
 
+    /// Asks that the bytes so far be saved as a piece. [`Progress::Saved`] follows, if the store can spare the write.
+    pub fn save(&mut self) {
+        self.saving.is_asked = true;
+    }
+
+    /// Drops the upload and its pieces, since its sender will not resume it.
+    pub fn cancel(self) {
+        let job = self.job;
+        RUNTIME.spawn(async move { job.end_draft().await });
+    }
+
     /// Says that the photo is whole.
     pub fn finish(&mut self) {
         self.whole = true;
@@ -124,12 +157,15 @@ impl Upload {
             self.writing = None;
             match written {
                 Ok(Some(kept)) => self.kept = Some(kept),
-                done => {
-                    let outcome = done.map(drop);
-                    self.job.store.0.health.count(&outcome);
-                    return Poll::Ready(Progress::Done(outcome));
-                }
+                done => return self.conclude(done.map(drop)),
             }
+        }
+        if let Poll::Ready(saved) = self.poll_saving(cx) {
+            let draft = self.job.draft.number;
+            return match saved {
+                Ok(bytes) => Poll::Ready(Progress::Saved { draft, bytes }),
+                Err(error) => self.conclude(Err(error)),
+            };
         }
         if let Some(Poll::Ready(grant)) = self.starved.as_mut().map(|it| it.as_mut().poll(cx)) {
             self.starved = None;
@@ -140,6 +176,7 @@ impl Upload {
             return Poll::Pending;
         }
         self.linger = None;
+        self.saving.is_due |= std::mem::take(&mut self.saving.is_asked);
         let blocks = std::mem::take(&mut self.blocks);
         if !self.whole && blocks.iter().all(|block| block.bytes.is_empty()) {
             return Poll::Pending;
@@ -147,6 +184,40 @@ impl Upload {
         let write = self.job.clone().write(self.kept.take(), blocks, self.whole);
         self.writing = Some(Box::pin(write));
         Poll::Ready(Progress::Room)
+    }
+
+    fn conclude(&self, outcome: Result<(), StoreError>) -> Poll<Progress> {
+        self.job.store.0.health.count(&outcome);
+        Poll::Ready(Progress::Done(outcome))
+    }
+
+    /// Pieces are written one at a time from the spool, while the upload goes on.
+    fn poll_saving(&mut self, cx: &mut Context<'_>) -> Poll<Result<u64, StoreError>> {
+        let saving = &mut self.saving;
+        if saving.is_due
+            && saving.piece.is_none()
+            && !self.whole
+            && let Some(Kept(Some(spool), _)) = &self.kept
+        {
+            let spooled = self.job.item.offset() + spool.bytes;
+            let part = saving.saved..spooled.min(saving.saved + MAX_PIECE_BYTES);
+            saving.is_due = part.end < spooled;
+            if !part.is_empty() {
+                let save = self.job.clone().save(spool.reader(), part.clone());
+                saving.piece = Some((part.end, Box::pin(detached(save))));
+            }
+        }
+        let Some((end, piece)) = &mut saving.piece else {
+            return Poll::Pending;
+        };
+        let (end, is_saved) = (*end, ready!(piece.as_mut().poll(cx)));
+        saving.piece = None;
+        if !is_saved? {
+            saving.is_due = false;
+            return Poll::Pending;
+        }
+        saving.saved = end;
+        Poll::Ready(Ok(end))
     }
 
     fn spare(&self) -> usize {
@@ -166,7 +237,7 @@ impl Upload {
             return self.whole;
         }
         let is_full = self.blocks.len() >= BATCH_BLOCKS && self.spare() == 0;
-        self.whole || is_full || self.starved.is_some() || {
+        self.whole || is_full || self.saving.is_asked || self.starved.is_some() || {
             let linger = self.linger.get_or_insert_with(|| Box::pin(sleep(LINGER)));
             linger.as_mut().poll(cx).is_ready()
         }
@@ -184,12 +255,17 @@ impl Job {
         let health = &self.store.0.health;
         let in_turn = async {
             let mut kept = kept.unwrap_or(Kept(None, None));
-            let spooled = kept.0.as_ref().filter(|_| whole).map_or(0, |it| it.bytes);
-            let room = self.share.room_to_send(spooled).await;
-            let turn = (room, self.share.writes.clone().take().await);
+            let spooled = self.item.offset() + kept.0.as_ref().map_or(0, |it| it.bytes);
+            let room = self.share.room_to_send(spooled * u64::from(whole)).await;
+            // A small item writes nothing, so it must not wait for those that do.
+            let places = match self.item.is_small {
+                true => &self.share.commits,
+                false => &self.share.writes,
+            };
+            let turn = (room, places.clone().take().await);
             health.usable().await;
             if !whole && kept.1.is_none() {
-                let place = self.share.drafts.clone().try_acquire_owned();
+                let place = self.share.spools.clone().try_acquire_owned();
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
             }
@@ -199,7 +275,11 @@ impl Job {
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
                 if whole {
                     let photo = job.unspool(spool, pieces).await?;
-                    return job.store(photo, turn, unwanted).await.map(|()| None);
+                    let outcome = job.store(photo, turn, unwanted).await;
+                    if !matches!(outcome, Err(StoreError::Io(_))) {
+                        job.end_draft().await;
+                    }
+                    return outcome.map(|()| None);
                 }
                 kept.0 = Some(job.append(spool, pieces).await?);
                 Ok(Some(kept))
@@ -217,12 +297,17 @@ impl Job {
 
     async fn store(
         &self,
-        photo: Vec<Bytes>,
+        mut photo: Vec<Bytes>,
         (room, write): (Grant, Grant),
         mut unwanted: oneshot::Receiver<()>,
     ) -> Result<(), StoreError> {
         let store = &self.store.0;
-        let claim = store.write_photo(&self.sender, &self.delivery, photo, &mut unwanted);
+        if let Some(resumption) = &self.item.resumption {
+            let names = (&*self.sender.driver, &self.item.id);
+            let whole = drafts::complete(&**store, names, resumption, photo).await?;
+            photo = whole.ok_or(StoreError::PiecesLost)?;
+        }
+        let claim = store.write_photo(&self.sender, &self.item, photo, &mut unwanted);
         let (claim, mut may_commit) = (claim.await?, self.may_commit.subscribe());
         drop(room);
         // The photo that it waits for may need its place.
@@ -236,7 +321,12 @@ impl Job {
             store.discard(&claim).await;
             return Err(io::Error::other("the photo was given up").into());
         }
-        store.give_receipt(&claim, &mut unwanted).await
+        let mut answer = store.settle(&claim, &mut unwanted).await;
+        // Its own pieces may be what fills the quota.
+        if matches!(answer, Ok(Answer::OverQuota)) && self.end_draft().await {
+            answer = store.settle(&claim, &mut unwanted).await;
+        }
+        store.conclude(&claim, answer).await
     }
 
     async fn append(&self, spool: Option<Spool>, pieces: Vec<Bytes>) -> io::Result<Spool> {

@@ -95,6 +95,7 @@ impl PhotoStore {
                 () = watch.keep_reviewing(review) => {}
                 () = watch.keep_looking() => {}
                 () = watch.keep_trying() => {}
+                () = watch.store.keep_sweeping() => {}
             }
         });
     }

@@ -70,6 +70,11 @@ impl Writer {
         *self.pace.lock()
     }
 
+    /// Whether the store is slow, or writes wait for their turns.
+    pub fn is_strained(&self) -> bool {
+        self.pace().is_slow() || self.queue.try_lock().is_err()
+    }
+
     /// Counts a trial that began at `began`, and has just passed.
     pub fn count_trial(&self, began: Instant, bytes: u64) {
         self.window.lock().overtake(Instant::now(), began, bytes);
@@ -99,13 +104,13 @@ impl Inner {
         &self,
         turn: Turn<'_>,
         key: &str,
-        photo: &[Bytes],
+        (photo, content_type): (&[Bytes], Option<&str>),
         label: Written,
     ) -> io::Result<bool> {
         let writer = &self.writer;
         let (began, mut write) = (
             Instant::now(),
-            pin!(self.shelf.put(key, photo, Some(label))),
+            pin!(self.shelf.put_typed(key, photo, content_type, Some(label))),
         );
         loop {
             if let Ok(outcome) = timeout(LOOK_EVERY, &mut write).await {

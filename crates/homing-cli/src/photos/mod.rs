@@ -12,10 +12,11 @@ use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use futures_util::TryStreamExt;
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use homing_courier::Name;
-use homing_store::{Photo, PhotoStore, Selection};
+use homing_store::{Draft, ItemId, Photo, Selection};
 use humantime_serde::re::humantime;
+use serde_json::{Value, json};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -31,16 +32,26 @@ pub type PhotosArgs = Nested<PhotosCommand>;
 pub enum PhotosCommand {
     /// Make the store and its ledger, migrate an earlier release's, or accept a copy as the store
     Create,
-    /// Print a line of JSON for each photo that has a receipt
-    List(Recent),
-    /// Write one photo to standard output
-    Read { driver: Name, delivery: Name },
+    /// Print a line of JSON for each photo or other item that has a receipt
+    List {
+        #[command(flatten)]
+        photos: Recent,
+        /// List instead the slow uploads that have pieces in the store and no outcome
+        #[arg(long)]
+        unfinished: bool,
+    },
+    /// Write a delivery's photo, or its item of this name, to standard output
+    Read {
+        driver: Name,
+        delivery: Name,
+        name: Option<Name>,
+    },
     /// Copy into the store the photos and revocations of other stores' folders
     Import {
         #[arg(required = true, value_name = "FOLDER")]
         folders: Vec<PathBuf>,
     },
-    /// Erase photos. Their deliveries still take no other photo.
+    /// Erase photos, other items and unfinished uploads. No other item can take an erased one's place.
     #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
     Delete {
         /// This driver's
@@ -49,6 +60,9 @@ pub enum PhotosCommand {
         /// Only this delivery's
         #[arg(long, requires = "driver")]
         delivery: Option<Name>,
+        /// Only the items of this name, which is empty for a delivery's photo
+        #[arg(long)]
+        name: Option<String>,
         /// Those from before a time, such as 2027-01-06T10:00:00Z, or older than 90d
         #[arg(long, group = "which", value_name = "TIME", value_parser = parse_time)]
         before: Option<SystemTime>,
@@ -101,15 +115,36 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             let created = store.create().await.with_context(fault)?;
             create::describe(&store, &created).await
         }
-        PhotosCommand::List(photos) => list(&store, &photos.into()).await.with_context(fault),
-        PhotosCommand::Read { driver, delivery } => {
-            let photo = match store.read(driver.as_str(), delivery.as_str()).await {
+        PhotosCommand::List { photos, unfinished } => {
+            let lines = match unfinished {
+                true => store
+                    .unfinished(&photos.into())
+                    .map_ok(draft_to_json)
+                    .left_stream(),
+                false => store
+                    .list(&photos.into())
+                    .map_ok(|it| to_json(&it))
+                    .right_stream(),
+            };
+            print_lines(lines).await.with_context(fault)
+        }
+        PhotosCommand::Read {
+            driver,
+            delivery,
+            name,
+        } => {
+            let item = ItemId {
+                delivery: delivery.as_str().into(),
+                name: name.as_ref().map_or("", Name::as_str).into(),
+            };
+            let kind = name.map_or("photo".into(), |name| format!("item {name}"));
+            let photo = match store.read(driver.as_str(), item).await {
                 Err(lost) if lost.kind() == io::ErrorKind::InvalidData => {
                     return Err(NotYet(lost.to_string()).into());
                 }
                 photo => photo,
             };
-            let none = || NotYet(format!("driver {driver} has no photo for {delivery}"));
+            let none = || NotYet(format!("driver {driver} has no {kind} for {delivery}"));
             let (photo, mut output) = (photo.with_context(fault)?.ok_or_else(none)?, io::stdout());
             crate::written(output.write_all(&photo).and_then(|()| output.flush()))
         }
@@ -117,11 +152,13 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
         PhotosCommand::Delete {
             driver,
             delivery,
+            name,
             before,
             forget,
         } => {
             let selection = Selection {
                 delivery: delivery.map(|it| it.as_str().into()),
+                name,
                 before,
                 ..Recent {
                     driver,
@@ -153,26 +190,42 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     }
 }
 
-async fn list(store: &PhotoStore, selection: &Selection) -> Result<()> {
-    let (mut photos, mut output) = (pin!(store.list(selection)), BufWriter::new(io::stdout()));
-    while let Some(photo) = photos.try_next().await? {
-        if let error @ Err(_) = writeln!(output, "{}", to_json(&photo)) {
+async fn print_lines(lines: impl Stream<Item = io::Result<Value>>) -> Result<()> {
+    let (mut lines, mut output) = (pin!(lines), BufWriter::new(io::stdout()));
+    while let Some(line) = lines.try_next().await? {
+        if let error @ Err(_) = writeln!(output, "{line}") {
             return crate::written(error);
         }
     }
     crate::written(output.flush())
 }
 
-fn to_json(photo: &Photo) -> serde_json::Value {
-    let stored = SystemTime::UNIX_EPOCH + Duration::from_micros(photo.at_us);
-    serde_json::json!({
-        "driver": photo.driver,
-        "delivery": photo.delivery,
-        "bytes": photo.bytes,
+fn to_json(photo: &Photo) -> Value {
+    let mut line = describe(&photo.driver, &photo.item, photo.bytes, photo.at_us);
+    line["key"] = json!(photo.body().is_none().then_some(&photo.key));
+    line["sha256"] = json!(photo.digest.map(hex::encode));
+    if let Some(extras) = photo.extras.as_ref().filter(|it| !it.headers.is_empty()) {
+        line["headers"] = json!(homing_store::headers(extras));
+    }
+    line
+}
+
+fn draft_to_json(draft: Draft) -> Value {
+    describe(&draft.id.driver, &draft.item, draft.bytes, draft.at_us)
+}
+
+fn describe(driver: &str, item: &ItemId, bytes: u64, at_us: u64) -> Value {
+    let stored = SystemTime::UNIX_EPOCH + Duration::from_micros(at_us);
+    let mut line = json!({
+        "driver": driver,
+        "delivery": item.delivery,
+        "bytes": bytes,
         "stored": humantime::format_rfc3339_millis(stored).to_string(),
-        "key": photo.key,
-        "sha256": photo.digest.map(hex::encode),
-    })
+    });
+    if !item.name.is_empty() {
+        line["name"] = json!(item.name);
+    }
+    line
 }
 
 /// A time with no offset is in UTC.

@@ -70,7 +70,7 @@ impl Clerk {
 
 fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
     let (driver, delivery) = upload.names();
-    let (driver, delivery) = (driver.escape_debug(), delivery.escape_debug());
+    let (driver, delivery) = (driver.escape_debug(), delivery.delivery.escape_debug());
     tracing::warn!(%driver, %delivery, %error, "refused a photo");
     match error {
         StoreError::Conflict => Refusal::Conflict,

@@ -114,7 +114,7 @@ impl Depot {
     pub async fn obstruct(&self, delivery: u64) -> impl Future<Output = ()> {
         let photo = homing_ledger::Photo {
             driver: driver().as_str().into(),
-            delivery: delivery.to_string(),
+            item: delivery.to_string().into(),
             key: "v1/photos/missing".into(),
             ..Default::default()
         };

@@ -66,7 +66,8 @@ impl Fleet {
             let claim = Claim {
                 key: format!("v2/photos/{driver}/{delivery}.{:016x}", fastrand::u64(..)),
                 driver: driver.clone(),
-                delivery: delivery.clone(),
+                item: delivery.clone().into(),
+                extras: Default::default(),
                 digest,
                 bytes: 250_000,
                 label: LABEL.into(),

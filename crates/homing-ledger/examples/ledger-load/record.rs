@@ -89,12 +89,10 @@ impl Record {
             while let page @ [.., last] = &ledger.run_on(part, &list).await?[..] {
                 list.after = Some(last.clone());
                 keys.extend(page.iter().map(|photo| photo.key.clone()));
-                photos.extend(page.iter().map(|photo| {
-                    (
-                        (photo.driver.clone(), photo.delivery.clone()),
-                        photo.clone(),
-                    )
-                }));
+                photos.extend(
+                    page.iter()
+                        .map(|photo| ((photo.driver.clone(), photo.item.clone()), photo.clone())),
+                );
             }
             let mut kept: Vec<Event> = Vec::new();
             loop {
@@ -130,7 +128,7 @@ impl Record {
 
         let mut receipted = HashMap::new();
         for (claim, answer) in &self.answers {
-            let delivery = (claim.driver.clone(), claim.delivery.clone());
+            let delivery = (claim.driver.clone(), claim.item.clone());
             let held = photos.get(&delivery);
             match answer {
                 Claimed::New(photo) | Claimed::Repeat(photo) => {

@@ -4,6 +4,7 @@
 //! A relay repeats four steps: [`NumberEvents`], [`ReadEvents`] after the cursor, publishing, and [`MarkRelay`].
 //! Two relays at once cause only repeats.
 
+use super::items::{Extras, ItemId};
 use super::photos::Digest;
 use crate::script::{Operation, Results, Script, Value, sql, wide};
 
@@ -14,7 +15,7 @@ pub struct Event {
     /// The ledger's epoch when the event got its number.
     pub epoch: u64,
     pub driver: String,
-    pub delivery: String,
+    pub item: ItemId,
     /// `None` only for an imported photo.
     pub digest: Option<Digest>,
     pub bytes: u64,
@@ -23,6 +24,8 @@ pub struct Event {
     pub origin: Origin,
     /// Counts the events of `origin.backend` in this part, from 1.
     pub backend_number: u64,
+    /// They are kept only with the receipt, so an item that has since been erased has none.
+    pub extras: Option<Extras>,
 }
 
 /// Where an event came from.
@@ -39,7 +42,7 @@ pub(super) fn announce(
     script: &mut Script,
     id: Value,
     driver: &String,
-    delivery: &String,
+    item: &ItemId,
     origin: &Origin,
 ) {
     sql!(
@@ -49,7 +52,7 @@ pub(super) fn announce(
          WHERE id = :id AND verdict = 1 AND driver = :driver AND delivery = :delivery",
         id = id,
         driver = driver,
-        delivery = delivery,
+        delivery = item,
         backend = wide(origin.backend),
         note = &origin.note[..],
     );
@@ -194,9 +197,12 @@ impl Operation for ReadEvents {
     fn write(&self, script: &mut Script) {
         sql!(
             script,
-            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number
+            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number,
+                    coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
+                              AND photos.delivery = events.delivery AND photos.at_us + 0 = events.at_us), :unknown)
              FROM events
              WHERE number > :after ORDER BY number LIMIT :limit",
+            unknown = Extras::column(None),
             after = self.after,
             limit = self.limit,
         );
@@ -208,7 +214,7 @@ impl Operation for ReadEvents {
             number: row.count(),
             epoch: row.count(),
             driver: row.text(),
-            delivery: row.text(),
+            item: ItemId::read(&mut row),
             digest: row.bytes().try_into().ok(),
             bytes: row.count(),
             key: row.text(),
@@ -218,6 +224,7 @@ impl Operation for ReadEvents {
                 note: row.bytes(),
             },
             backend_number: row.count(),
+            extras: Extras::read(&mut row),
         });
         EventPage {
             events: events.collect(),

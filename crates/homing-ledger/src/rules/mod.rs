@@ -1,7 +1,9 @@
 //! The rules, which do no I/O. `schema.sql` has their tables.
 
+pub(crate) mod drafts;
 pub(crate) mod events;
 pub(crate) mod head;
+pub(crate) mod items;
 pub(crate) mod leases;
 pub(crate) mod photos;
 pub(crate) mod receipts;

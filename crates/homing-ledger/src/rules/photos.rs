@@ -4,6 +4,7 @@
 //! their key, even by a claim that a paused backend sends much later.
 
 use super::events::{Origin, announce};
+use super::items::{Extras, ItemId};
 use super::lock_driver;
 use super::receipts::Quota;
 use crate::script::{Operation, Results, Row, Script, Value, fingerprint, sql};
@@ -14,7 +15,7 @@ pub type Digest = [u8; 32];
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Photo {
     pub driver: String,
-    pub delivery: String,
+    pub item: ItemId,
     /// `None` for an imported photo that nobody has read yet.
     pub digest: Option<Digest>,
     pub bytes: u64,
@@ -23,13 +24,20 @@ pub struct Photo {
     /// When it got its first receipt, in microseconds since 1970.
     pub at_us: u64,
     pub erased: bool,
+    /// `None` once it is erased, or if it was recorded from the store alone.
+    pub extras: Option<Extras>,
 }
 
 impl Photo {
+    /// The body of a small item, which is in the ledger alone.
+    pub fn body(&self) -> Option<&[u8]> {
+        self.extras.as_ref()?.body.as_deref()
+    }
+
     pub fn photo_key(&self) -> PhotoKey {
         PhotoKey {
             driver: self.driver.clone(),
-            delivery: self.delivery.clone(),
+            item: self.item.clone(),
             key: self.key.clone(),
         }
     }
@@ -37,12 +45,13 @@ impl Photo {
     pub(super) fn from_row(mut row: Row) -> Self {
         Self {
             driver: row.text(),
-            delivery: row.text(),
+            item: ItemId::read(&mut row),
             digest: row.bytes().try_into().ok(),
             bytes: row.count(),
             key: row.text(),
             at_us: row.count(),
             erased: row.int() != 0,
+            extras: Extras::read(&mut row),
         }
     }
 }
@@ -51,24 +60,24 @@ impl Photo {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PhotoKey {
     pub driver: String,
-    pub delivery: String,
+    pub item: ItemId,
     pub key: String,
 }
 
-pub(super) fn select_photo(script: &mut Script, driver: &String, delivery: &String) {
+pub(super) fn select_photo(script: &mut Script, driver: &String, item: &ItemId) {
     sql!(
         script,
-        "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+        "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras FROM photos
          WHERE driver = :driver AND delivery = :delivery",
         driver = driver,
-        delivery = delivery,
+        delivery = item,
     );
 }
 
 #[derive(Clone, Debug)]
 pub struct Get {
     pub driver: String,
-    pub delivery: String,
+    pub item: ItemId,
 }
 
 impl Operation for Get {
@@ -76,7 +85,7 @@ impl Operation for Get {
 
     fn write(&self, script: &mut Script) {
         script.drivers.push(fingerprint(&self.driver));
-        select_photo(script, &self.driver, &self.delivery);
+        select_photo(script, &self.driver, &self.item);
     }
 
     fn read(&self, results: &mut Results) -> Option<Photo> {
@@ -122,18 +131,18 @@ impl Operation for List {
         let next = self
             .after
             .as_ref()
-            .map_or(String::new(), |photo| format!("{}\0", photo.delivery));
+            .map_or(Vec::new(), |photo| [photo.item.column(), vec![0]].concat());
         match &self.driver {
             Some(driver) => {
                 script.drivers.push(fingerprint(driver));
                 // Adding 0 keeps the planner off the index of times.
                 sql!(
                     script,
-                    "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+                    "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras FROM photos
                      WHERE driver = :driver AND delivery >= :next AND at_us + 0 >= :since AND at_us + 0 < :before
                      ORDER BY delivery LIMIT :limit",
                     driver = driver,
-                    next = &next,
+                    next = &next[..],
                     since = self.since_us,
                     before = self.before_us,
                     limit = self.limit,
@@ -141,14 +150,14 @@ impl Operation for List {
             }
             None => sql!(
                 script,
-                "SELECT driver, delivery, digest, bytes, object, at_us, erased FROM photos
+                "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras FROM photos
                  WHERE at_us >= :since AND at_us < :before AND (at_us, driver, delivery) >= (:at, :driver, :next)
                  ORDER BY at_us, driver, delivery LIMIT :limit",
                 since = self.since_us.max(after.at_us),
                 before = self.before_us,
                 at = after.at_us,
                 driver = &after.driver,
-                next = &next,
+                next = &next[..],
                 limit = self.limit,
             ),
         }
@@ -177,14 +186,14 @@ fn bar(script: &mut Script, at: &PhotoKey) {
          ON CONFLICT (id) DO NOTHING",
         key_id = &fingerprint(&at.key)[..],
         driver = &at.driver,
-        delivery = &at.delivery,
+        delivery = &at.item,
         key = &at.key,
     );
     sql!(
         script,
         "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
         driver = &at.driver,
-        delivery = &at.delivery,
+        delivery = &at.item,
         key = &at.key,
     );
 }
@@ -222,11 +231,7 @@ impl Operation for Erase {
     type Output = bool;
 
     fn write(&self, script: &mut Script) {
-        let PhotoKey {
-            driver,
-            delivery,
-            key,
-        } = &self.photo;
+        let PhotoKey { driver, item, key } = &self.photo;
         let id = lock_driver(script, driver);
         sql!(
             script,
@@ -236,24 +241,27 @@ impl Operation for Erase {
             id = id,
             overhead = Quota::charge(0),
             driver = driver,
-            delivery = delivery,
+            delivery = item,
             key = key,
         );
-        let change = match self.forget {
-            true => {
-                "DELETE FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key"
-            }
-            false => {
-                "UPDATE photos SET erased = 1 WHERE driver = :driver AND delivery = :delivery AND object = :key"
-            }
-        };
-        sql!(
-            script,
-            change,
-            driver = driver,
-            delivery = delivery,
-            key = key
-        );
+        match self.forget {
+            true => sql!(
+                script,
+                "DELETE FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key",
+                driver = driver,
+                delivery = item,
+                key = key,
+            ),
+            false => sql!(
+                script,
+                "UPDATE photos SET erased = 1, extras = :unknown
+                 WHERE driver = :driver AND delivery = :delivery AND object = :key",
+                driver = driver,
+                delivery = item,
+                key = key,
+                unknown = Extras::column(None),
+            ),
+        }
         bar(script, &self.photo);
     }
 
@@ -298,31 +306,27 @@ impl Operation for Import {
             },
             key_id = &fingerprint(&photo.key)[..],
             driver = &photo.driver,
-            delivery = &photo.delivery,
+            delivery = &photo.item,
         );
         sql!(
             script,
-            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased FROM drivers WHERE id = :id AND verdict = 1",
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased, extras)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased, :extras
+             FROM drivers WHERE id = :id AND verdict = 1",
             id = id.clone(),
             driver = &photo.driver,
-            delivery = &photo.delivery,
+            delivery = &photo.item,
             digest = photo.digest.as_ref().map_or(&[][..], |digest| digest),
             bytes = photo.bytes,
             key = &photo.key,
             at = photo.at_us,
             erased = photo.erased,
+            extras = Extras::column(photo.extras.as_ref()),
         );
         if self.announce {
-            announce(
-                script,
-                id,
-                &photo.driver,
-                &photo.delivery,
-                &Origin::default(),
-            );
+            announce(script, id, &photo.driver, &photo.item, &Origin::default());
         }
-        select_photo(script, &photo.driver, &photo.delivery);
+        select_photo(script, &photo.driver, &photo.item);
     }
 
     fn read(&self, results: &mut Results) -> Option<Photo> {
@@ -348,7 +352,7 @@ fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], u
         id = id,
         key_id = &fingerprint(unbarred)[..],
         driver = &at.driver,
-        delivery = &at.delivery,
+        delivery = &at.item,
         key = &at.key,
         digest = digest,
     );
@@ -368,11 +372,7 @@ impl Operation for SetDigest {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
-        let PhotoKey {
-            driver,
-            delivery,
-            key,
-        } = &self.photo;
+        let PhotoKey { driver, item, key } = &self.photo;
         let id = lock_driver(script, driver);
         require_photo(script, id.clone(), &self.photo, &[], key);
         sql!(
@@ -382,10 +382,10 @@ impl Operation for SetDigest {
             id = id.clone(),
             digest = &self.digest[..],
             driver = driver,
-            delivery = delivery,
+            delivery = item,
         );
         if let Some(origin) = &self.announce {
-            announce(script, id, driver, delivery, origin);
+            announce(script, id, driver, item, origin);
         }
     }
 
@@ -413,9 +413,7 @@ impl Operation for ReplaceKey {
     type Output = Option<Photo>;
 
     fn write(&self, script: &mut Script) {
-        let PhotoKey {
-            driver, delivery, ..
-        } = &self.old;
+        let PhotoKey { driver, item, .. } = &self.old;
         let id = lock_driver(script, driver);
         require_photo(script, id.clone(), &self.old, &self.digest, &self.new_key);
         sql!(
@@ -425,11 +423,11 @@ impl Operation for ReplaceKey {
             id = id.clone(),
             new_key = &self.new_key,
             driver = driver,
-            delivery = delivery,
+            delivery = item,
         );
-        announce(script, id, driver, delivery, &self.origin);
+        announce(script, id, driver, item, &self.origin);
         bar(script, &self.old);
-        select_photo(script, driver, delivery);
+        select_photo(script, driver, item);
     }
 
     fn read(&self, results: &mut Results) -> Option<Photo> {

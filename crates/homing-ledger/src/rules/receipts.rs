@@ -3,7 +3,7 @@
 use super::lock_driver;
 use super::photos::{Digest, Photo, select_photo};
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
-use crate::{Origin, State};
+use crate::{Extras, ItemId, Origin, State};
 
 /// Asks for a receipt for a photo whose bytes are already stored under `key`. It checks the
 /// revocation and the quota, and records the photo and its event, all in one commit.
@@ -13,7 +13,7 @@ use crate::{Origin, State};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claim {
     pub driver: String,
-    pub delivery: String,
+    pub item: ItemId,
     pub digest: Digest,
     pub bytes: u64,
     /// No other write has used it.
@@ -24,6 +24,7 @@ pub struct Claim {
     pub token_expiry_s: u64,
     pub quota: Quota,
     pub origin: Origin,
+    pub extras: Extras,
 }
 
 /// What one driver may store. The default has no limit.
@@ -71,6 +72,13 @@ pub enum Claimed {
     Closed(State),
 }
 
+impl Claim {
+    fn repeats(&self, photo: &Photo) -> bool {
+        let mut known = photo.extras.iter();
+        photo.digest == Some(self.digest) && known.all(|it| it.headers == self.extras.headers)
+    }
+}
+
 impl Operation for Claim {
     type Output = Claimed;
 
@@ -105,7 +113,7 @@ impl Operation for Claim {
              RETURNING drivers.verdict",
             id = id.clone(),
             driver = &self.driver,
-            delivery = &self.delivery,
+            delivery = &self.item,
             bytes = Quota::charge(self.bytes),
             label = &self.label,
             key_id = &fingerprint(&self.key)[..],
@@ -116,17 +124,18 @@ impl Operation for Claim {
         );
         sql!(
             script,
-            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :now FROM drivers WHERE id = :id AND verdict = 1",
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, extras)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :extras FROM drivers WHERE id = :id AND verdict = 1",
             id = id.clone(),
             driver = &self.driver,
-            delivery = &self.delivery,
+            delivery = &self.item,
             digest = &self.digest[..],
             bytes = self.bytes,
             key = &self.key,
+            extras = Extras::column(Some(&self.extras)),
         );
-        super::events::announce(script, id, &self.driver, &self.delivery, &self.origin);
-        select_photo(script, &self.driver, &self.delivery);
+        super::events::announce(script, id, &self.driver, &self.item, &self.origin);
+        select_photo(script, &self.driver, &self.item);
     }
 
     fn read(&self, results: &mut Results) -> Claimed {
@@ -138,7 +147,7 @@ impl Operation for Claim {
             (2, _) => Claimed::WrongStore,
             (3, _) => Claimed::Revoked,
             (4, _) => Claimed::Barred,
-            (5, Some(photo)) if photo.digest == Some(self.digest) => Claimed::Repeat(photo),
+            (5, Some(photo)) if self.repeats(&photo) => Claimed::Repeat(photo),
             (5, Some(photo)) if photo.digest.is_none() && !photo.erased => {
                 Claimed::Undigested(photo)
             }

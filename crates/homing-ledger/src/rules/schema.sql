@@ -26,15 +26,39 @@ CREATE TABLE drivers (
 
 CREATE TABLE photos (
     driver BYTEA NOT NULL,
-    delivery BYTEA NOT NULL,
+    delivery BYTEA NOT NULL, -- a named item's is followed by the byte 0xff and its name
     digest BYTEA NOT NULL, -- empty until an imported photo is read
     bytes BIGINT NOT NULL,
     object BYTEA NOT NULL,
     at_us BIGINT NOT NULL,
     erased BIGINT NOT NULL DEFAULT 0,
+    extras BYTEA NOT NULL DEFAULT '', -- headers, and a small item's body
     PRIMARY KEY (driver, delivery)
 );
 CREATE INDEX photos_by_time ON photos (at_us);
+
+-- The starts of slow uploads. Their pieces count in the driver's stored_bytes and day_bytes until they end.
+CREATE TABLE drafts (
+    driver BYTEA NOT NULL,
+    number BIGINT NOT NULL, -- wide
+    delivery BYTEA NOT NULL,
+    bytes BIGINT NOT NULL,
+    at_us BIGINT NOT NULL,
+    due_us BIGINT NOT NULL, -- when a sweep takes it
+    ended BIGINT NOT NULL DEFAULT 0,
+    PRIMARY KEY (driver, number)
+);
+CREATE INDEX drafts_by_due ON drafts (due_us);
+
+CREATE TABLE pieces (
+    driver BYTEA NOT NULL,
+    number BIGINT NOT NULL, -- wide
+    start BIGINT NOT NULL,
+    object BYTEA NOT NULL,
+    bytes BIGINT NOT NULL,
+    day BIGINT NOT NULL, -- whose quota it took
+    PRIMARY KEY (driver, number, start, object)
+);
 
 -- Keys that no photo may ever take, by the start of their SHA-256.
 CREATE TABLE barred (id BYTEA PRIMARY KEY);

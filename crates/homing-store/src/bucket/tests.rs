@@ -51,7 +51,7 @@ async fn a_write_is_sent_once_and_a_read_again() {
         REQUESTS.fetch_add(1, Relaxed);
         reply(503, 0, "")
     });
-    assert!(objects.put("a/1", &[]).await.is_err());
+    assert!(objects.put("a/1", &[], None).await.is_err());
     assert_eq!(REQUESTS.swap(0, Relaxed), 1);
     assert!(objects.open("a/1").await.is_err());
     assert!(REQUESTS.load(Relaxed) > 1);
@@ -75,7 +75,7 @@ async fn the_page_that_a_redirect_leads_to_is_neither_a_write_nor_a_photo() {
         true => reply(200, 9, "Back soon"),
         false => reply(303, 0, "").replace("etag", "location: /page\r\netag"),
     });
-    objects.put("a/1", &["x".into()]).await.unwrap_err();
+    objects.put("a/1", &["x".into()], None).await.unwrap_err();
     objects.open("a/1").await.unwrap_err();
 }
 
@@ -98,7 +98,7 @@ async fn a_fronts_page_answers_no_kind_of_request() {
     let ask = async |objects: Service| {
         let photo = ["x".into()];
         let outcomes = tokio::join!(
-            objects.put("a/1", &photo).map_ok(drop),
+            objects.put("a/1", &photo, None).map_ok(drop),
             objects.open("a/1").map_ok(drop),
             objects.list("a").try_collect::<Vec<_>>().map_ok(drop),
             objects.delete("a/1").map_ok(drop),
@@ -158,7 +158,10 @@ async fn a_large_put_arrives_whole_with_its_length_and_checksum() {
             .unwrap();
         body
     });
-    objects.put("1", &[photo.clone().into()]).await.unwrap();
+    objects
+        .put("1", &[photo.clone().into()], None)
+        .await
+        .unwrap();
     assert!(service.join().unwrap() == photo);
 }
 
@@ -173,7 +176,7 @@ async fn a_large_put_that_is_never_answered_fails_as_soon_as_a_small_one() {
     let (photo, began) = (vec![0; 32_000_000], tokio::time::Instant::now());
     // While a blocking task runs, the clock stands, so connecting cannot time out.
     let connecting = tokio::task::spawn_blocking(|| CONNECTED.wait());
-    objects.put("1", &[photo.into()]).await.unwrap_err();
+    objects.put("1", &[photo.into()], None).await.unwrap_err();
     connecting.await.unwrap();
     assert!(
         began.elapsed() < Duration::from_secs(100),

@@ -3,22 +3,27 @@
 use std::io;
 
 use futures_util::{TryStreamExt, future};
-use homing_ledger::{Erase, Photo, TrimEvents};
+use homing_ledger::{Draft, Erase, Photo, TrimEvents};
 
 use super::{AT_ONCE, Selection, earlier, micros};
-use crate::PhotoStore;
 use crate::layout::{self, NAMED, PHOTOS};
 use crate::rules::{self, Services};
 use crate::store::Inner;
+use crate::{PhotoStore, drafts};
 
 impl PhotoStore {
     /// Erases photos, and says how many. Each delivery keeps its photo's digest, and so takes no
     /// other photo, unless told to `forget`. It finishes what an earlier call began. Erasing all by age
-    /// also drops their published events.
+    /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
         let store = &self.0;
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
+        let clear = async |draft: Draft| drafts::clear(&**store, &draft.id).await;
+        store
+            .drafts(selection)
+            .try_for_each_concurrent(AT_ONCE, clear)
+            .await?;
         let erased = store.rows(selection).map_ok(|it| store.erase(it, forget));
         let add = |count, was_whole| future::ok(count + u64::from(was_whole));
         let erased = erased
@@ -65,7 +70,7 @@ impl Inner {
     async fn delete_bytes(&self, photo: &Photo) -> io::Result<()> {
         self.shelf.delete(&photo.key).await?;
         let is_earlier = layout::below(PHOTOS, &photo.key).is_none();
-        let named = layout::under(NAMED, &photo.driver, &photo.delivery);
+        let named = layout::under(NAMED, &photo.driver, &photo.item);
         if named != photo.key && (is_earlier || self.shelf.folder().is_some()) {
             self.shelf.delete(&named).await?;
         }

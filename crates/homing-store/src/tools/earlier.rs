@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
-use homing_ledger::{Photo, Revoke};
+use homing_ledger::{ItemId, Photo, Revoke};
 use tokio::time::sleep;
 
 use super::{AT_ONCE, micros};
@@ -119,10 +119,10 @@ impl Found {
     }
 }
 
-fn photo((driver, delivery): (String, String), object: Object) -> Photo {
+fn photo((driver, item): (String, ItemId), object: Object) -> Photo {
     Photo {
         driver,
-        delivery,
+        item,
         bytes: object.bytes,
         key: object.key,
         at_us: micros(object.stored),
@@ -164,30 +164,31 @@ pub(super) fn photos<'a>(
     twins.chain(pointed_to).chain(listed).boxed()
 }
 
-fn hidden_names(area: &str, key: &str) -> Option<(String, String)> {
+fn hidden_names(area: &str, key: &str) -> Option<(String, ItemId)> {
     let (driver, delivery) = layout::below(area, key)?
         .strip_suffix(".p")?
         .split_once(".d/")?;
-    Some((layout::unescape(driver)?, layout::unescape(delivery)?))
+    Some((
+        layout::unescape(driver)?,
+        layout::unescape(delivery)?.into(),
+    ))
 }
 
 /// The photo of a driver whom MinIO leaves out of a listing of all. It asks nothing about other drivers.
 pub(crate) async fn hidden_photo(
     shelf: &Shelf,
     driver: &str,
-    delivery: &str,
+    item: &ItemId,
 ) -> io::Result<Option<Photo>> {
-    if !driver.ends_with(HIDING_SUFFIX) || delivery.ends_with(HIDING_SUFFIX) {
+    if !driver.ends_with(HIDING_SUFFIX) || item.delivery.ends_with(HIDING_SUFFIX) {
         return Ok(None);
     }
-    let object = shelf
-        .look_up(&layout::under(NAMED, driver, delivery))
-        .await?;
-    Ok(object.map(|it| photo((driver.into(), delivery.into()), it)))
+    let object = shelf.look_up(&layout::under(NAMED, driver, item)).await?;
+    Ok(object.map(|it| photo((driver.into(), item.clone()), it)))
 }
 
 /// Deletes the copies of a photo that an earlier release kept in a bucket.
 pub(super) async fn delete_claims(shelf: &Shelf, photo: &Photo) -> io::Result<()> {
-    let claims = shelf.list(&layout::under(CLAIMS, &photo.driver, &photo.delivery));
+    let claims = shelf.list(&layout::under(CLAIMS, &photo.driver, &photo.item));
     (claims.try_for_each(async |claim| shelf.delete(&claim.key).await)).await
 }

@@ -119,7 +119,7 @@ impl Inner {
     fn all_photos(&self) -> BoxStream<'_, io::Result<Found>> {
         let unrecorded = earlier::photos(&self.shelf, None).try_filter_map(async |found| {
             let is_recorded = match &found {
-                Found::Photo(it) => matches!(self.row(&it.driver, &it.delivery).await, Ok(Some(_))),
+                Found::Photo(it) => matches!(self.row(&it.driver, &it.item).await, Ok(Some(_))),
                 Found::Stray(_) => false,
             };
             Ok((!is_recorded).then_some(found))
@@ -139,12 +139,12 @@ impl Inner {
             bytes.push(source.whole(&photo).await?);
             photo.digest = Some(shelf::digest(&bytes));
         }
-        let row = match self.row(&photo.driver, &photo.delivery).await? {
+        let row = match self.row(&photo.driver, &photo.item).await? {
             Some(row) => row,
             None => {
-                photo.key = layout::fresh_key(&photo.driver, &photo.delivery);
-                if !photo.erased {
-                    (self.shelf.put(&photo.key, &bytes, Some(store.written))).await?;
+                photo.key = layout::fresh_key(&photo.driver, &photo.item);
+                if !photo.erased && photo.body().is_none() {
+                    self.put_as(&photo, &photo.key, &bytes, store).await?;
                 }
                 let (photo, announce) = (photo.clone(), false);
                 let import = Import { photo, announce };
@@ -162,12 +162,12 @@ impl Inner {
             return Ok(Imported::Present);
         };
         if rules::learn_digest(self, &row, None).await? != Some(digest) {
-            let parent = layout::under(CONFLICTS, &photo.driver, &photo.delivery);
+            let parent = layout::under(CONFLICTS, &photo.driver, &photo.item);
             let key = format!("{parent}/{}", hex::encode(digest));
             self.put_new(&key, &bytes).await?;
             return Ok(Imported::Conflict(key));
         }
-        if row.erased || self.digest(&row.key).await? == Some(digest) {
+        if row.erased || row.body().is_some() || self.digest(&row.key).await? == Some(digest) {
             return Ok(Imported::Present);
         }
         let mended = self.mend(&row, &bytes, digest, store).await?;

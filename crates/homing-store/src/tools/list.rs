@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use homing_ledger::{Get, List, Part, Photo};
+use homing_ledger::{Draft, DraftId, Get, ItemId, List, ListDrafts, Part, Photo};
 
 use super::micros;
 use crate::label::Mismatch;
@@ -18,8 +18,21 @@ use crate::{PhotoStore, shelf};
 pub struct Selection {
     pub driver: Option<String>,
     pub delivery: Option<String>,
+    /// An item's name, which is empty for a delivery's photo.
+    pub name: Option<String>,
     pub since: Option<SystemTime>,
     pub before: Option<SystemTime>,
+}
+
+impl Selection {
+    fn has_item(&self, item: &ItemId) -> bool {
+        self.delivery.iter().all(|it| *it == item.delivery)
+            && self.name.iter().all(|it| *it == item.name)
+    }
+
+    pub(super) fn has_time(&self, at_us: u64) -> bool {
+        (self.since.map_or(0, micros)..self.before.map_or(u64::MAX, micros)).contains(&at_us)
+    }
 }
 
 impl Inner {
@@ -31,9 +44,9 @@ impl Inner {
         }
     }
 
-    pub(super) async fn row(&self, driver: &str, delivery: &str) -> io::Result<Option<Photo>> {
-        let (driver, delivery) = (driver.into(), delivery.into());
-        self.run(&Get { driver, delivery }).await
+    pub(super) async fn row(&self, driver: &str, item: &ItemId) -> io::Result<Option<Photo>> {
+        let (driver, item) = (driver.into(), item.clone());
+        self.run(&Get { driver, item }).await
     }
 
     /// Includes the photos that are erased.
@@ -47,11 +60,7 @@ impl Inner {
             before_us: selection.before.map_or(u64::MAX, micros),
             ..List::default()
         };
-        let parts = match (&selection.driver, self.ledger.parts()) {
-            (Some(driver), parts) => vec![Part::of_driver(driver, parts).index],
-            (None, parts) => Vec::from_iter(0..parts),
-        };
-        let pages = stream::iter(parts).flat_map(move |part| {
+        let pages = stream::iter(self.parts(selection)).flat_map(move |part| {
             stream::try_unfold(first.clone(), move |list| async move {
                 let page = self.ledger.run_on(part, &list).await?;
                 let next = (page.last().cloned()).map(|last| List {
@@ -61,9 +70,38 @@ impl Inner {
                 io::Result::Ok(next.map(|next| (stream::iter(page).map(Ok), next)))
             })
         });
-        let delivery = selection.delivery.clone();
-        let is_selected = move |photo: &Photo| delivery.iter().all(|it| *it == photo.delivery);
+        let selection = selection.clone();
+        (pages.try_flatten()).try_filter(move |it| future::ready(selection.has_item(&it.item)))
+    }
+
+    /// Includes those that have ended.
+    pub(super) fn drafts(
+        &self,
+        selection: &Selection,
+    ) -> impl Stream<Item = io::Result<Draft>> + use<'_> {
+        let (driver, selection) = (selection.driver.clone(), selection.clone());
+        let pages = stream::iter(self.parts(&selection)).flat_map(move |part| {
+            let first = DraftId {
+                driver: driver.clone().unwrap_or_default(),
+                number: 0,
+            };
+            stream::try_unfold((first, driver.clone()), move |(after, driver)| async move {
+                let mut page = self.ledger.run_on(part, &ListDrafts { after }).await?;
+                page.retain(|draft| driver.iter().all(|it| *it == draft.id.driver));
+                let next = page.last().map(|last| (last.id.clone(), driver));
+                io::Result::Ok(next.map(|next| (stream::iter(page).map(Ok), next)))
+            })
+        });
+        let is_selected =
+            move |it: &Draft| selection.has_item(&it.item) && selection.has_time(it.at_us);
         (pages.try_flatten()).try_filter(move |it| future::ready(is_selected(it)))
+    }
+
+    fn parts(&self, selection: &Selection) -> Vec<usize> {
+        match (&selection.driver, self.ledger.parts()) {
+            (Some(driver), parts) => vec![Part::of_driver(driver, parts).index],
+            (None, parts) => Vec::from_iter(0..parts),
+        }
     }
 }
 
@@ -74,11 +112,20 @@ impl PhotoStore {
         (self.0.expect_own_ledger().map_ok(|()| photos)).try_flatten_stream()
     }
 
-    /// Gives `None` if the delivery has no receipt or its photo is erased, and fails with
+    /// The uploads that have pieces in the store and no outcome, by the time of their last pieces.
+    pub fn unfinished(
+        &self,
+        selection: &Selection,
+    ) -> impl Stream<Item = io::Result<Draft>> + use<'_> {
+        let drafts = (self.0.drafts(selection)).try_filter(|it| future::ready(!it.has_ended));
+        (self.0.expect_own_ledger().map_ok(|()| drafts)).try_flatten_stream()
+    }
+
+    /// Gives `None` if the item has no receipt or is erased, and fails with
     /// `InvalidData` if that is missing or damaged.
-    pub async fn read(&self, driver: &str, delivery: &str) -> io::Result<Option<Bytes>> {
+    pub async fn read(&self, driver: &str, item: impl Into<ItemId>) -> io::Result<Option<Bytes>> {
         self.0.expect_own_ledger().await?;
-        match self.0.row(driver, delivery).await? {
+        match self.0.row(driver, &item.into()).await? {
             Some(photo) if !photo.erased => self.0.whole(&photo).await.map(Some),
             _ => Ok(None),
         }
@@ -91,7 +138,10 @@ impl Inner {
             let text = format!("the photo at {} is {what}", photo.key);
             io::Error::new(io::ErrorKind::InvalidData, text)
         };
-        let bytes = [(self.shelf.get(&photo.key).await?).ok_or_else(|| fault("missing"))?];
+        let bytes = match photo.body() {
+            Some(body) => [Bytes::copy_from_slice(body)],
+            None => [(self.shelf.get(&photo.key).await?).ok_or_else(|| fault("missing"))?],
+        };
         if photo.digest.is_some_and(|it| it != shelf::digest(&bytes)) {
             return Err(fault("damaged"));
         }

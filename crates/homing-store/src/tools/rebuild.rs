@@ -23,9 +23,10 @@ pub(super) fn winners(shelf: &Shelf) -> BoxStream<'_, io::Result<Found>> {
     let mut held: Vec<Photo> = Vec::new();
     let writes_and_end = writes.chain(stream::once(future::ok(None)));
     let deliveries = writes_and_end.try_filter_map(move |next| {
-        let is_another = held.first().zip(next.as_ref()).is_none_or(|(first, next)| {
-            (&first.driver, &first.delivery) != (&next.driver, &next.delivery)
-        });
+        let is_another = held
+            .first()
+            .zip(next.as_ref())
+            .is_none_or(|(first, next)| (&first.driver, &first.item) != (&next.driver, &next.item));
         let whole = (is_another && !held.is_empty()).then(|| std::mem::take(&mut held));
         held.extend(next);
         future::ok(whole)
@@ -38,7 +39,7 @@ pub(super) fn winners(shelf: &Shelf) -> BoxStream<'_, io::Result<Found>> {
 /// oldest is the likeliest, since later ones were refused for it.
 async fn winner(shelf: &Shelf, mut writes: Vec<Photo>) -> io::Result<Option<Photo>> {
     if let Some(folder) = shelf.folder() {
-        let link = (folder.root).join(layout::under(NAMED, &writes[0].driver, &writes[0].delivery));
+        let link = (folder.root).join(layout::under(NAMED, &writes[0].driver, &writes[0].item));
         match blocking(move || link.metadata()).await {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             link => {

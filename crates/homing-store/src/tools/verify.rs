@@ -5,15 +5,16 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future};
-use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReplaceKey};
+use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReadDraft, ReplaceKey};
 
 use super::earlier::{self, Found};
 use super::{AT_ONCE, Selection, micros};
 use crate::label::Accepted;
-use crate::layout::{self, PHOTOS};
+use crate::layout::{self, PHOTOS, PIECES};
 use crate::rules::{self, Services};
+use crate::shelf::Object;
 use crate::store::Inner;
-use crate::{PhotoStore, shelf};
+use crate::{PhotoStore, item, shelf};
 
 /// A younger trial may still be under way.
 const TRIAL_LASTS: Duration = Duration::from_secs(600);
@@ -49,10 +50,15 @@ impl PhotoStore {
         let (store, driver) = (&self.0, selection.driver.as_deref());
         let accepted = store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
-        let is_selected = |photo: &Photo| {
-            selection.since.is_none_or(|it| photo.at_us >= micros(it))
-                && selection.before.is_none_or(|it| photo.at_us < micros(it))
-        };
+        let pieces = store
+            .shelf
+            .list(&driver.map_or(PIECES.into(), layout::pieces_of));
+        let strays = pieces.map(async |piece| store.clear_stray_piece(piece?).await);
+        let strays = strays
+            .buffer_unordered(AT_ONCE)
+            .filter_map(|it| future::ready(it.transpose()));
+        strays.map(&mut report).count().await;
+
         let written = store
             .shelf
             .list(&driver.map_or(PHOTOS.into(), layout::photos_of));
@@ -64,7 +70,7 @@ impl PhotoStore {
         });
         let objects = written.chain(earlier::photos(&store.shelf, driver));
         let findings = objects.map(async |found| match found? {
-            Found::Photo(object) if is_selected(&object) => {
+            Found::Photo(object) if selection.has_time(object.at_us) => {
                 store.account_for(object, &accepted, clear_unclaimed).await
             }
             _ => Ok(None),
@@ -91,17 +97,37 @@ impl PhotoStore {
 }
 
 impl Inner {
+    /// A piece is recorded before it is written, so one that its draft lacks can never be used.
+    async fn clear_stray_piece(&self, piece: Object) -> io::Result<Option<Finding>> {
+        let Some(draft) = layout::draft_of(&piece.key) else {
+            return Ok(None);
+        };
+        let wanted = self.run(&ReadDraft(draft.clone())).await?;
+        if wanted.iter().any(|it| it.key == piece.key) {
+            return Ok(None);
+        }
+        self.shelf.delete(&piece.key).await?;
+        Ok(Some(Finding::Cleared(Photo {
+            driver: draft.driver,
+            bytes: piece.bytes,
+            key: piece.key,
+            at_us: micros(piece.stored),
+            ..Photo::default()
+        })))
+    }
+
     async fn examine(&self, photo: Photo) -> io::Result<Option<Finding>> {
-        let found = match photo.digest {
-            Some(_) => self.digest(&photo.key).await?,
-            None => rules::learn_digest(self, &photo, None).await?,
+        let found = match (photo.body(), photo.digest) {
+            (Some(body), _) => Some(shelf::digest(&[Bytes::copy_from_slice(body)])),
+            (None, Some(_)) => self.digest(&photo.key).await?,
+            (None, None) => rules::learn_digest(self, &photo, None).await?,
         };
         if found.is_some() && photo.digest.is_none_or(|it| Some(it) == found) {
             self.link(&photo).await;
             return Ok(None);
         }
         // It may just have been erased or mended.
-        let is_current = self.row(&photo.driver, &photo.delivery).await?.as_ref() == Some(&photo);
+        let is_current = self.row(&photo.driver, &photo.item).await?.as_ref() == Some(&photo);
         Ok(is_current.then_some(match found {
             Some(_) => Finding::Damaged(photo),
             None => Finding::Missing(photo),
@@ -116,7 +142,7 @@ impl Inner {
         clear_unclaimed: bool,
     ) -> io::Result<Option<Finding>> {
         let is_named = layout::below(PHOTOS, &object.key).is_none();
-        let row = match self.row(&object.driver, &object.delivery).await? {
+        let row = match self.row(&object.driver, &object.item).await? {
             Some(row) if row.key == object.key && !row.erased => return Ok(None),
             Some(row) => row,
             None if is_named => {
@@ -163,6 +189,20 @@ impl Inner {
         Ok(is_cleared.then_some(Finding::Cleared(object)))
     }
 
+    /// Writes an object with the type of `photo`.
+    pub(super) async fn put_as(
+        &self,
+        photo: &Photo,
+        key: &str,
+        bytes: &[Bytes],
+        store: &Accepted,
+    ) -> io::Result<()> {
+        let content_type = photo.extras.as_ref().and_then(item::content_type);
+        self.shelf
+            .put_typed(key, bytes, content_type.as_deref(), Some(store.written))
+            .await
+    }
+
     /// Writes a receipt's photo anew, since a spare copy's own key may be barred.
     pub(super) async fn mend(
         &self,
@@ -173,11 +213,11 @@ impl Inner {
     ) -> io::Result<Option<Photo>> {
         let mend = ReplaceKey {
             old: row.photo_key(),
-            new_key: layout::fresh_key(&row.driver, &row.delivery),
+            new_key: layout::fresh_key(&row.driver, &row.item),
             digest,
             origin: Origin::default(),
         };
-        (self.shelf.put(&mend.new_key, bytes, Some(store.written))).await?;
+        self.put_as(row, &mend.new_key, bytes, store).await?;
         let mended = self.run(&mend).await?.filter(|it| it.key == mend.new_key);
         match &mended {
             Some(photo) => self.link(photo).await,

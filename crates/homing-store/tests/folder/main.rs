@@ -50,7 +50,7 @@ async fn listed(store: &PhotoStore) -> Vec<Photo> {
         .try_collect()
         .await
         .unwrap();
-    photos.sort_by_key(|it| (it.driver.clone(), it.delivery.clone()));
+    photos.sort_by_key(|it| (it.driver.clone(), it.item.clone()));
     photos
 }
 

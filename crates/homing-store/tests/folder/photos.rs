@@ -82,7 +82,7 @@ async fn any_name_is_one_file_inside_the_store_and_is_listed_as_it_was_given() {
         let [photo] = &listed[..] else {
             panic!("{listed:?}")
         };
-        assert_eq!((&*photo.driver, &*photo.delivery), (name, name));
+        assert_eq!((&*photo.driver, &*photo.item.delivery), (name, name));
         assert_eq!(store.read(name, name).await.unwrap().unwrap(), name);
     }
     let drivers = fs::read_dir(root.path().join("v1/photos")).unwrap();
@@ -125,7 +125,7 @@ async fn opening_removes_leftovers_and_spares_uploads_under_way() {
         .for_each(|it| fs::write(it, "half").unwrap());
     let writer = tokio::spawn(async move {
         for delivery in 0..50 {
-            let mut upload = store.upload("ann", &delivery.to_string());
+            let mut upload = store.upload("ann", delivery.to_string());
             offer(&mut upload, &[1; 1_100_000]).await.unwrap();
             finish(upload).await.unwrap();
         }

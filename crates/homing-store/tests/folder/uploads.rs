@@ -12,7 +12,7 @@ const MIB: u64 = 1 << 20;
 
 /// Gives the upload all that it takes without waiting.
 fn stuff(store: &PhotoStore, driver: &str, delivery: usize) -> Upload {
-    let mut upload = store.upload(driver, &delivery.to_string());
+    let mut upload = store.upload(driver, delivery.to_string());
     loop {
         let room = upload.room();
         upload.push(&vec![0; room]);
@@ -84,7 +84,7 @@ async fn more_photos_at_once_than_a_share_holds_are_all_stored_whole() {
 #[tokio::test]
 async fn a_driver_with_thousands_of_photos_waiting_does_not_hold_up_another() {
     let (_root, store) = new_store();
-    let mut flood = Vec::from_iter((0..4000).map(|n| store.upload("greedy", &n.to_string())));
+    let mut flood = Vec::from_iter((0..4000).map(|n| store.upload("greedy", n.to_string())));
     for upload in &mut flood {
         upload.finish();
         while poll_immediate(poll_fn(|cx| upload.poll(cx)))
@@ -99,7 +99,7 @@ async fn a_driver_with_thousands_of_photos_waiting_does_not_hold_up_another() {
 #[tokio::test]
 async fn photos_that_wait_for_their_turn_to_commit_are_written_and_hold_up_no_other() {
     let (root, store) = new_store();
-    let mut waiting = Vec::from_iter((0..40).map(|n| store.upload("ann", &n.to_string())));
+    let mut waiting = Vec::from_iter((0..40).map(|n| store.upload("ann", n.to_string())));
     for upload in &mut waiting {
         upload.allow_commit(false);
         upload.finish();

@@ -60,14 +60,14 @@ struct Run {
 fn photo_key((driver, delivery): &Delivery, key: &str) -> PhotoKey {
     PhotoKey {
         driver: driver.clone(),
-        delivery: delivery.clone(),
+        item: delivery.into(),
         key: key.into(),
     }
 }
 
 fn get((driver, delivery): &Delivery) -> Get {
-    let (driver, delivery) = (driver.clone(), delivery.clone());
-    Get { driver, delivery }
+    let (driver, item) = (driver.clone(), delivery.into());
+    Get { driver, item }
 }
 
 impl Run {
@@ -83,7 +83,7 @@ impl Run {
         };
         let claim = Claim {
             driver: delivery.0.clone(),
-            delivery: delivery.1.clone(),
+            item: delivery.1.clone().into(),
             digest,
             bytes: 1,
             key: format!("{}/{}/{name}", delivery.0, delivery.1),
@@ -216,8 +216,8 @@ impl Run {
                 .events
         };
         for row in rows.iter().filter(|it| !it.key.ends_with("/old")) {
-            let own = (events.iter())
-                .filter(|it| (&it.driver, &it.delivery) == (&row.driver, &row.delivery));
+            let own =
+                (events.iter()).filter(|it| (&it.driver, &it.item) == (&row.driver, &row.item));
             if Vec::from_iter(own.map(|it| &it.key)) != [&row.key] {
                 self.fail(format!("{} lacks its one event", row.key));
             }
@@ -251,7 +251,7 @@ fn play(seed: u64, flaw: Flaw) -> (Option<String>, [usize; 2]) {
     // An earlier release gave this photo its receipt.
     let photo = Photo {
         driver: "ann".into(),
-        delivery: "0".into(),
+        item: "0".into(),
         bytes: 1,
         key: "ann/0/old".into(),
         ..Photo::default()

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::Poll;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use homing_ledger::{Digest, Model};
 use homing_store::rules::{Request, Services};
@@ -91,6 +92,10 @@ impl Services for World {
         let operation = operation.clone();
         let commit = move |state: &mut State| state.ledger.run(0, &operation);
         self.request(|it| it.is_ledger_down, commit).await
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        Ok(self.digest(key).await?.map(Bytes::from_owner))
     }
 
     async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {

@@ -7,6 +7,7 @@ mod relay;
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
 use homing_ledger::{Error, Event, Ledger, Operation};
 use serde::Serialize;
@@ -64,8 +65,14 @@ struct Body<'a> {
     time_ms: u64,
     number: u64,
     delivery: &'a str,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    name: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    headers: Option<serde_json::Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    body_base64: Option<String>,
     bytes: u64,
-    key: &'a str,
+    key: Option<&'a str>,
     sha256: Option<String>,
     part: usize,
     epoch: u64,
@@ -73,15 +80,20 @@ struct Body<'a> {
 }
 
 fn body(part: usize, event: &Event) -> Body<'_> {
+    let extras = event.extras.as_ref();
+    let small_body = extras.and_then(|it| it.body.as_ref());
     Body {
         driver: &event.driver,
         session: String::from_utf8_lossy(&event.origin.note),
         backend: BackendId(event.origin.backend).to_string(),
         time_ms: event.at_us / 1000,
         number: event.backend_number,
-        delivery: &event.delivery,
+        delivery: &event.item.delivery,
+        name: &event.item.name,
+        headers: extras.and_then(|it| serde_json::from_slice(&it.headers).ok()),
+        body_base64: small_body.map(|it| BASE64_STANDARD.encode(it)),
         bytes: event.bytes,
-        key: &event.key,
+        key: small_body.is_none().then_some(&event.key),
         sha256: event.digest.map(hex::encode),
         part,
         epoch: event.epoch,

@@ -38,7 +38,7 @@ impl Ledger {
     pub fn give_receipt(&mut self, driver: &str, delivery: u64, backend: u64) {
         let claim = Claim {
             driver: driver.into(),
-            delivery: delivery.to_string(),
+            item: delivery.to_string().into(),
             key: format!("{driver}/{delivery}"),
             label: "label".into(),
             token_expiry_s: u64::MAX,

@@ -1,0 +1,133 @@
+//! Runs the [rules of drafts](crate::drafts) against the real store and ledger.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use homing_ledger::{AddPiece, Added, DraftId, EndDraft, Piece, TakeDueDraft};
+use tokio::time::sleep;
+
+use crate::drafts::{self, Resumption};
+use crate::rules::Services;
+use crate::spool::SpoolReader;
+use crate::store::Inner;
+use crate::threads::{RUNTIME, blocking};
+use crate::upload::Job;
+use crate::{StoreError, layout};
+
+/// The mean time between one backend's looks for drafts that are due.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+pub(crate) const MAX_PIECE_BYTES: u64 = 1 << 20;
+
+/// One upload's draft, which most uploads never begin.
+pub(crate) struct OwnDraft {
+    pub number: u64,
+    is_begun: AtomicBool,
+    is_over: AtomicBool,
+}
+
+impl OwnDraft {
+    pub fn new(resumption: Option<Resumption>) -> Self {
+        Self {
+            number: resumption.map_or_else(|| u64::from_le_bytes(layout::random()), |it| it.draft),
+            is_begun: resumption.is_some().into(),
+            is_over: false.into(),
+        }
+    }
+}
+
+impl Job {
+    fn draft_id(&self) -> DraftId {
+        DraftId {
+            driver: self.sender.driver.clone(),
+            number: self.draft.number,
+        }
+    }
+
+    /// Says whether this part of the item is now in the store. A store that is slow or in trouble is
+    /// spared, since no receipt needs a piece.
+    pub async fn save(
+        self: Arc<Self>,
+        spool: SpoolReader,
+        part: Range<u64>,
+    ) -> Result<bool, StoreError> {
+        let store = &*self.store.0;
+        if self.store.trouble().is_some() || store.writer.is_strained() {
+            return Ok(false);
+        }
+        let (driver, item) = (&*self.sender.driver, &self.item.id);
+        let bytes = part.end - part.start;
+        let _room = self.share.room_to_send(bytes).await;
+        let _write = self.share.writes.clone().take().await;
+        let piece = AddPiece {
+            draft: self.draft_id(),
+            item: item.clone(),
+            piece: Piece {
+                start: part.start,
+                bytes,
+                key: layout::piece_key(&self.draft_id()),
+            },
+            token_expiry_s: self.sender.token_expiry_s,
+            quota: store.quota(),
+        };
+        let write = async {
+            let start = part.start - self.item.offset();
+            let contents = [blocking(move || spool.read(start, bytes)).await?];
+            let (turn, label) = (store.writer.turn(bytes).await, store.health.usable().await);
+            let written =
+                store.write_in_turn(turn, &piece.piece.key, (&contents, None), label.written);
+            written
+                .await?
+                .then_some(())
+                .ok_or(io::ErrorKind::TimedOut.into())
+        };
+        self.draft.is_begun.store(true, SeqCst);
+        let added = store
+            .health
+            .patiently(drafts::save(store, &piece, write))
+            .await;
+        if self.draft.is_over.load(SeqCst) {
+            self.end_draft().await;
+            return Ok(false);
+        }
+        if let (Ok(Added::Lost), Some(resumption)) = (&added, &self.item.resumption)
+            && let Ok(None) = drafts::stored_copy(store, (driver, item), resumption).await
+        {
+            return Err(StoreError::PiecesLost);
+        }
+        Ok(matches!(added, Ok(Added::Recorded)))
+    }
+
+    /// Frees the draft's quota, and has its pieces deleted. Says whether there were any. If it fails, a sweep does it later.
+    pub async fn end_draft(&self) -> bool {
+        self.draft.is_over.store(true, SeqCst);
+        if !self.draft.is_begun.load(SeqCst) {
+            return false;
+        }
+        let store = self.store.0.clone();
+        let pieces = store
+            .run(&EndDraft(self.draft_id()))
+            .await
+            .unwrap_or_default();
+        let had_any = !pieces.is_empty();
+        RUNTIME.spawn(async move { drafts::delete(&*store, pieces).await });
+        had_any
+    }
+}
+
+impl Inner {
+    pub async fn keep_sweeping(&self) {
+        loop {
+            sleep(SWEEP_EVERY.mul_f32(0.5 + fastrand::f32())).await;
+            for part in 0..self.ledger.parts() {
+                // Deleting from another store would leave the pieces without their rows.
+                while self.health.accepted.borrow().is_some()
+                    && let Ok(Some(draft)) = self.ledger.run_on(part, &TakeDueDraft).await
+                    && drafts::sweep(self, draft).await.is_ok()
+                {}
+            }
+        }
+    }
+}
