@@ -25,7 +25,7 @@ pub use protocol::{
 #[cfg(feature = "server")]
 pub use server::{
     Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
-    Tunnel, Visit,
+    Presence, Tunnel, Visit,
 };
 #[cfg(feature = "server")]
 pub use standing::Standing;

@@ -153,6 +153,11 @@ impl Session {
         self.inspect(Connection::is_resumed)
     }
 
+    /// How long ago the peer's last packet came.
+    pub fn heard_ago(&self) -> Duration {
+        self.inspect(|it| it.heard_ago(self.hub.clock.now()))
+    }
+
     pub fn stats(&self) -> SessionStats {
         self.inspect(Connection::stats)
     }

@@ -138,6 +138,7 @@ pub struct BackendSession {
     /// The key of the token that the lease rests on.
     key: Option<KeyId>,
     origin: Option<Origin>,
+    network: Option<Name>,
     /// The phone keeps its pings until it is told their outcomes.
     keeps_pings: bool,
     next_ping: u64,
@@ -177,6 +178,7 @@ impl BackendSession {
             lease: Lease::new(u64::MAX, now_us),
             key: None,
             origin: None,
+            network: None,
             keeps_pings: false,
             next_ping: 0,
             custody: Custody::default(),
@@ -523,6 +525,7 @@ impl BackendSession {
                     self.tell((0, PingOutcome::Sent));
                 }
             }
+            (kind::NETWORK, ..) => self.network = String::from_utf8_lossy(piece.bytes).parse().ok(),
             (kind::PINGS_AWAITED, ..) => self.custody.hurry(self.next_ping),
             (kind::PING_NUMBER, ..) => self.next_ping = piece.bytes.try_get_u64()?,
             (kind::PING, ..) => {
@@ -561,6 +564,11 @@ impl BackendSession {
             _ => {}
         }
         Ok(())
+    }
+
+    /// The app's name for the network that it is on.
+    pub fn network(&self) -> Option<&Name> {
+        self.network.as_ref()
     }
 
     fn greet(

@@ -149,6 +149,10 @@ impl PhoneSession {
         self.send_message(session, kind::ORIGIN, &body);
     }
 
+    pub fn send_network(&mut self, session: &mut Connection, name: &str) {
+        self.send_message(session, kind::NETWORK, name.as_bytes());
+    }
+
     pub fn send_token(&mut self, session: &mut Connection, token: &str) {
         self.send_message(session, kind::TOKEN, token.as_bytes());
     }

@@ -48,6 +48,7 @@ pub(super) mod kind {
     pub const PINGS_SETTLED: u8 = 0x0b;
     pub const PINGS_WANTED: u8 = 0x0c;
     pub const PINGS_AWAITED: u8 = 0x0d;
+    pub const NETWORK: u8 = 0x0f;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
     pub const STAMP: u8 = 0x12;

@@ -1,6 +1,8 @@
 //! What the operator's code hears of drivers.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use homing::{CloseReason, ConnectionId};
 
@@ -22,6 +24,17 @@ pub struct Visit {
     pub since_us: u64,
     /// Only a phone that gives its origin marks its pings and answers updates.
     pub origin: Option<Origin>,
+}
+
+/// How a driver's session is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Presence {
+    pub visit: Visit,
+    /// The app's own name for its network, if it has given one.
+    pub network: Option<Name>,
+    pub address: SocketAddr,
+    /// How long ago the phone's last packet came.
+    pub heard_ago: Duration,
 }
 
 /// A session's first activity is `Arrived`, and its last is `Departed`.

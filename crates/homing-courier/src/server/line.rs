@@ -12,7 +12,7 @@ use thin_vec::ThinVec;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::{Courier, Departure};
+use super::{Courier, Departure, Presence, Visit};
 use crate::protocol::BackendSession;
 use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
 
@@ -28,10 +28,17 @@ pub(super) struct State {
     pub protocol: BackendSession,
     /// Those who wait for the phone's answers, in the order of their updates.
     waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
-    /// When the first update went that the phone has not been heard since, and the bytes heard by then.
-    unheard: Option<Box<(u64, u64)>>,
+    unheard: Option<Box<Unheard>>,
     /// Why this end closed the session.
     closed_for: Option<Box<Departure>>,
+}
+
+/// The first update that the phone has not been heard since.
+struct Unheard {
+    sent_us: u64,
+    /// The bytes that had come by then.
+    bytes_heard: u64,
+    is_announced: bool,
 }
 
 /// An update that has been sent. Await it to learn its outcome, or drop it.
@@ -117,8 +124,16 @@ impl Line {
         let heard = self.bytes_heard();
         let answers = (self.session)
             .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
-        if state.unheard.as_ref().is_none_or(|it| it.1 != heard) {
-            state.unheard = Some(Box::new((now_us, heard)));
+        if state
+            .unheard
+            .as_ref()
+            .is_none_or(|it| it.bytes_heard != heard)
+        {
+            state.unheard = Some(Box::new(Unheard {
+                sent_us: now_us,
+                bytes_heard: heard,
+                is_announced: false,
+            }));
         }
         let (answer, outcome) = oneshot::channel();
         state.waiting.extend(answers.then_some(answer));
@@ -126,11 +141,28 @@ impl Line {
     }
 
     pub fn is_silent(&self) -> bool {
-        let unheard = self.state.lock().unheard.as_deref().copied();
-        unheard.is_some_and(|(sent_us, heard)| {
-            Duration::from_micros(self.clock.now_us() - sent_us) >= Courier::SILENCE
-                && heard == self.bytes_heard()
-        })
+        (self.state.lock().unheard.as_ref()).is_some_and(|it| self.has_lasted(it))
+    }
+
+    /// Is true once in each silence.
+    pub fn take_new_silence(&self) -> bool {
+        (self.state.lock().unheard.as_mut())
+            .is_some_and(|it| self.has_lasted(it) && !std::mem::replace(&mut it.is_announced, true))
+    }
+
+    pub fn presence(&self, visit: Visit) -> Presence {
+        let network = self.state.lock().protocol.network().cloned();
+        Presence {
+            visit,
+            network,
+            address: self.session.peer_address(),
+            heard_ago: self.session.heard_ago(),
+        }
+    }
+
+    fn has_lasted(&self, unheard: &Unheard) -> bool {
+        Duration::from_micros(self.clock.now_us() - unheard.sent_us) >= Courier::SILENCE
+            && unheard.bytes_heard == self.bytes_heard()
     }
 
     fn bytes_heard(&self) -> u64 {

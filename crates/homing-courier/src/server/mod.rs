@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::time::Instant;
 
-pub use self::activity::{Activity, ActivityKind, Departure, Notice, Visit};
+pub use self::activity::{Activity, ActivityKind, Departure, Notice, Presence, Visit};
 use self::line::Line;
 pub use self::line::PendingUpdate;
 use self::pings::Outlet;
@@ -130,6 +130,18 @@ impl Courier {
             .is_some_and(|(_, line)| line.is_silent())
     }
 
+    /// How the session that [`Self::visit`] gives is doing.
+    pub fn presence(&self, driver: &Name) -> Option<Presence> {
+        self.session(driver)
+            .map(|(visit, line)| line.presence(visit))
+    }
+
+    /// The same, but only once for each time that the driver falls [silent](Self::is_silent).
+    pub fn take_new_silence(&self, driver: &Name) -> Option<Presence> {
+        let (visit, line) = self.session(driver)?;
+        line.take_new_silence().then(|| line.presence(visit))
+    }
+
     /// Sends a route update on the session that [`Self::visit`] gives, under an ID of this backend's.
     /// After an error, nothing has been sent.
     pub fn send_update(&self, driver: &Name, update: &[u8]) -> Result<PendingUpdate, UpdateError> {
@@ -137,7 +149,7 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.line(driver)?.send_update(id, update)
+        self.served(self.session(driver))?.send_update(id, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -147,7 +159,22 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.line(driver)?.send_update(|| id, update)
+        self.served(self.session(driver))?
+            .send_update(|| id, update)
+    }
+
+    /// Like [`Self::send_numbered_update`], but on this session or none.
+    pub fn send_update_on(
+        &self,
+        driver: &Name,
+        visit: Visit,
+        id: UpdateId,
+        update: &[u8],
+    ) -> Result<PendingUpdate, UpdateError> {
+        let session = (self.0.roster.lock().sessions(driver).iter())
+            .find(|it| it.0 == visit)
+            .cloned();
+        self.served(session)?.send_update(|| id, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
@@ -196,8 +223,8 @@ impl Courier {
         std::future::poll_fn(move |cx| task.poll(cx))
     }
 
-    fn line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
-        let (_, line) = self.session(driver).ok_or(UpdateError::NoSession)?;
+    fn served(&self, session: Option<(Visit, Arc<Line>)>) -> Result<Arc<Line>, UpdateError> {
+        let (_, line) = session.ok_or(UpdateError::NoSession)?;
         (self.0.vetting.is_serving().then_some(line)).ok_or(UpdateError::Backlog)
     }
 

@@ -83,6 +83,7 @@ pub enum End {
 pub struct Phone {
     instance: u64,
     sessions_opened: u32,
+    network: Box<str>,
     /// The oldest is first.
     links: SmallVec<[Link; 1]>,
     pings: Pings,
@@ -99,6 +100,7 @@ impl Phone {
         Self {
             instance,
             sessions_opened: 0,
+            network: Box::default(),
             links: SmallVec::new(),
             pings: Pings::default(),
             photos: Photos::default(),
@@ -127,6 +129,9 @@ impl Phone {
             let greeted = is_unused.then(|| protocol.introduce(connection, origin));
             greeted.ok_or(Fault::Malformed)
         })?;
+        if !self.network.is_empty() {
+            sessions.with(session, |it| protocol.send_network(it, &self.network));
+        }
         self.sessions_opened = self.sessions_opened.wrapping_add(1);
         self.links.push(Link::new(session, protocol));
         self.photos.resume();
@@ -220,6 +225,16 @@ impl Phone {
     pub fn renew_token(&mut self, sessions: &mut impl Sessions, token: &str) {
         for link in &mut self.links {
             link.act(sessions, |protocol, it| protocol.send_token(it, token));
+        }
+    }
+
+    /// Takes the app's name for the network in use, and tells the backends if it has changed.
+    pub fn set_network(&mut self, sessions: &mut impl Sessions, name: &str) {
+        if *self.network != *name {
+            self.network = name.into();
+            for link in &mut self.links {
+                link.act(sessions, |protocol, it| protocol.send_network(it, name));
+            }
         }
     }
 
