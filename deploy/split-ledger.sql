@@ -14,6 +14,7 @@ ALTER TABLE split ADD CONSTRAINT this_database_is_a_source_of_that_part
 CREATE FUNCTION pg_temp.slot(hash BYTEA) RETURNS BIGINT LANGUAGE sql IMMUTABLE
     AS 'SELECT (get_byte(hash, 0) * 256 + get_byte(hash, 1))::bigint';
 DELETE FROM drivers USING split WHERE pg_temp.slot(id) % parts <> part;
+DELETE FROM kept USING split WHERE pg_temp.slot(driver) % parts <> part;
 DELETE FROM photos USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM drafts USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM pieces USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;

@@ -54,6 +54,10 @@ impl Backlog {
         self.stages.iter().all(|(queue, _)| queue.is_empty())
     }
 
+    pub fn is_short(&self) -> bool {
+        self.stages[Stage::New as usize].0.len() < FEW / 4
+    }
+
     fn trim(&mut self, now: Duration, stage: Stage) {
         while let (queue, bytes) = &self.stages[stage as usize]
             && queue.len() > FEW

@@ -1,16 +1,20 @@
 //! The updates that this backend has handed to its phones, until each has a verdict.
 
 use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use homing_courier::{Courier, Name, UpdateError, UpdateId, UpdateOutcome, Visit};
+use homing_ledger::KeptId;
 use tokio::time::timeout;
 
 use crate::agent::MAX_MISSES;
-use crate::message::{Push, Since, Verdict};
+use crate::events::Events;
+use crate::message::{Push, Since, Verdict, update_id};
 
 /// How long a phone gets to read an update before the dispatcher is told `unknown`.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -18,6 +22,9 @@ const MAX_AWAITED_BYTES: usize = 64 << 20;
 
 pub struct Deliveries {
     courier: Courier,
+    events: Arc<Events>,
+    /// Kept updates, each until its phone answers or its session ends.
+    kept: FuturesUnordered<BoxFuture<'static, Option<(Name, KeptId)>>>,
     awaited: FuturesUnordered<BoxFuture<'static, Try>>,
     awaited_bytes: usize,
     /// The updates that a phone has yet to answer, and the session that each went on. A retry waits
@@ -29,10 +36,19 @@ pub struct Deliveries {
 type Try = (Push, Option<(Name, Visit)>, Verdict);
 type Pending = Shared<BoxFuture<'static, UpdateOutcome>>;
 
+pub enum Settled {
+    Update(Push, Verdict),
+    /// The update is to be delivered again, since its driver has another session here.
+    Again(Push),
+    Kept(Name, KeptId),
+}
+
 impl Deliveries {
-    pub fn new(courier: Courier) -> Self {
+    pub fn new(courier: Courier, events: Arc<Events>) -> Self {
         Self {
             courier,
+            events,
+            kept: FuturesUnordered::new(),
             awaited: FuturesUnordered::new(),
             awaited_bytes: 0,
             unanswered: HashMap::new(),
@@ -66,23 +82,52 @@ impl Deliveries {
                 let waited = Courier::SILENCE * (1 + u32::from(push.sent));
                 outcome = timeout(READ_PATIENCE - waited, pending).await;
             }
-            let verdict = match outcome {
-                Ok(UpdateOutcome::Read) => Verdict::Read,
-                Ok(UpdateOutcome::Overtaken) => Verdict::Superseded,
-                Ok(UpdateOutcome::Unknown) | Err(_) => Verdict::Unknown,
-            };
+            let verdict = outcome.map_or(Verdict::Unknown, Verdict::from);
             (push, Some((driver, visit)), verdict)
         };
         self.awaited.push(outcome.boxed());
     }
 
-    /// What became of the next update to be settled, or `None` if none is awaited. One that has no
-    /// verdict is to be delivered again, since its driver has another session here.
-    pub async fn settled(&mut self) -> Option<(Push, Option<Verdict>)> {
-        let (mut push, tried, verdict) = self.awaited.next().await?;
+    /// Gives `None` if it sent nothing.
+    pub fn send_kept(
+        &mut self,
+        driver: &str,
+        session: Since,
+        id: KeptId,
+        body: &[u8],
+    ) -> Option<()> {
+        let (driver, courier, events) = (
+            driver.parse().ok()?,
+            self.courier.clone(),
+            self.events.clone(),
+        );
+        let visit = courier.visit(&driver).filter(|&it| since(it) == session)?;
+        let pending = courier
+            .send_update_on(&driver, visit, update_id(id), body)
+            .ok()?;
+        self.kept.push(Box::pin(async move {
+            let mut answer = pin!(pending.answer());
+            if let Ok(answer) = timeout(READ_PATIENCE, &mut answer).await {
+                return answer.map(|_| (driver, id));
+            }
+            events.announce_silence(&courier, &driver);
+            answer.await.map(|_| (driver, id))
+        }));
+        Some(())
+    }
+
+    /// The next update to be settled, or `None` if none is awaited.
+    pub async fn settled(&mut self) -> Option<Settled> {
+        let mut kept = self.kept.by_ref().filter_map(std::future::ready);
+        let (mut push, tried, verdict) = tokio::select! {
+            biased;
+            Some(tried) = self.awaited.next() => tried,
+            Some((driver, id)) = kept.next() => return Some(Settled::Kept(driver, id)),
+            else => return None,
+        };
         self.awaited_bytes -= push.weight();
         let Some(((driver, tried), id)) = tried.zip(push.id()) else {
-            return Some((push, Some(verdict)));
+            return Some(Settled::Update(push, verdict));
         };
         let key = (driver, id);
         self.unanswered.remove(&key);
@@ -92,15 +137,16 @@ impl Deliveries {
             if visit != tried && push.misses < MAX_MISSES {
                 push.misses += 1;
                 push.sent |= verdict == Verdict::Unknown;
-                return Some((push, None));
+                return Some(Settled::Again(push));
             }
+            self.events.announce_silence(&self.courier, &key.0);
             // A phone that is heard keeps its updates, however slowly it reads them.
             if !self.courier.is_silent(&key.0) {
                 push.others.clear();
                 push.direct &= verdict == Verdict::BackedUp;
             }
         }
-        Some((push, Some(verdict)))
+        Some(Settled::Update(push, verdict))
     }
 
     fn send(
@@ -110,14 +156,17 @@ impl Deliveries {
         id: UpdateId,
         push: &Push,
     ) -> Result<Pending, Verdict> {
-        if self.awaited_bytes > MAX_AWAITED_BYTES || goes_elsewhere(&self.courier, driver, push) {
+        if self.awaited_bytes > MAX_AWAITED_BYTES
+            || push.session.is_some_and(|it| it != since(visit))
+            || goes_elsewhere(&self.courier, driver, push)
+        {
             return Err(Verdict::BackedUp);
         }
         let key = (driver.clone(), id);
         if let Some((_, pending)) = self.unanswered.get(&key).filter(|it| it.0 == visit) {
             return Ok(pending.clone());
         }
-        let sent = self.courier.send_numbered_update(driver, id, &push.body);
+        let sent = self.courier.send_update_on(driver, visit, id, &push.body);
         let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,

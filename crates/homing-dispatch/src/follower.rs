@@ -77,7 +77,7 @@ impl Follower {
                 let news = match outcome {
                     Outcome::Renewed(renewed) => lease.renewed(now, renewed).to_enforce,
                     Outcome::Mended(revoked) => Vec::from_iter(lease.mended(now, revoked)),
-                    Outcome::Changed | Outcome::Revoked(..) => Vec::new(),
+                    _ => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
                 let mut gate = moved.lock();

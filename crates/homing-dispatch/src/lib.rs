@@ -12,6 +12,7 @@ mod follower;
 mod former;
 mod lease;
 mod link;
+mod lists;
 mod message;
 mod nats;
 mod outbox;

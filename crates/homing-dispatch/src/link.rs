@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use homing_courier::Courier;
-use homing_ledger::{Lease, Revocation};
+use homing_courier::{Courier, Presence};
+use homing_ledger::{KeptId, Lease, Revocation};
 
 use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
@@ -33,11 +33,13 @@ struct Body<'a> {
     via: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     lapsed: Vec<String>,
+    #[serde(flatten)]
+    presence: Option<serde_json::Value>,
 }
 
 impl Link {
     /// Nothing is kept through an outage, since whoever awaited it will have given up.
-    fn post(&self, letter: Letter) {
+    pub fn post(&self, letter: Letter) {
         if self.is_connected() {
             self.shared.outbox.put(letter);
         }
@@ -53,6 +55,10 @@ impl Host for Link {
         let sessions = self.courier.present().into_iter();
         let named = sessions.map(|(driver, visit)| (driver.as_str().to_owned(), since(visit)));
         named.collect()
+    }
+
+    fn presence(&self, driver: &str) -> Option<Presence> {
+        self.courier.presence(&driver.parse().ok()?)
     }
 
     fn unix_micros(&self) -> u64 {
@@ -90,6 +96,7 @@ impl Host for Link {
                 result: answer.verdict.name(),
                 sequence: answer.sequence,
                 error: answer.error,
+                presence: answer.presence.map(|it| self.shared.events.describe(&it)),
                 via: (answer.verdict == Verdict::Read)
                     .then(|| self.shared.events.backend.to_string()),
                 lapsed: answer.lapsed.iter().map(BackendId::to_string).collect(),
@@ -101,6 +108,12 @@ impl Host for Link {
 
     fn deliver(&mut self, push: Push) {
         self.deliveries.begin(push);
+    }
+
+    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, body: &[u8]) -> bool {
+        self.deliveries
+            .send_kept(driver, session, id, body)
+            .is_some()
     }
 
     fn query(&mut self, query: Query) {

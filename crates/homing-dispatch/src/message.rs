@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_courier::UpdateId;
-use homing_ledger::Revocation;
+use homing_courier::{Presence, UpdateId, UpdateOutcome};
+use homing_ledger::{Keep, KeptId, Revocation};
 use serde::{Deserialize, Serialize};
 
 /// The sequences that backends pick. JavaScript holds them exactly, and Unix time in microseconds
@@ -38,11 +38,12 @@ pub enum Message {
     Here(Vec<(String, Since)>),
     /// To a keeper: the sender does not have this driver.
     Gone(String),
-    /// To everyone: apply these revocations, and say which of these drivers you have.
+    /// To everyone: apply these revocations, read these mailboxes again, and say which of these drivers you have.
     Call {
         number: u64,
         drivers: Vec<String>,
         revocations: Vec<Revocation>,
+        mailboxes: Vec<String>,
     },
     /// The answer to a call.
     Present {
@@ -87,10 +88,22 @@ pub struct Heartbeat {
     pub has_roll: bool,
 }
 
-/// An update on its way to a phone.
+/// What a [`Push`] asks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Update,
+    /// An update that is kept for so long if no phone reads it. `key` is the hash of its key.
+    KeptUpdate { seconds: u32, key: Option<u64> },
+    /// How the driver's session is doing. Nothing goes to the phone.
+    Presence,
+}
+
+/// A request on its way to a driver's backend.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Push {
     pub driver: String,
+    pub purpose: Purpose,
     pub sender: u64,
     /// If the dispatcher gave none, it is picked just before the update first goes to a phone.
     pub sequence: Option<u64>,
@@ -109,6 +122,9 @@ pub struct Push {
     /// In one roll call of this keeper's, every backend has denied having the driver.
     #[serde(skip)]
     pub denied: bool,
+    /// The only session here that it may go on.
+    #[serde(skip)]
+    pub session: Option<Since>,
 }
 
 impl Push {
@@ -121,6 +137,9 @@ impl Push {
     /// sender, so the phone shows it once, and compares it with no other. The sequence 0 makes it the
     /// first that the phone forgets.
     pub fn id(&self) -> Option<UpdateId> {
+        if let Some(id) = self.kept_id() {
+            return Some(update_id(id));
+        }
         let sequence = self.sequence?;
         let (sender, sequence) = match self.is_ordered() {
             true => (self.sender, sequence),
@@ -129,9 +148,42 @@ impl Push {
         Some(UpdateId { sender, sequence })
     }
 
+    /// What to ask of the ledger, if it is to be kept.
+    pub fn to_keep(&self) -> Option<Keep> {
+        let Purpose::KeptUpdate { seconds, .. } = self.purpose else {
+            return None;
+        };
+        Some(Keep {
+            driver: self.driver.clone(),
+            id: self.kept_id()?,
+            body: self.body.to_vec(),
+            for_us: u64::from(seconds) * 1_000_000,
+        })
+    }
+
+    fn kept_id(&self) -> Option<KeptId> {
+        let (Purpose::KeptUpdate { key, .. }, Some(sequence)) = (self.purpose, self.sequence)
+        else {
+            return None;
+        };
+        Some(KeptId {
+            sequence,
+            slot: mix(mix(!self.sender) ^ key.unwrap_or(sequence)),
+            has_key: key.is_some(),
+        })
+    }
+
     /// About how much memory it holds.
     pub fn weight(&self) -> usize {
         self.body.len() + 512
+    }
+}
+
+/// To a phone each slot is a sender, so only an update with the same key can supersede a kept one.
+pub fn update_id(id: KeptId) -> UpdateId {
+    UpdateId {
+        sender: id.slot,
+        sequence: if id.has_key { id.sequence } else { 0 },
     }
 }
 
@@ -167,6 +219,8 @@ pub struct Answer {
     pub lapsed: Vec<BackendId>,
     /// With `invalid`: what is wrong.
     pub error: Option<String>,
+    /// With `online`.
+    pub presence: Option<Presence>,
 }
 
 impl Answer {
@@ -176,6 +230,7 @@ impl Answer {
             sequence,
             lapsed: Vec::new(),
             error: None,
+            presence: None,
         }
     }
 }
@@ -196,10 +251,22 @@ pub enum Verdict {
     Unknown,
     Invalid,
     Revoked,
+    Kept,
+    Online,
+}
+
+impl From<UpdateOutcome> for Verdict {
+    fn from(outcome: UpdateOutcome) -> Self {
+        match outcome {
+            UpdateOutcome::Read => Self::Read,
+            UpdateOutcome::Overtaken => Self::Superseded,
+            UpdateOutcome::Unknown => Self::Unknown,
+        }
+    }
 }
 
 impl Verdict {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Read,
         Self::Offline,
         Self::BackedUp,
@@ -207,6 +274,8 @@ impl Verdict {
         Self::Unknown,
         Self::Invalid,
         Self::Revoked,
+        Self::Kept,
+        Self::Online,
     ];
 
     pub fn name(self) -> &'static str {
@@ -218,6 +287,8 @@ impl Verdict {
             Self::Unknown => "unknown",
             Self::Invalid => "invalid",
             Self::Revoked => "revoked",
+            Self::Kept => "kept",
+            Self::Online => "online",
         }
     }
 }

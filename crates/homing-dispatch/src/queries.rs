@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use homing_courier::Courier;
-use homing_ledger::{Error, Goodbye, Lapse, Ledger, Revocation};
+use homing_ledger::{ClearExpired, Error, Goodbye, Lapse, Ledger, Revocation};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -95,6 +95,18 @@ async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
         }
         Query::Lapse(quiet) => (Outcome::Changed, ledger.run(&Lapse(quiet)).await.err()),
         Query::Announced(end) => (Outcome::Changed, ledger.run(&end).await.err()),
+        Query::ClearExpired => (
+            Outcome::Changed,
+            ledger.run_everywhere(&ClearExpired).await.err(),
+        ),
+        Query::Keep(keep, push) => {
+            let kept = ledger.run(&keep).await;
+            (Outcome::Kept(kept.as_ref().ok().copied(), push), kept.err())
+        }
+        Query::Collect(mailboxes) => (
+            Outcome::Collected(ledger.run_all(mailboxes).await.ok()),
+            None,
+        ),
         Query::Mend(revocation) => {
             let revoked = ledger.revoke(&revocation.into()).await;
             (

@@ -1,17 +1,42 @@
 //! Reads what a dispatcher asks for.
 
+use std::collections::BTreeSet;
+
 use homing_ledger::Revoke;
 
-use crate::message::{Push, hash};
+use crate::message::{Purpose, Push, hash};
 use crate::nats::Message;
 use crate::subject::unescape;
 
 const MAX_UPDATE_BYTES: usize = 65_536;
+const MAX_KEEP_S: u32 = 30 * 24 * 3600;
+const MAX_LISTED: usize = 2000;
 /// A reply subject is repeated inside a longer one, and NATS closes a connection whose line is too long.
 const MAX_REPLY_BYTES: usize = 512;
 
 /// `name` is the subject's last part.
 pub fn update(name: &str, message: &Message) -> Result<Push, String> {
+    Ok(Push {
+        driver: unescape(name)?.as_str().to_owned(),
+        ..unaddressed(message)?
+    })
+}
+
+/// An update, and the drivers that it is for.
+pub fn list(message: &Message) -> Result<(Push, Vec<String>), String> {
+    let names = message.header("Homing-Drivers").unwrap_or_default();
+    let names = names.split([' ', ',']).filter(|it| !it.is_empty());
+    let names = names.map(|it| Ok(unescape(it)?.as_str().to_owned()));
+    let drivers: BTreeSet<_> = names.collect::<Result<_, String>>()?;
+    if !(1..=MAX_LISTED).contains(&drivers.len()) {
+        return Err(format!(
+            "Homing-Drivers must name 1 to {MAX_LISTED} drivers"
+        ));
+    }
+    Ok((unaddressed(message)?, Vec::from_iter(drivers)))
+}
+
+fn unaddressed(message: &Message) -> Result<Push, String> {
     let sequence = sequence(message)?;
     if message.payload.len() > MAX_UPDATE_BYTES {
         return Err(format!("an update holds at most {MAX_UPDATE_BYTES} bytes"));
@@ -20,14 +45,32 @@ pub fn update(name: &str, message: &Message) -> Result<Push, String> {
     if reply.is_some_and(|reply| reply.len() > MAX_REPLY_BYTES) {
         return Err(format!("the reply subject is over {MAX_REPLY_BYTES} bytes"));
     }
-    Ok(Push {
-        driver: unescape(name)?.as_str().to_owned(),
+    let push = Push {
+        purpose: purpose(message)?,
         sender: (message.header("Homing-Sender")).map_or(0, |sender| hash(sender.as_bytes())),
         sequence,
         body: message.payload.clone(),
         reply: reply.map(str::to_owned),
         ..Push::default()
-    })
+    };
+    match push.purpose == Purpose::Update || push.is_ordered() {
+        true => Ok(push),
+        false => {
+            Err("Homing-Keep needs a Homing-Sequence of your own, so that a retry is safe".into())
+        }
+    }
+}
+
+fn purpose(message: &Message) -> Result<Purpose, String> {
+    let key = message.header("Homing-Key").map(|it| hash(it.as_bytes()));
+    match (message.header("Homing-Keep").map(|it| it.parse()), key) {
+        (None, None) => Ok(Purpose::Update),
+        (None, Some(_)) => Err("Homing-Key needs Homing-Keep".into()),
+        (Some(Ok(seconds @ 1..=MAX_KEEP_S)), _) => Ok(Purpose::KeptUpdate { seconds, key }),
+        _ => Err(format!(
+            "Homing-Keep must be a number of seconds, from 1 to {MAX_KEEP_S}"
+        )),
+    }
 }
 
 pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<Revoke, String> {

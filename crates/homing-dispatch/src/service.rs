@@ -119,7 +119,7 @@ impl Dispatch {
             .build()?;
         let link = Link {
             courier: courier.clone(),
-            deliveries: Deliveries::new(courier.clone()),
+            deliveries: Deliveries::new(courier.clone(), Arc::clone(&shared.events)),
             queries: Queries::new(membership.ledger.clone()),
             shared: Arc::clone(&shared),
         };

@@ -7,17 +7,21 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{SelectAll, select_all};
+use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::task::coop::cooperative;
 use tokio::time::{Instant, sleep_until};
 
 use crate::agent::{Agent, Host};
 use crate::backlog::{Backlog, Stage};
+use crate::deliveries::Settled;
 use crate::events::unix_micros;
 use crate::former::{FormerSubjects, GROUP};
 use crate::link::Link;
-use crate::message::{self, Answer, BackendId, Push, Verdict};
+use crate::lists::Lists;
+use crate::message::{self, Answer, BackendId, Purpose, Push, Verdict};
 use crate::nats::{Message, Subscriber};
+use crate::outbox::Letter;
 use crate::request;
 use crate::service::Shared;
 
@@ -29,6 +33,9 @@ const LOOK: Duration = Duration::from_millis(100);
 pub struct Switchboard {
     agent: Agent<Link>,
     backlog: Backlog,
+    lists: Lists,
+    /// The start of the subjects on which lists await their answers.
+    list_inbox: String,
     shared: Arc<Shared>,
     started: Instant,
 }
@@ -38,6 +45,9 @@ impl Switchboard {
         Self {
             agent,
             backlog: Backlog::default(),
+            lists: Lists::default(),
+            list_inbox: (shared.events.prefix)
+                .join(format_args!("fleet.{}.list.", shared.events.backend)),
             shared,
             started: Instant::now(),
         }
@@ -56,6 +66,7 @@ impl Switchboard {
                 self.agent.reconnected();
             }
             let now = self.started.elapsed();
+            self.serve_lists(now);
             let due = self.started + self.agent.poll(now);
             if now >= look_at && leaves_at.is_none() {
                 look_at = now + LOOK;
@@ -78,14 +89,11 @@ impl Switchboard {
             tokio::select! {
                 // Taking a message in costs little. Updates come last, so that all waiting is in the backlog.
                 biased;
-                Some((push, verdict)) = link.deliveries.settled() => match verdict {
-                    Some(verdict) => self.agent.delivered(self.started.elapsed(), push, verdict),
-                    None => self.agent.deliver(self.started.elapsed(), push),
-                },
+                Some(settled) = link.deliveries.settled() => self.settle(settled),
                 Some(outcome) = link.queries.next() => self.agent.outcome(self.started.elapsed(), outcome),
                 Some(message) = revocations.next() => self.request(&message),
                 Some(message) = mail.next() => drop(self.mail(&message)),
-                Some(driver) = moves.recv() => self.agent.moved(driver),
+                Some(driver) = moves.recv() => self.agent.moved(self.started.elapsed(), driver),
                 () = shared.reconnected.notified() => {}
                 () = shared.stop.notified() => {
                     self.agent.leave();
@@ -107,6 +115,32 @@ impl Switchboard {
 
     fn queue(&mut self, stage: Stage, push: Push) {
         self.backlog.put(self.started.elapsed(), stage, push);
+    }
+
+    fn settle(&mut self, settled: Settled) {
+        let now = self.started.elapsed();
+        match settled {
+            Settled::Update(push, verdict) => self.agent.delivered(now, push, verdict),
+            Settled::Again(push) => self.agent.deliver(now, push),
+            Settled::Kept(driver, id) => self.agent.kept_answered(now, driver.as_str(), id),
+        }
+    }
+
+    /// A list's updates join the backlog only while that is short, so they hold up no others.
+    fn serve_lists(&mut self, now: Duration) {
+        if self.backlog.is_short()
+            && let Some(push) = self.lists.next(now, &self.list_inbox)
+        {
+            self.queue(Stage::New, push);
+        }
+        while let Some((reply, results)) = self.lists.take_finished(now) {
+            if let Some(reply) = reply {
+                let answer = json!({"result": "each", "drivers": results}).to_string();
+                self.agent
+                    .host
+                    .post(Letter::new(reply, answer.into_bytes()));
+            }
+        }
     }
 
     fn serve(&mut self) {
@@ -136,6 +170,15 @@ impl Switchboard {
                     if is_own { Stage::Deliver } else { Stage::New },
                 )
             }
+            Some(("presence", name)) => request::update(name, message).map(|push| {
+                let purpose = Purpose::Presence;
+                self.queue(Stage::New, Push { purpose, ..push });
+            }),
+            None if subject == Some("updates") => request::list(message).map(|(push, drivers)| {
+                if !self.lists.add(self.started.elapsed(), push, drivers) {
+                    self.agent.host.answer(reply, Verdict::BackedUp.into());
+                }
+            }),
             Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
                 .map(|request| {
                     let (driver, until_s) = (&request.driver, request.until_s);
@@ -175,16 +218,19 @@ impl Switchboard {
 
     /// Gives `None` for a message that it skips.
     fn mail(&mut self, message: &Message) -> Option<()> {
-        if message.is_no_responders() {
+        if let Some(numbers) = message.subject.strip_prefix(&self.list_inbox) {
+            let answer: Value = serde_json::from_slice(&message.payload).ok()?;
+            let verdict = Verdict::ALL
+                .into_iter()
+                .find(|it| answer["result"] == it.name());
+            self.lists.hear(numbers, verdict?)?;
+        } else if message.is_no_responders() {
             // This is `fleet.OWN.lost.BACKEND`, and for an update then `.SEQUENCE.REPLY`.
             let subject = self.shared.events.prefix.strip(&message.subject)?;
             let mut parts = subject.splitn(6, '.').skip(3);
-            self.agent
-                .unreachable(BackendId(parts.next()?.parse().ok()?));
-            let sequence = parts.next()?.parse().ok();
-            self.agent
-                .host
-                .answer(parts.next(), Answer::numbered(Verdict::Unknown, sequence));
+            let backend = BackendId(parts.next()?.parse().ok()?);
+            let sequence = parts.next().and_then(|it| it.parse().ok());
+            self.agent.unreachable(backend, parts.next(), sequence);
         } else {
             match message::Message::decode(&message.payload)? {
                 (_, message::Message::Route(push)) => self.queue(Stage::Route, push),
@@ -205,7 +251,13 @@ fn subscribe(shared: &Shared) -> (Subscriber, Inbox, Inbox) {
     let every = |subject: &str| shared.client.subscribe(&prefix.join(subject), None);
     let revocations = any_one("revoke.>");
     let via = any_one(&format!("via.{own}.>"));
-    let requests = [any_one("update.>"), via, every("online")];
+    let requests = [
+        any_one("update.>"),
+        any_one("updates"),
+        any_one("presence.>"),
+        via,
+        every("online"),
+    ];
     let mail = [every(&format!("fleet.{own}.>")), every("fleet.all")];
     (revocations, select_all(requests), select_all(mail))
 }

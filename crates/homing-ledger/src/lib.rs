@@ -12,6 +12,7 @@
 //! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`] |
+//! | Kept updates | [`Keep`], [`Collect`], [`ClearExpired`] |
 //! | Revocations | [`Revoke`], [`ReadRevocations`] |
 //!
 //! An operation, or a `Vec` of them, takes one round trip, so a paused caller holds no lock. Each
@@ -56,6 +57,7 @@ pub use rules::events::{
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
+pub use rules::kept::{ClearExpired, Collect, Keep, Kept, KeptId, KeptPage};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::photos::{
     Bar, Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,

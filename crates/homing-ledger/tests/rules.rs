@@ -795,6 +795,48 @@ async fn renewals_tell_what_the_others_have(mut ledger: Subject) {
     assert_eq!((noted.joined, noted.roll.leases[0].note), (Some(1), 7));
 }
 
+async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
+    let keep = |slot, sequence| Keep {
+        driver: "ann".into(),
+        id: KeptId {
+            sequence,
+            slot,
+            has_key: true,
+        },
+        body: vec![0; 65_536],
+        for_us: 3_600_000_000,
+    };
+    ledger
+        .run(Keep {
+            for_us: 0,
+            ..keep(99, 0)
+        })
+        .await;
+    for sequence in 0..64 {
+        assert_eq!(ledger.run(keep(!sequence, sequence)).await, Kept::Yes);
+    }
+    let tries = vec![keep(7, 64), keep(!5, 5), keep(!5, u64::MAX), keep(!5, 6)];
+    assert_eq!(
+        ledger.run(tries).await,
+        [Kept::Full, Kept::Yes, Kept::Yes, Kept::Superseded]
+    );
+    ledger.run(ClearExpired).await;
+    let (mut read, mut answered, mut pages) = (Vec::new(), Vec::new(), 0);
+    while pages == 0 || !answered.is_empty() {
+        let page = ledger
+            .run(Collect {
+                driver: "ann".into(),
+                answered,
+            })
+            .await;
+        answered = Vec::from_iter(page.updates.iter().map(|it| it.0));
+        read.extend(answered.iter().map(|it| it.sequence));
+        assert!(page.more || read.len() == 64);
+        pages += 1;
+    }
+    assert!(pages > 8 && read.into_iter().eq((0..5).chain(6..64).chain([u64::MAX])));
+}
+
 async fn a_goodbye_is_final(mut ledger: Subject) {
     ledger.run(renew(1)).await;
     ledger
@@ -1001,6 +1043,7 @@ suite!(
     a_lease_lapses_only_at_the_count_that_was_watched,
     renewals_tell_what_the_others_have,
     a_goodbye_is_final,
+    a_mailbox_is_bounded_and_comes_in_pages,
     a_copy_that_takes_only_changes_equals_the_whole_roll,
     no_order_of_requests_loses_or_doubles_a_photo,
 );

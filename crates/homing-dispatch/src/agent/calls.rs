@@ -29,6 +29,8 @@ pub struct Call {
     /// The updates for each driver who has not been found.
     pub pushes: BTreeMap<String, Vec<Push>>,
     revocations: Vec<Revocation>,
+    /// The updates that have been committed, without their bodies.
+    pub kept: Vec<Push>,
     /// Only a roll that the ledger has read since this time says whose answers are needed.
     pub roll_since: Duration,
     pub answered: BTreeSet<BackendId>,
@@ -44,10 +46,9 @@ impl Call {
 impl Calls {
     /// Gives the update back if too many wait already.
     pub fn hold(&mut self, roll_since: Duration, push: Push) -> Option<Push> {
-        if self.held_bytes + push.weight() > MAX_HELD_BYTES {
+        if !self.reserve(&push) {
             return Some(push);
         }
-        self.held_bytes += push.weight();
         let pushes = &mut self.with_room(roll_since).pushes;
         pushes.entry(push.driver.clone()).or_default().push(push);
         None
@@ -64,6 +65,16 @@ impl Calls {
         let call = self.with_room(now);
         call.revocations.push(revocation);
         call.number
+    }
+
+    /// Has a call tell of an update that is committed. Gives it back if too many wait already.
+    pub fn spread_news(&mut self, now: Duration, mut push: Push) -> Option<Push> {
+        push.body = Default::default();
+        if !self.reserve(&push) {
+            return Some(push);
+        }
+        self.with_room(now).kept.push(push);
+        None
     }
 
     /// Takes out the updates that wait for a driver who has been found, oldest first.
@@ -85,6 +96,7 @@ impl Calls {
             number: call.number,
             drivers: call.pushes.keys().cloned().collect(),
             revocations: std::mem::take(&mut call.revocations),
+            mailboxes: call.kept.iter().map(|it| it.driver.clone()).collect(),
         };
         self.open.push_back(call);
         Some(message)
@@ -103,6 +115,7 @@ impl Calls {
             .pushes
             .values()
             .flatten()
+            .chain(&call.kept)
             .map(Push::weight)
             .sum::<usize>();
         Some(call)
@@ -122,8 +135,15 @@ impl Calls {
         self.made
     }
 
+    fn reserve(&mut self, push: &Push) -> bool {
+        let has_room = self.held_bytes + push.weight() <= MAX_HELD_BYTES;
+        self.held_bytes += push.weight() * usize::from(has_room);
+        has_room
+    }
+
     fn with_room(&mut self, roll_since: Duration) -> &mut Call {
-        let is_full = |call: &Call| call.pushes.len() + call.revocations.len() >= PAGE;
+        let is_full =
+            |call: &Call| call.pushes.len() + call.revocations.len() + call.kept.len() >= PAGE;
         if self.planned.back().is_none_or(is_full) {
             self.planned.push_back(Call {
                 number: self.made + self.planned.len() as u64,

@@ -7,6 +7,8 @@
 mod calls;
 mod former;
 mod hints;
+mod keeping;
+mod mailboxes;
 mod pauses;
 mod ranks;
 mod revoking;
@@ -16,11 +18,13 @@ mod updates;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use homing_ledger::{Revocation, Roll};
+use homing_courier::Presence;
+use homing_ledger::{KeptId, Revocation, Roll};
 
 use self::calls::{Call, Calls};
 use self::former::Former;
 use self::hints::Hints;
+use self::keeping::Keeping;
 use self::pauses::Pauses;
 use self::ranks::Outranked;
 use self::revoking::Revoking;
@@ -46,6 +50,7 @@ pub trait Host {
     /// The driver's session here that updates go on.
     fn session(&self, driver: &str) -> Option<Since>;
     fn sessions(&self) -> Vec<(String, Since)>;
+    fn presence(&self, driver: &str) -> Option<Presence>;
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
     /// Sends to one other backend, or to all, this one included. The message may be lost.
@@ -53,6 +58,9 @@ pub trait Host {
     fn answer(&mut self, reply: Option<&str>, answer: Answer);
     /// Hands the update to the phone, and later calls [`Agent::delivered`].
     fn deliver(&mut self, push: Push);
+    /// Puts a kept update on that session if it has room, and says whether it had. If the phone ever
+    /// answers, it calls [`Agent::kept_answered`].
+    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, body: &[u8]) -> bool;
     /// Asks the ledger, and later calls [`Agent::outcome`].
     fn query(&mut self, query: Query);
     /// Closes the sessions that the revocation refuses, and admits no more of them.
@@ -71,6 +79,7 @@ pub struct Agent<H> {
     hints: Hints,
     calls: Calls,
     revoking: Revoking,
+    keeping: Keeping,
     former: Former,
     outranked: Outranked,
     pauses: Pauses,
@@ -117,6 +126,7 @@ impl<H: Host> Agent<H> {
             hints: Hints::default(),
             calls: Calls::default(),
             revoking: Revoking::default(),
+            keeping: Keeping::default(),
             former: Former::default(),
             outranked: Outranked::default(),
             pauses: Pauses::default(),
@@ -151,6 +161,8 @@ impl<H: Host> Agent<H> {
                 self.conclude_calls(now);
             } else if let Some(query) = self.lease.poll(now) {
                 self.host.query(query);
+            } else if let Some(mailboxes) = self.keeping.mailboxes.poll(now) {
+                self.host.query(Query::Collect(mailboxes));
             } else {
                 let deadlines = self
                     .calls
@@ -177,9 +189,13 @@ impl<H: Host> Agent<H> {
         self.roster.forget_silent();
     }
 
-    /// NATS has said that nobody listens for this backend.
-    pub fn unreachable(&mut self, backend: BackendId) {
+    /// NATS has said that nobody listens for this backend. `reply` is that of the update which was lost.
+    pub fn unreachable(&mut self, backend: BackendId, reply: Option<&str>, sequence: Option<u64>) {
         self.roster.remove(backend);
+        if reply.is_some() {
+            self.host
+                .answer(reply, Answer::numbered(Verdict::Unknown, sequence));
+        }
     }
 
     /// Hands this backend's shards to the others.
@@ -228,7 +244,11 @@ impl<H: Host> Agent<H> {
                 number,
                 drivers,
                 revocations,
+                mailboxes,
             } => {
+                for driver in mailboxes {
+                    self.keeping.mailboxes.hear_news(now, &driver);
+                }
                 self.merge(now, &revocations);
                 let here = |driver: String| self.host.session(&driver).map(|since| (driver, since));
                 let drivers = drivers.into_iter().filter_map(here).collect();
@@ -269,6 +289,17 @@ impl<H: Host> Agent<H> {
             };
             let lapsed =
                 whole_roll(&call).map(|roll| self.beyond(roll, |it| call.answered.contains(it)));
+            let is_spread = lapsed.is_some() && all_heard(&call);
+            for push in &call.kept {
+                self.tell(
+                    push,
+                    if is_spread {
+                        Verdict::Kept
+                    } else {
+                        Verdict::Unknown
+                    },
+                );
+            }
             let pushes = call.pushes.into_values().flatten();
             match lapsed {
                 Some(lapsed) => {
@@ -342,6 +373,7 @@ impl<H: Host> Agent<H> {
         self.review_ranks(now);
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;
+            self.review_mailboxes(now);
             let (roster, own) = (&self.roster, self.id);
             (self.hints)
                 .retain(|driver, place| roster.keeper(driver) == own && roster.contains(place));
@@ -352,6 +384,7 @@ impl<H: Host> Agent<H> {
         self.review_at = now + REVIEW;
         self.expire_revocations(now);
         self.roster.expire(now);
+        self.review_news(now);
         self.tell_new_keepers();
         let is_connected = self.host.is_connected();
         (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());

@@ -65,6 +65,8 @@ impl<H: Host> Agent<H> {
                 let news = self.lease.mended(now, revoked);
                 news.iter().for_each(|it| self.host.enforce(it));
             }
+            Outcome::Kept(kept, push) => self.kept(now, kept, push),
+            Outcome::Collected(pages) => self.collected(now, pages),
             Outcome::Revoked(revoked, reply) => self.committed(now, revoked, reply),
         }
     }
@@ -100,7 +102,11 @@ impl<H: Host> Agent<H> {
         news.to_enforce.iter().for_each(|it| self.host.enforce(it));
         if let Some(lease) = news.granted {
             self.host.announce_again(lease);
+            for driver in self.keeping.mailboxes.drivers() {
+                self.keeping.mailboxes.hear_news(now, &driver);
+            }
         }
+        self.keeping.may_have_missed_news &= self.lease.recent_roll(now).is_none();
         news.lapsed.iter().for_each(|&it| self.roster.suspect(it));
         (news.to_announce.iter()).for_each(|it| self.host.announce_end(it));
         self.conclude_calls(now);

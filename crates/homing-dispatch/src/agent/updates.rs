@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::{Agent, Host};
-use crate::message::{Answer, BackendId, Message, Push, Since, Verdict, picked_sequence};
+use crate::message::{Answer, BackendId, Message, Purpose, Push, Since, Verdict, picked_sequence};
 
 pub const MAX_MISSES: u8 = 4;
 
@@ -31,7 +31,8 @@ impl<H: Host> Agent<H> {
             push.misses += 1;
             self.forward(now, deputy, Message::Route, push);
         } else if let Some(mut push) = self.unless_stale(now, push) {
-            push.denied = false;
+            // One that will be kept is not lost if a call misses its driver.
+            push.denied = matches!(push.purpose, Purpose::KeptUpdate { .. });
             self.hold(now, push);
             self.lease.renew_soon();
         }
@@ -46,6 +47,23 @@ impl<H: Host> Agent<H> {
         let Some(mut push) = self.unless_stale(now, push) else {
             return;
         };
+        let purpose = push.purpose;
+        match purpose {
+            Purpose::Presence => {
+                let Some(presence) = self.host.presence(&push.driver) else {
+                    return self.delivered(now, push, Verdict::Offline);
+                };
+                let answer = Answer {
+                    presence: Some(presence),
+                    ..Verdict::Online.into()
+                };
+                return self.host.answer(push.reply.as_deref(), answer);
+            }
+            Purpose::KeptUpdate { .. } if self.would_overtake(now, &mut push) => {
+                return self.delivered(now, push, Verdict::BackedUp);
+            }
+            _ => {}
+        }
         // One backend picks all of a session's sequences, so no two of them are the same.
         if push.sequence.is_none() && self.host.session(&push.driver).is_some() {
             self.picked_us = self.host.unix_micros().max(self.picked_us + 1);
@@ -83,9 +101,10 @@ impl<H: Host> Agent<H> {
     }
 
     /// Tells the keeper that a session of the driver's has begun or ended here.
-    pub fn moved(&mut self, driver: String) {
-        let keeper = self.roster.keeper(&driver);
-        let message = match self.host.session(&driver) {
+    pub fn moved(&mut self, now: Duration, driver: String) {
+        let (keeper, session) = (self.roster.keeper(&driver), self.host.session(&driver));
+        self.keeping.mailboxes.follow(now, &driver, session);
+        let message = match session {
             Some(since) => Message::Here(vec![(driver, since)]),
             None => Message::Gone(driver),
         };
@@ -117,9 +136,19 @@ impl<H: Host> Agent<H> {
         }
     }
 
+    /// Ends a request's way through the fleet.
+    pub(super) fn answer(&mut self, push: &Push, verdict: Verdict) {
+        if let Verdict::Offline | Verdict::BackedUp | Verdict::Unknown = verdict
+            && let Some(keep) = push.to_keep()
+        {
+            return self.keep(keep, push.clone());
+        }
+        self.tell(push, verdict);
+    }
+
     /// `offline` and `backed-up` promise that this request sent nothing. `superseded` would hide that
     /// it went to a phone which has not answered.
-    pub(super) fn answer(&mut self, push: &Push, verdict: Verdict) {
+    pub(super) fn tell(&mut self, push: &Push, verdict: Verdict) {
         let verdict = match verdict {
             Verdict::Offline | Verdict::BackedUp | Verdict::Superseded if push.sent => {
                 Verdict::Unknown

@@ -19,6 +19,8 @@ pub enum Kind {
     Photo,
     /// A backend's lease has lapsed. The backend takes the driver's place in the subject.
     Gone,
+    /// A phone has fallen silent with an update waiting.
+    Quiet,
 }
 
 /// Events of one class and one driver stay in order. No class waits for another, or takes its room.
@@ -38,23 +40,24 @@ pub struct Message {
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Ping,
         Self::Arrived,
         Self::Departed,
         Self::Photo,
         Self::Gone,
+        Self::Quiet,
     ];
 
     /// Its word in a subject, and its key in `dispatch.streams`.
     pub fn name(self) -> &'static str {
-        ["ping", "arrived", "departed", "photo", "gone"][self as usize]
+        ["ping", "arrived", "departed", "photo", "gone", "quiet"][self as usize]
     }
 
     pub fn class(self) -> Class {
         match self {
             Self::Ping => Class::Pings,
-            Self::Arrived | Self::Departed | Self::Gone => Class::Sessions,
+            Self::Arrived | Self::Departed | Self::Gone | Self::Quiet => Class::Sessions,
             Self::Photo => Class::Photos,
         }
     }

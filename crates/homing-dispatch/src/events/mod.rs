@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use homing_courier::{
-    Activity, ActivityKind, Courier, Mark, Name, Ping, PingOutcome, PingOwner, PingTicket, Visit,
+    Activity, ActivityKind, Courier, Mark, Name, Ping, PingOutcome, PingOwner, PingTicket,
+    Presence, Visit,
 };
 use homing_ledger::{Announced, Lease};
 use parking_lot::Mutex;
@@ -148,6 +149,26 @@ impl Events {
                 self.announce(state, Kind::Arrived, (&driver, &visit), body);
             }
         }
+    }
+
+    /// Announces each silence of a driver's phone once, unless that would take the room of arrivals.
+    pub fn announce_silence(&self, courier: &Courier, driver: &Name) {
+        if self.room(Class::Sessions) > Class::Sessions.limit_bytes() / 2
+            && let Some(presence) = courier.take_new_silence(driver)
+        {
+            let (state, body) = (&mut self.state.lock(), self.describe(&presence));
+            self.announce(state, Kind::Quiet, (driver, &presence.visit), body);
+        }
+    }
+
+    pub fn describe(&self, presence: &Presence) -> Value {
+        json!({
+            "backend": self.backend.to_string(),
+            "session": session(&presence.visit),
+            "network": presence.network.as_ref().map(Name::as_str),
+            "address": presence.address.to_string(),
+            "heard_ms_ago": presence.heard_ago.as_millis() as u64,
+        })
     }
 
     /// Announces that a lease has ended with events unpublished. Other backends may do the same.

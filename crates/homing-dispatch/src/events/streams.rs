@@ -17,6 +17,7 @@ pub struct Streams {
     pub departed: Option<StreamName>,
     pub photo: Option<StreamName>,
     pub gone: Option<StreamName>,
+    pub quiet: Option<StreamName>,
     /// Their JetStream domain, which tells them from namesakes beyond a leaf node.
     pub domain: Option<StreamName>,
 }
@@ -65,6 +66,7 @@ impl Streams {
             Kind::Departed => &self.departed,
             Kind::Photo => &self.photo,
             Kind::Gone => &self.gone,
+            Kind::Quiet => &self.quiet,
         };
         name.as_ref().map(|it| it.0.as_str())
     }

@@ -11,14 +11,17 @@ mod watch;
 
 use std::time::Duration;
 
-use homing_ledger::{Announced, Quiet, Renew, Renewed, Revocation, Revoke, Revoked, Roll, State};
+use homing_ledger::{
+    Announced, Collect, Keep, Kept, KeptPage, Quiet, Renew, Renewed, Revocation, Revoke, Revoked,
+    Roll, State,
+};
 
 use self::ends::Ends;
 pub use self::reach::Reach;
 use self::reach::ReachHistory;
 pub use self::revocations::Revocations;
 use self::watch::Watch;
-use crate::message::BackendId;
+use crate::message::{BackendId, Push};
 
 /// A lease lapses once another backend has watched it go unrenewed for this long.
 pub const TERM: Duration = Duration::from_secs(8);
@@ -31,6 +34,8 @@ const RENEWAL_GAP: Duration = Duration::from_millis(50);
 const QUIET: Duration = Duration::from_secs(2);
 /// So many backends do at once what any backend may do. The others wait, or do less.
 const LEADERS: usize = 2;
+/// How often a leader has expired updates deleted.
+const CLEAR_EVERY: Duration = Duration::from_secs(2);
 /// How many revocations that the ledger lacks a leader commits at a time.
 const MAX_MENDING: usize = 16;
 
@@ -44,16 +49,21 @@ pub enum Query {
     Mend(Revocation),
     /// A dispatcher's request, and the subject that awaits its answer.
     Revoke(Revoke, Option<String>),
+    Keep(Keep, Push),
+    Collect(Vec<Collect>),
+    ClearExpired,
 }
 
 /// What came of a [`Query`]. `None` means that the ledger did not answer.
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Renewed(Option<Renewed>),
-    /// A query that changes the roll has ended.
+    /// A query that gives nothing has ended.
     Changed,
     Mended(Option<Revoked>),
     Revoked(Option<Revoked>, Option<String>),
+    Kept(Option<Kept>, Push),
+    Collected(Option<Vec<KeptPage>>),
 }
 
 /// What a renewal obliges the backend to do, before it next calls [`Lease::poll`].
@@ -90,6 +100,7 @@ pub struct Lease {
     in_touch_since: Option<Duration>,
     is_caught_up: bool,
     mending: usize,
+    clear_at: Duration,
     due: Vec<Query>,
 }
 
@@ -120,6 +131,7 @@ impl Lease {
             in_touch_since: None,
             is_caught_up: false,
             mending: 0,
+            clear_at: CLEAR_EVERY,
             due: Vec::new(),
         }
     }
@@ -202,6 +214,10 @@ impl Lease {
         let term = if self.is_leader { TERM } else { TERM + QUIET };
         let overdue = self.watch.look(now, &renewed.quiet, term);
         self.due.extend(overdue.into_iter().map(Query::Lapse));
+        if self.is_leader && now >= self.clear_at {
+            self.clear_at = now + CLEAR_EVERY;
+            self.due.push(Query::ClearExpired);
+        }
         if !page.more && self.mending == 0 {
             self.mend(began_at);
         }
@@ -245,6 +261,10 @@ impl Lease {
     /// The roll, if this backend is in touch with the ledger.
     pub fn recent_roll(&self, now: Duration) -> Option<&Roll> {
         self.roll_since(now.saturating_sub(RENEWAL_LIMIT))
+    }
+
+    pub fn last_roll(&self) -> &Roll {
+        &self.roll
     }
 
     /// Every backend of the roll has enforced the revocations up to this revision.

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_ledger::{Announced, Lease, Revocation, Revoke};
+use homing_courier::Presence;
+use homing_ledger::{Announced, KeptId, Lease, Revocation, Revoke};
 
 use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Outcome, Query};
-use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
+use crate::message::{Answer, BackendId, Message, Push, Since, Verdict, mix};
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
 pub const TOKEN_EXPIRY_S: u64 = 1000;
@@ -31,10 +32,11 @@ pub struct Backend {
 
 pub enum Input {
     Mail(Vec<u8>),
-    NoResponders(BackendId),
+    NoResponders(BackendId, Push),
     Update(Push),
     Revoke(Revoke, String),
     Delivered(Push, Verdict),
+    KeptAnswered(String, KeptId),
     /// With the time at which the ledger ran the query.
     Outcome(Outcome, Duration),
 }
@@ -43,6 +45,7 @@ pub enum Output {
     Send(Option<BackendId>, Message),
     Answer(String, Answer),
     Deliver(Push),
+    SendKept(String, KeptId),
     Query(Query),
     AnnounceAgain,
 }
@@ -53,6 +56,8 @@ pub struct Session {
     pub since: Since,
     /// When `arrived` was last published for it.
     pub announced_at: Duration,
+    /// When the last update to be kept that went on it reaches the phone.
+    pub carries_until: Duration,
 }
 
 #[derive(Default)]
@@ -86,11 +91,15 @@ impl Backend {
                 let (from, message) = Message::decode(&bytes).expect("an agent wrote it");
                 self.agent.hear(now, from, message);
             }
-            Input::NoResponders(backend) => self.agent.unreachable(backend),
+            Input::NoResponders(backend, lost) => {
+                self.agent
+                    .unreachable(backend, lost.reply.as_deref(), lost.sequence)
+            }
             Input::Update(push) if push.direct => self.agent.deliver(now, push),
             Input::Update(push) => self.agent.push(now, push),
             Input::Revoke(revoke, reply) => self.agent.revoke(now, revoke, Some(reply)),
             Input::Delivered(push, verdict) => self.agent.delivered(now, push, verdict),
+            Input::KeptAnswered(driver, id) => self.agent.kept_answered(now, &driver, id),
             Input::Outcome(outcome, _) => self.agent.outcome(now, outcome),
         }
     }
@@ -118,6 +127,10 @@ impl Host for SimulatedHost {
             .collect()
     }
 
+    fn presence(&self, _: &str) -> Option<Presence> {
+        None
+    }
+
     fn unix_micros(&self) -> u64 {
         self.unix_micros
     }
@@ -136,6 +149,13 @@ impl Host for SimulatedHost {
 
     fn deliver(&mut self, push: Push) {
         self.outputs.push(Output::Deliver(push));
+    }
+
+    /// A session has no room for one in seven.
+    fn send_kept(&mut self, driver: &str, _: Since, id: KeptId, _: &[u8]) -> bool {
+        let has_room = !mix(self.unix_micros ^ id.slot).is_multiple_of(7);
+        (self.outputs).extend(has_room.then(|| Output::SendKept(driver.into(), id)));
+        has_room || self.planted == Some(Planted::HidesAFullSession)
     }
 
     fn query(&mut self, query: Query) {

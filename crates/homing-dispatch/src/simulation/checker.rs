@@ -8,7 +8,7 @@ use bytes::Bytes;
 use homing_ledger::{Model, ReadRevocations, Revocation, Revoke};
 
 use super::backend::{Backend, Input, TOKEN_EXPIRY_S};
-use crate::message::{Answer, BackendId, Push, Verdict};
+use crate::message::{Answer, BackendId, Purpose, Push, Verdict};
 
 type Backends = BTreeMap<BackendId, Backend>;
 
@@ -32,6 +32,9 @@ pub enum Rule {
     ServesThroughAnOutage,
     ExactOnceHealed,
     LossIsAnnounced,
+    KeptIsCommitted,
+    KeptOnceAndInOrder,
+    KeptIsShown,
 }
 
 pub struct Request {
@@ -128,8 +131,16 @@ impl Checker {
         }
     }
 
+    pub fn note(&mut self, broken: Option<Rule>, now: Duration, what: impl std::fmt::Debug) {
+        if let Some(rule) = broken {
+            self.require(false, rule, now, what);
+        }
+    }
+
     pub fn taken(&mut self, now: Duration, input: &Input, taker: &Backend) {
-        if let (Input::Update(push), Some((_, until))) = (input, taker.pause) {
+        if let (Input::Update(push), Some((_, until))) = (input, taker.pause)
+            && push.purpose == Purpose::Update
+        {
             self.requests[number(push)].is_held_up = until > now + Duration::from_secs(1);
         }
     }

@@ -4,6 +4,7 @@
 
 mod backend;
 mod checker;
+mod kept;
 mod stories;
 mod world;
 
@@ -34,6 +35,9 @@ pub enum Planted {
     RevocationIsNotKept,
     FastClock,
     AnnouncesNoEnd,
+    UpdateIsNotKept,
+    CallsCarryNoNews,
+    HidesAFullSession,
 }
 
 #[test]
@@ -73,6 +77,9 @@ fn each_planted_fault_breaks_its_rule() {
         (Planted::RevocationIsNotKept, Rule::RevokedIsCommitted),
         (Planted::FastClock, Rule::LeaseLastsATerm),
         (Planted::AnnouncesNoEnd, Rule::LossIsAnnounced),
+        (Planted::UpdateIsNotKept, Rule::KeptIsCommitted),
+        (Planted::CallsCarryNoNews, Rule::KeptOnceAndInOrder),
+        (Planted::HidesAFullSession, Rule::KeptIsShown),
     ] {
         let is_caught = |&seed: &u64| {
             play(seed, Some(planted))
@@ -104,6 +111,11 @@ fn play(seed: u64, planted: Option<Planted>) -> World {
         if world.rng.u32(..8) == 0 {
             act(&mut world);
         }
+        if world.rng.u32(..16) == 0 {
+            let (driver, ids) = (world.rng.usize(..DRIVERS / 2), world.ids());
+            let via = world.rng.choice(ids).filter(|_| world.rng.u32(..4) == 0);
+            world.keep(&format!("d{driver}"), via);
+        }
         world.step();
     }
     heal(&mut world);
@@ -112,6 +124,7 @@ fn play(seed: u64, planted: Option<Planted>) -> World {
     }
     world.run(15);
     check_exactness(&mut world);
+    check_mailboxes(&mut world);
     world
 }
 
@@ -246,4 +259,16 @@ fn check_exactness(world: &mut World) {
         let holds = backend.agent.host.revoked == standing && backend.is_serving(world.now);
         (world.checker).require(holds, Rule::ExactOnceHealed, world.now, backend.id);
     }
+}
+
+/// The drivers who are away come back. Those who are connected need do nothing.
+fn check_mailboxes(world: &mut World) {
+    for driver in world.kept.waiting() {
+        if !(world.backends.values()).any(|it| it.agent.host.sessions.contains_key(&driver)) {
+            world.connect(&driver, 0, world.ids()[0]);
+        }
+    }
+    world.run(12);
+    let waiting = world.kept.waiting();
+    (world.checker).require(waiting.is_empty(), Rule::KeptIsShown, world.now, waiting);
 }

@@ -343,7 +343,8 @@ fn a_driver_who_moves_while_the_roll_is_called_is_never_offline() {
             .sessions
             .remove("ann")
             .unwrap();
-        world.backend(ids[0]).agent.moved("ann".into());
+        let (now, backend) = (world.now, world.backend(ids[0]));
+        backend.agent.moved(backend.clock(now), "ann".into());
         world.run(1);
         world
             .backend(ids[0])

@@ -7,16 +7,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use homing_courier::UpdateOutcome;
 use homing_courier::protocol::Memory;
-use homing_ledger::{Goodbye, Lapse, LedgerId, Model, Renew, Revoke, RollChanges};
+use homing_ledger::{
+    ClearExpired, Goodbye, Kept, KeptId, Lapse, LedgerId, Model, Renew, Revoke, RollChanges,
+};
 
 use super::Planted;
 use super::backend::{Backend, Input, Output, Session, SimulatedHost};
 use super::checker::{Checker, Request};
+use super::kept::KeptUpdates;
 use crate::agent::Agent;
 use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
-use crate::message::{BackendId, Message, Push, Since, Verdict};
+use crate::message::{BackendId, Message, Push, Since, Verdict, update_id};
 
 pub const STEP: Duration = Duration::from_millis(10);
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -33,6 +35,7 @@ pub struct World {
     /// The share of messages, queries and updates that are lost or late.
     pub loss: f64,
     pub checker: Checker,
+    pub kept: KeptUpdates,
     planted: Option<Planted>,
     /// What each phone of each driver remembers.
     phones: BTreeMap<(String, usize), Memory>,
@@ -51,6 +54,8 @@ enum Event {
     Query(BackendId, Query, bool),
     /// An update reaches a phone, and its backend may still be waiting.
     Show(BackendId, usize, Push, bool),
+    /// The same for one that is to be kept. If it came from a mailbox, there is no request.
+    ShowKept(BackendId, (String, usize), KeptId, Option<Push>),
 }
 
 impl World {
@@ -63,6 +68,7 @@ impl World {
             is_ledger_up: true,
             loss: 0.0,
             checker: Checker::default(),
+            kept: KeptUpdates::default(),
             planted,
             phones: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -144,17 +150,18 @@ impl World {
                 origin: None,
             },
             announced_at: now,
+            carries_until: now,
         };
         backend.agent.host.sessions.insert(driver.into(), session);
-        backend.agent.moved(driver.into());
+        backend.agent.moved(backend.clock(now), driver.into());
         backend.due_at = Duration::ZERO;
         true
     }
 
     pub fn disconnect(&mut self, driver: &str, id: BackendId) {
-        let backend = self.backend(id);
+        let (now, backend) = (self.now, self.backend(id));
         if backend.pause.is_none() && backend.agent.host.sessions.remove(driver).is_some() {
-            backend.agent.moved(driver.into());
+            backend.agent.moved(backend.clock(now), driver.into());
             backend.due_at = Duration::ZERO;
         }
     }
@@ -176,6 +183,14 @@ impl World {
             ..Push::default()
         };
         self.request(Request::update(self.now, &push), Input::Update(push), via)
+    }
+
+    pub fn keep(&mut self, driver: &str, via: Option<BackendId>) {
+        if let Some(mut push) = self.kept.next(self.now, driver) {
+            push.direct = via.is_some();
+            let delay = self.delay(Duration::from_secs(20));
+            self.schedule(delay, Event::Request(Input::Update(push), via));
+        }
     }
 
     pub fn revoke(&mut self, driver: &str, until_s: u64, sequence: Option<u64>) -> usize {
@@ -272,10 +287,14 @@ impl World {
         let now = self.now;
         match output {
             Output::Send(to, message) => self.send(from, to, &message),
-            Output::Answer(reply, answer) => {
-                let request = reply.parse().expect("it is a request's number");
-                (self.checker).answered(now, request, answer, &mut self.ledger);
-            }
+            Output::Answer(reply, answer) => match reply.parse() {
+                Ok(request) => (self.checker).answered(now, request, answer, &mut self.ledger),
+                Err(_) => {
+                    let broken = self.kept.answered(&reply, answer.verdict, &mut self.ledger);
+                    self.checker.note(broken, now, (reply, answer));
+                }
+            },
+            Output::SendKept(driver, id) => self.carry(from, driver, id, None),
             Output::Deliver(push) => self.deliver(from, push),
             Output::Query(query) => {
                 let is_reached = self.backend(from).has_ledger;
@@ -303,9 +322,32 @@ impl World {
         }
         let listeners = self.listeners(sender.nats_part);
         if let Some(absent) = to.filter(|it| !listeners.contains(it)) {
-            return self.post(from, Input::NoResponders(absent), 0);
+            let lost = match message {
+                Message::Route(push) | Message::Deliver(push) => push.clone(),
+                _ => Push::default(),
+            };
+            return self.post(from, Input::NoResponders(absent, lost), 0);
         }
         let (bytes, weight) = match message {
+            &Message::Call {
+                number,
+                ref drivers,
+                ref revocations,
+                ..
+            } if self.planted == Some(Planted::CallsCarryNoNews) => {
+                let (drivers, revocations, mailboxes) =
+                    (drivers.clone(), revocations.clone(), Vec::new());
+                (
+                    Message::Call {
+                        number,
+                        drivers,
+                        revocations,
+                        mailboxes,
+                    }
+                    .encode(from),
+                    0,
+                )
+            }
             Message::Filler(filler) => (Message::Filler([0][..].into()).encode(from), filler.len()),
             _ => (message.encode(from), 0),
         };
@@ -347,6 +389,9 @@ impl World {
         if !backend.is_serving(self.now) {
             return self.settle(STEP, from, push, Verdict::BackedUp);
         }
+        if let Some(keep) = push.to_keep() {
+            return self.carry(from, keep.driver, keep.id, Some(push));
+        }
         self.checker.sent(self.now, &push);
         let delay = self.delay(2 * READ_PATIENCE);
         let is_awaited = delay < READ_PATIENCE && !self.is_unlucky();
@@ -359,6 +404,21 @@ impl World {
             self.settle(READ_PATIENCE, from, push.clone(), verdict);
         }
         self.schedule(delay, Event::Show(from, phone, push, is_awaited));
+    }
+
+    /// A session keeps the order of its updates, however late they are.
+    fn carry(&mut self, from: BackendId, driver: String, id: KeptId, mut push: Option<Push>) {
+        let (now, delay) = (self.now, self.delay(2 * READ_PATIENCE));
+        let sessions = &mut self.backend(from).agent.host.sessions;
+        let session = sessions
+            .get_mut(&driver)
+            .expect("the agent has just seen it");
+        session.carries_until = session.carries_until.max(now + delay);
+        let (phone, delay) = (session.phone, session.carries_until - now);
+        if let Some(push) = push.take_if(|_| delay >= READ_PATIENCE) {
+            self.settle(READ_PATIENCE, from, push, Verdict::Unknown);
+        }
+        self.schedule(delay, Event::ShowKept(from, (driver, phone), id, push));
     }
 
     fn happen(&mut self, event: Event) {
@@ -384,6 +444,22 @@ impl World {
                 if is_awaited {
                     self.schedule(STEP, Event::Input(from, Input::Outcome(outcome, self.now)));
                 }
+            }
+            Event::ShowKept(from, phone, id, push) => {
+                let memory = self.phones.entry(phone.clone()).or_default();
+                let verdict = memory.recall(update_id(id)).map_or_else(
+                    || {
+                        memory.remember(update_id(id));
+                        let broken = self.kept.shown(&phone.0, phone.1, id.sequence);
+                        self.checker.note(broken, self.now, (&phone, id));
+                        Verdict::Read
+                    },
+                    Verdict::from,
+                );
+                let answer = push.map_or(Input::KeptAnswered(phone.0, id), |it| {
+                    Input::Delivered(it, verdict)
+                });
+                self.schedule(STEP, Event::Input(from, answer));
             }
             Event::Show(from, phone, push, is_awaited) => {
                 let verdict = self.show(phone, &push);
@@ -417,6 +493,17 @@ impl World {
             Query::Announced(end) => {
                 self.ledger.run(now_us, &end);
                 Outcome::Changed
+            }
+            Query::ClearExpired => {
+                self.ledger.run(now_us, &ClearExpired);
+                Outcome::Changed
+            }
+            Query::Keep(_, push) if self.planted == Some(Planted::UpdateIsNotKept) => {
+                Outcome::Kept(Some(Kept::Yes), push)
+            }
+            Query::Keep(keep, push) => Outcome::Kept(Some(self.ledger.run(now_us, &keep)), push),
+            Query::Collect(mailboxes) => {
+                Outcome::Collected(Some(self.ledger.run(now_us, &mailboxes)))
             }
             Query::Mend(_) if self.planted == Some(Planted::RevocationIsNotKept) => failure(query),
             Query::Mend(revocation) => {
@@ -462,9 +549,7 @@ impl World {
             .recall(id)
             .filter(|_| self.planted != Some(Planted::PhoneForgets))
         {
-            Some(UpdateOutcome::Read) => Verdict::Read,
-            Some(UpdateOutcome::Overtaken) => Verdict::Superseded,
-            Some(UpdateOutcome::Unknown) => Verdict::Unknown,
+            Some(outcome) => outcome.into(),
             None => {
                 memory.remember(id);
                 self.checker.shown(self.now, phone, push);
@@ -498,7 +583,9 @@ impl World {
 fn failure(query: Query) -> Outcome {
     match query {
         Query::Renew(_) => Outcome::Renewed(None),
-        Query::Lapse(_) | Query::Announced(_) => Outcome::Changed,
+        Query::Lapse(_) | Query::Announced(_) | Query::ClearExpired => Outcome::Changed,
+        Query::Keep(_, push) => Outcome::Kept(None, push),
+        Query::Collect(_) => Outcome::Collected(None),
         Query::Mend(_) => Outcome::Mended(None),
         Query::Revoke(_, reply) => Outcome::Revoked(None, reply),
     }

@@ -4,6 +4,7 @@ pub(crate) mod drafts;
 pub(crate) mod events;
 pub(crate) mod head;
 pub(crate) mod items;
+pub(crate) mod kept;
 pub(crate) mod leases;
 pub(crate) mod photos;
 pub(crate) mod receipts;

@@ -111,6 +111,17 @@ CREATE TABLE revocations (
 );
 CREATE INDEX revocations_by_revision ON revocations (revision);
 
+CREATE TABLE kept (
+    driver BYTEA NOT NULL, -- as in drivers
+    slot BIGINT NOT NULL, -- wide
+    sequence BIGINT NOT NULL, -- wide
+    has_key BIGINT NOT NULL,
+    body BYTEA NOT NULL,
+    expires_us BIGINT NOT NULL,
+    PRIMARY KEY (driver, slot)
+);
+CREATE INDEX kept_by_expiry ON kept (expires_us);
+
 CREATE TABLE leases (
     backend BIGINT PRIMARY KEY, -- wide
     name BYTEA NOT NULL,

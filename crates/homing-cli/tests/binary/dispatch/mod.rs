@@ -3,6 +3,7 @@
 mod client;
 mod events;
 mod faults;
+mod kept;
 mod revocations;
 pub mod rig;
 mod sessions;
