@@ -16,7 +16,9 @@ use tempfile::TempDir;
 
 use crate::deterministic;
 use crate::real::{self, Faults, Firewall, Layout, Part, Plan, Share, Verdict};
-use crate::scenario::{EventKind, FaultKind, FleetLinks, Group, Scenario};
+use crate::scenario::{
+    Conditions, EventKind, FaultKind, FleetLinks, Group, Role, Scenario, Target, UdpLimits,
+};
 
 /// About as many phones with the standard traffic as keep one thread a third busy.
 const PHONES_A_SHARD: u32 = 8_000;
@@ -161,6 +163,7 @@ pub fn demo(args: DemoArgs) -> ExitCode {
 }
 
 fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Result<ExitCode> {
+    let scenario = without_bridges(scenario)?;
     let firewall = needs_firewall(&scenario)
         .then(Firewall::isolate)
         .transpose()?;
@@ -191,7 +194,7 @@ fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Re
 }
 
 fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&args.file)?;
+    let scenario = without_bridges(Scenario::load(&args.file)?)?;
     let PlayArgs { host, mtu, .. } = args;
     let mut hosts = args
         .balancers
@@ -235,7 +238,7 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
 }
 
 fn merge(args: &MergeArgs) -> anyhow::Result<ExitCode> {
-    let scenario = args.output.load(&args.file, &args.results)?;
+    let scenario = without_bridges(args.output.load(&args.file, &args.results)?)?;
     let shares = args.results.iter().map(|path| Share::load(path));
     let shares = shares.collect::<anyhow::Result<_>>()?;
     args.output
@@ -325,6 +328,27 @@ fn exit(result: anyhow::Result<ExitCode>) -> ExitCode {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
     })
+}
+
+/// Across machines only UDP is carried, so the fleet there has no bridges.
+fn without_bridges(mut scenario: Scenario) -> anyhow::Result<Scenario> {
+    let limits_udp = |it: &Conditions| it.udp != UdpLimits::default();
+    let needs_them = |kind: &EventKind| match kind {
+        EventKind::Network(change) => limits_udp(&change.conditions),
+        EventKind::Fault(fault) => fault.target == Target::Nodes(Role::Bridge),
+        EventKind::Add { role, .. } => *role == Role::Bridge,
+        _ => false,
+    };
+    ensure!(
+        !scenario
+            .networks
+            .iter()
+            .any(|it| limits_udp(&it.conditions))
+            && !scenario.events.iter().any(|it| needs_them(&it.kind)),
+        "this scenario needs bridges, and across machines the simulator carries only UDP: play it on one"
+    );
+    scenario.fleet.bridges = 0;
+    Ok(scenario)
 }
 
 fn needs_firewall(scenario: &Scenario) -> bool {

@@ -36,6 +36,8 @@ pub enum Loss {
     Random,
     /// The network's `loss` is 100%.
     Blackout,
+    /// UDP is blocked or its flow is cut, or a NAT has forgotten its TCP connection.
+    Firewall,
     QueueFull,
     TooBig,
     /// Its path or address was gone.
@@ -68,7 +70,12 @@ pub enum Ending {
 pub enum Node {
     Balancer(u32),
     Backend(u32),
+    Bridge(u32),
 }
+
+/// Stands for the balancer of a packet that crosses a bridge. Its way cannot be seen from outside,
+/// so this one counts as having every fault of every bridge and balancer.
+pub const BRIDGED: u32 = u32::MAX;
 
 /// What is being done to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,8 +143,10 @@ pub struct Note {
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Balancer(BRIDGED) => f.write_str("a bridge"),
             Self::Balancer(number) => write!(f, "balancer {number}"),
             Self::Backend(number) => write!(f, "backend {number}"),
+            Self::Bridge(number) => write!(f, "bridge {number}"),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Fault, Node};
+use super::{BRIDGED, Fault, Node};
 
 /// P3: no session ends because its owner was paused or cut off for this long.
 const SILENCE_SURVIVED: Duration = Duration::from_secs(8);
@@ -43,6 +43,7 @@ pub(super) struct Present {
 pub(super) struct FaultLog {
     balancers: Vec<Vec<Span>>,
     backends: Vec<Vec<Span>>,
+    bridges: Vec<Vec<Span>>,
     /// The grace period of each stop that the scenario has for a node.
     pub graces: Vec<(Node, Range<Duration>)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
@@ -98,12 +99,20 @@ impl FaultLog {
         from: Duration,
         until: Duration,
     ) -> impl Iterator<Item = &Span> {
-        let spans = match node {
-            Node::Balancer(number) => self.balancers.get(number as usize),
-            Node::Backend(number) => self.backends.get(number as usize),
+        let one = |number: u32| number as usize..=number as usize;
+        let nodes = match node {
+            Node::Balancer(BRIDGED) => [self.balancers.get(..), self.bridges.get(..)],
+            Node::Balancer(number) => [self.balancers.get(one(number)), None],
+            Node::Backend(number) => [self.backends.get(one(number)), None],
+            Node::Bridge(number) => [self.bridges.get(one(number)), None],
         };
         let overlaps = move |span: &&Span| span.from <= until && span.until >= from;
-        spans.into_iter().flatten().filter(overlaps)
+        nodes
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flatten()
+            .filter(overlaps)
     }
 
     /// The grace period of the first stop of a backend in this time.
@@ -339,6 +348,7 @@ impl FaultLog {
         let (nodes, number) = match node {
             Node::Balancer(number) => (&mut self.balancers, number as usize),
             Node::Backend(number) => (&mut self.backends, number as usize),
+            Node::Bridge(number) => (&mut self.bridges, number as usize),
         };
         if number >= nodes.len() {
             nodes.resize_with(number + 1, Vec::new);

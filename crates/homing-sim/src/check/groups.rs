@@ -19,6 +19,9 @@ pub struct GroupResults {
     /// The same in its path's base round trips, each recorded as a millisecond.
     pub first_update_round_trips: Distribution,
     pub false_alarms: u64,
+    /// The phones that ever began a TCP connection, and how many they began.
+    pub tcp_phones: u64,
+    pub tcp_dials: u64,
     /// By network.
     pub usage: Vec<Usage>,
 }
@@ -28,6 +31,8 @@ pub struct GroupResults {
 pub struct Usage {
     /// Of IP packets, up and down, whether or not they arrived.
     pub bytes: [u64; 2],
+    /// The part of them that was TCP.
+    pub tcp_bytes: u64,
     pub radio: Duration,
     pub wakes: u64,
 }
@@ -79,9 +84,12 @@ impl GroupResults {
         self.first_update.merge(&other.first_update);
         (self.first_update_round_trips).merge(&other.first_update_round_trips);
         self.false_alarms += other.false_alarms;
+        self.tcp_phones += other.tcp_phones;
+        self.tcp_dials += other.tcp_dials;
         for (network, theirs) in other.usage.iter().enumerate() {
             let ours = grown_to(&mut self.usage, network);
             ours.bytes = [0, 1].map(|way| ours.bytes[way] + theirs.bytes[way]);
+            ours.tcp_bytes += theirs.tcp_bytes;
             ours.radio += theirs.radio;
             ours.wakes += theirs.wakes;
         }

@@ -34,6 +34,9 @@ pub(super) struct Handover {
     kind: MoveKind,
     path: NewPath,
     began: Duration,
+    /// The new path has shown that it needs a new TCP connection, and when one opened.
+    needs_tcp: bool,
+    tcp_opened: Option<Duration>,
     /// The addresses of the new path's ports that the fleet has heard from.
     addresses: SmallVec<[SocketAddrV4; 1]>,
     /// The balancers that the router has given the session's packets to.
@@ -94,6 +97,8 @@ impl Handover {
             kind,
             path,
             began: at,
+            needs_tcp: false,
+            tcp_opened: None,
             addresses: SmallVec::new(),
             balancers: SmallVec::new(),
             first_sent: None,
@@ -164,6 +169,18 @@ impl Handover {
         }
     }
 
+    /// A phone that dials without trying UDP knows that this network has none.
+    pub fn on_tcp_dialled(&mut self, path: u32) {
+        self.needs_tcp |= path == self.path.path && self.first_sent.is_none();
+    }
+
+    /// P8 counts from here. The stall still counts from the move.
+    pub fn on_tcp_opened(&mut self, at: Duration, path: u32) {
+        if path == self.path.path && self.needs_tcp && self.tcp_opened.is_none() {
+            self.tcp_opened = Some(at);
+        }
+    }
+
     pub fn took_way(&mut self, balancer: Option<u32>) {
         let new = balancer.filter(|it| !self.balancers.contains(it));
         self.balancers.extend(new);
@@ -201,6 +218,7 @@ impl Handover {
         match why {
             Loss::Random | Loss::QueueFull | Loss::Rewritten => self.losses += 1,
             Loss::Blackout => self.blackout = true,
+            Loss::Firewall => self.needs_tcp = true,
             // Most are tests of the path's size, which must cost a handover nothing.
             Loss::TooBig => self.losses += u32::from(has_probe),
             // That is the move itself.
@@ -240,7 +258,7 @@ impl Handover {
         };
         let class = results.handovers.entry(key).or_default();
         class.count += 1;
-        let held = self.first_sent.unwrap_or(at) > self.began + AT_ONCE;
+        let held = !self.needs_tcp && self.first_sent.unwrap_or(at) > self.began + AT_ONCE;
         class.waited_for_id += u64::from(held && self.kind != MoveKind::Rebind);
         if outcome == Outcome::NextMove && in_time {
             class.overtaken += 1;
@@ -251,7 +269,7 @@ impl Handover {
         let describe = || {
             let via = session
                 .balancer
-                .map(|number| format!(" by balancer {number}"));
+                .map(|number| format!(" by {}", Node::Balancer(number)));
             let (via, stall) = (via.unwrap_or_default(), Millis(stall));
             format!("{session}{via}: {outcome:?} after {stall}, {self}")
         };
@@ -298,7 +316,8 @@ impl Handover {
             late
         };
         results.over_bound.extend((rank > ALLOWANCE).then(late));
-        if self.losses == 0 && !(held && self.may_lack_ids) {
+        let has_a_way = !self.needs_tcp || self.tcp_opened.is_some();
+        if self.losses == 0 && has_a_way && !(held && self.may_lack_ids) {
             let fault = self.lateness(at);
             if faults.lossy_links && has_holes && finished {
                 class.excused_by_loss_in_fleet += u64::from(fault.is_some());
@@ -328,10 +347,11 @@ impl Handover {
 
     /// Which half of P8 was broken by the time `at`, when the clock stopped.
     fn lateness(&self, at: Duration) -> Option<&'static str> {
+        let began = self.tcp_opened.unwrap_or(self.began);
         // A packet that is still on its way shows that the path takes at least that long.
         let flying = |sent: Option<Duration>, leg: Option<Leg>| {
             sent.filter(|_| leg.is_none())
-                .map_or(Duration::ZERO, |sent| at.saturating_sub(sent))
+                .map_or(Duration::ZERO, |sent| at.saturating_sub(sent.max(began)))
         };
         let up = self
             .slowest
@@ -344,15 +364,15 @@ impl Handover {
             .max(flying(self.challenge_sent, self.challenge));
         let rtt = (self.path.base_rtt + 2 * self.path.jitter).max(up + down);
         let limit = rtt + ALLOWANCE;
-        if self.probe_up.map_or(at, |leg| leg.arrived) > self.began + limit {
+        if self.probe_up.map_or(at, |leg| leg.arrived) > began + limit {
             return Some("the phone's data came late");
         }
-        let heard = self.first_heard.map_or(at, |leg| leg.arrived);
+        let heard = self.first_heard.map_or(at, |leg| leg.arrived.max(began));
         if self.first_data_sent.unwrap_or(at) > heard + limit {
             return Some("the backend was late to send data on the new path");
         }
         // Bytes that crossed the wire in time must also have reached the application in time.
-        (at > self.began + 2 * limit + rtt / 2).then_some("the echo came late")
+        (at > began + 2 * limit + rtt / 2).then_some("the echo came late")
     }
 
     /// The stall of a handover that loses nothing and wastes no time, given the delays that this

@@ -103,6 +103,7 @@ struct Phone {
     moving: Option<MoveKind>,
     handover: Option<Box<Handover>>,
     pings: Pings,
+    has_dialled_tcp: bool,
     /// When the last handover began, until an update written since then has been read.
     stale_since: Option<Duration>,
     /// When it lost its only session, until it has another.
@@ -161,6 +162,7 @@ impl Judge {
             moving: None,
             handover: None,
             pings: Pings::default(),
+            has_dialled_tcp: false,
             stale_since: None,
             offline_since: None,
         });
@@ -279,6 +281,25 @@ impl Judge {
         if let Some((_, why)) = session.last_loss.filter(|last| last.0 == at) {
             handover.lost(why, false);
         }
+    }
+
+    /// The phone began a TCP connection on this path.
+    pub fn tcp_dialled(&mut self, at: Duration, phone: u32, path: u32) {
+        let phone = &mut self.phones[phone as usize];
+        let is_first = !std::mem::replace(&mut phone.has_dialled_tcp, true);
+        let group = self.results.group(phone.group);
+        group.tcp_phones += u64::from(is_first);
+        group.tcp_dials += 1;
+        self.results.work(phone.group, at).tcp_dials += 1;
+        (phone.handover.iter_mut()).for_each(|it| it.on_tcp_dialled(path));
+    }
+
+    /// That connection takes datagrams from now on.
+    pub fn tcp_opened(&mut self, at: Duration, phone: u32, path: u32) {
+        let handover = &mut self.phones[phone as usize].handover;
+        handover
+            .iter_mut()
+            .for_each(|it| it.on_tcp_opened(at, path));
     }
 
     /// The application wrote the latest move's probe again, on a later session.

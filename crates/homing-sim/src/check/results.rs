@@ -247,6 +247,7 @@ pub struct Work {
     pub handovers: u64,
     /// Handovers that began in this second, and had an excess over [`SLOW_HANDOVER`].
     pub slow_handovers: u64,
+    pub tcp_dials: u64,
 }
 
 impl Results {
@@ -492,6 +493,7 @@ impl Work {
         self.photos += other.photos;
         self.pings += other.pings;
         self.handovers += other.handovers;
+        self.tcp_dials += other.tcp_dials;
         self.slow_handovers += other.slow_handovers;
     }
 }

@@ -9,6 +9,7 @@ use homing_fleet::balancer::Discard;
 use homing_fleet::{Action, Shed, State};
 use homing_quic::{IdIssuer, SERVER_ID_LEN};
 use homing_route::tunnel::HEADER_LEN;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::depot::Depot;
@@ -18,6 +19,7 @@ use super::process::{Output, Process, carry_out};
 use crate::check::Node;
 use crate::router;
 use crate::scenario::Degradation;
+use crate::world::{FromBridge, ToBridge};
 
 /// Datagrams that a frozen process's sockets hold.
 const SOCKET_BUFFER: usize = 4096;
@@ -28,6 +30,7 @@ const QUOTED: usize = 520;
 /// What the fleet does that the rest of the simulation acts on.
 pub(super) enum Effect {
     ToPhone(SocketAddrV4, Vec<u8>),
+    ByBridge(SocketAddrV4, FromBridge),
     ApplicationSaw(SocketAddrV4),
     /// A balancer decided on a packet whose owner is alive. A wrong decision is described.
     Routed(Result<(), String>),
@@ -52,6 +55,11 @@ pub(super) struct Fleet {
     pub random: SmallRng,
     balancers: Vec<Machine>,
     backends: Vec<Machine>,
+    bridges: Vec<Machine>,
+    /// The bridge that each TCP connection was given to.
+    connections: BTreeMap<SocketAddrV4, Node>,
+    /// Until when the TCP load balancer gives connections to each bridge.
+    bridges_serve_until: BTreeMap<u32, Duration>,
     /// Each balancer's grade, as the router last heard it, and those of the best.
     grades: BTreeMap<u32, u8>,
     in_service: Vec<u32>,
@@ -65,6 +73,7 @@ impl Fleet {
         let balancers = (0..installed.fleet.balancers).map(Node::Balancer);
         let nodes: Vec<_> = balancers
             .chain((0..installed.fleet.backends).map(Node::Backend))
+            .chain((0..installed.fleet.bridges).map(Node::Bridge))
             .collect();
         let mut fleet = Self {
             clock: Duration::ZERO,
@@ -76,6 +85,9 @@ impl Fleet {
             random,
             balancers: Vec::new(),
             backends: Vec::new(),
+            bridges: Vec::new(),
+            connections: BTreeMap::new(),
+            bridges_serve_until: BTreeMap::new(),
             grades: BTreeMap::new(),
             in_service: Vec::new(),
             failing: Vec::new(),
@@ -91,6 +103,7 @@ impl Fleet {
         match node {
             Node::Balancer(_) => self.balancers.push(machine),
             Node::Backend(_) => self.backends.push(machine),
+            Node::Bridge(_) => self.bridges.push(machine),
         }
         self.start(node);
     }
@@ -99,8 +112,16 @@ impl Fleet {
         let machine = match node {
             Node::Balancer(number) => &mut self.balancers[number as usize],
             Node::Backend(number) => &mut self.backends[number as usize],
+            Node::Bridge(number) => &mut self.bridges[number as usize],
         };
-        machine.start(self.clock, &self.installed, &mut self.random);
+        // Bridges draw apart, so that a seed gives the other nodes the same with them as without.
+        let random = match node {
+            Node::Bridge(it) => {
+                &mut SmallRng::seed_from_u64(self.clock.as_nanos() as u64 + u64::from(it))
+            }
+            _ => &mut self.random,
+        };
+        machine.start(self.clock, &self.installed, random);
         self.changed(node);
     }
 
@@ -108,11 +129,15 @@ impl Fleet {
         match node {
             Node::Balancer(number) => self.balancers.get_mut(number as usize),
             Node::Backend(number) => self.backends.get_mut(number as usize),
+            Node::Bridge(number) => self.bridges.get_mut(number as usize),
         }
     }
 
     pub fn machines(&mut self) -> impl Iterator<Item = &mut Machine> {
-        self.balancers.iter_mut().chain(&mut self.backends)
+        self.balancers
+            .iter_mut()
+            .chain(&mut self.backends)
+            .chain(&mut self.bridges)
     }
 
     /// Call after doing anything to a machine.
@@ -122,7 +147,10 @@ impl Fleet {
             return;
         };
         machine.wake = clock;
-        if machine.pauses == 0 {
+        if machine.process.is_none() {
+            let lost = self.connections.extract_if(.., |_, bridge| *bridge == node);
+            (self.effects).extend(lost.map(|(to, _)| Effect::ByBridge(to, FromBridge::Closed)));
+        } else if machine.pauses == 0 {
             for arrival in std::mem::take(&mut machine.backlog) {
                 self.network.hand_over(clock, node, arrival);
             }
@@ -145,6 +173,28 @@ impl Fleet {
             );
         }
         Some(balancer)
+    }
+
+    /// Takes what a TCP connection brings to the public address.
+    pub fn route_tcp(&mut self, source: SocketAddrV4, said: ToBridge) {
+        if let ToBridge::Connect = said {
+            let serving = self
+                .bridges_serve_until
+                .iter()
+                .filter(|it| *it.1 > self.clock);
+            let chosen = router::pick(source, &Vec::from_iter(serving.map(|it| *it.0)));
+            match chosen.filter(|it| self.bridges[*it as usize].process.is_some()) {
+                Some(number) => self.connections.insert(source, Node::Bridge(number)),
+                None => {
+                    return self
+                        .effects
+                        .push(Effect::ByBridge(source, FromBridge::Closed));
+                }
+            };
+        }
+        if let Some(&bridge) = self.connections.get(&source) {
+            (self.network).hand_over(self.clock, bridge, Arrival::ByTcp(source, said));
+        }
     }
 
     pub fn next_deadline(&self) -> Duration {
@@ -195,7 +245,8 @@ impl Fleet {
             return;
         };
         if machine.pauses > 0 {
-            let has_room = machine.backlog.len() < SOCKET_BUFFER;
+            let has_room = machine.backlog.len() < SOCKET_BUFFER
+                || matches!(arrival, Some(Arrival::ByTcp(..)));
             return machine.backlog.extend(arrival.filter(|_| has_room));
         }
         if let Process::Balancer(balancer) = process {
@@ -228,7 +279,10 @@ impl Fleet {
             (Some(Arrival::PortClosed(address, quote)), _) => {
                 process.port_closed(now, address, &quote, &mut outputs)
             }
-            (Some(Arrival::FromPhone(..)) | None, _) => {}
+            (Some(Arrival::ByTcp(from, said)), Process::Bridge(bridge)) => {
+                bridge.hear_phone(now, from, said, &mut outputs)
+            }
+            (Some(Arrival::FromPhone(..) | Arrival::ByTcp(..)) | None, _) => {}
         }
         if is_mid_batch {
             return;
@@ -262,6 +316,14 @@ impl Fleet {
             Output::Saw(SocketAddr::V4(address)) => {
                 self.effects.push(Effect::ApplicationSaw(address))
             }
+            Output::ByBridge(to, said) => {
+                if self.connections.get(&to) == Some(&node) {
+                    if said == FromBridge::Closed {
+                        self.connections.remove(&to);
+                    }
+                    self.effects.push(Effect::ByBridge(to, said));
+                }
+            }
             Output::Stored(contents) => machine.disk = Some(contents),
             Output::Photo(photo) => _ = self.depot.entry(photo.key).or_insert(photo.len),
             Output::Logged(event) => self.effects.push(Effect::Logged(node, event)),
@@ -278,6 +340,7 @@ impl Fleet {
         let [Some(from), Some(machine)] = [sender, receiver].map(|node| match node {
             Node::Balancer(number) => self.balancers.get(number as usize),
             Node::Backend(number) => self.backends.get(number as usize),
+            Node::Bridge(number) => self.bridges.get(number as usize),
         }) else {
             return;
         };
@@ -333,6 +396,15 @@ impl Fleet {
 
     /// The router's health check.
     fn check_health(&mut self, node: Node) {
+        if let Node::Bridge(number) = node {
+            let machine = &self.bridges[number as usize];
+            let until = self.bridges_serve_until.entry(number).or_default();
+            *until = match (machine.answers(), machine.is_ready()) {
+                (true, true) => Duration::MAX,
+                (true, false) => Duration::ZERO,
+                (false, _) => (self.clock + self.installed.fleet.failover).min(*until),
+            };
+        }
         let Node::Balancer(number) = node else { return };
         let machine = &self.balancers[number as usize];
         let known = self.grades.get(&number).copied();

@@ -1,10 +1,11 @@
 //! One machine of the simulated fleet: its address, disk, clock and process.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_courier::TokenKey;
 use homing_courier::protocol::{Config, Load};
+use homing_fleet::bridge::Bridge;
 use homing_fleet::{
     BackendRange, Balancer, BalancerConfig, Forwarder, Secrets, Worker, WorkerConfig,
 };
@@ -13,9 +14,11 @@ use homing_route::tunnel::Kind;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::bridge::BridgeProcess;
 use super::process::{BackendProcess, BalancerProcess, Process};
 use crate::check::Node;
 use crate::scenario::{self, CutFrom, Degradation};
+use crate::world::ToBridge;
 
 pub(super) const PUBLIC: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 443);
@@ -24,6 +27,7 @@ pub(super) const TOKEN_KEY: [u8; 32] = [1; 32];
 const OWN_PUBLICS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const BALANCERS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const BACKENDS: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 0);
+const BRIDGES: Ipv4Addr = Ipv4Addr::new(10, 2, 0, 0);
 const PORT: u16 = 7000;
 
 /// An operator names only this many balancers.
@@ -61,6 +65,7 @@ pub(super) struct Machine {
 /// What reaches a machine's sockets.
 pub(super) enum Arrival {
     FromPhone(SocketAddr, Vec<u8>),
+    ByTcp(SocketAddrV4, ToBridge),
     FromNode(SocketAddr, Vec<u8>),
     /// With as much of the datagram as the report quotes.
     PortClosed(SocketAddr, Vec<u8>),
@@ -119,6 +124,11 @@ impl Machine {
                     .expect("the address is valid");
                 let forwarder = Forwarder::new(control.view().clone(), random.random());
                 Process::Balancer(Box::new(BalancerProcess { control, forwarder }))
+            }
+            Node::Bridge(_) => {
+                let control = Bridge::new(now, address, seeds, secrets, random.random());
+                let control = control.expect("the address is valid");
+                Process::Bridge(Box::new(BridgeProcess::new(control, address)))
             }
             Node::Backend(backend) => {
                 let config = WorkerConfig::new(address, range, seeds);
@@ -208,6 +218,7 @@ pub(super) fn address(node: Node) -> SocketAddr {
     let ip = match node {
         Node::Balancer(number) => BALANCERS.to_bits() + number,
         Node::Backend(number) => BACKENDS.to_bits() + number,
+        Node::Bridge(number) => BRIDGES.to_bits() + number,
     };
     (Ipv4Addr::from_bits(ip), PORT).into()
 }
@@ -218,5 +229,8 @@ pub(super) fn node_at(address: SocketAddr) -> Option<Node> {
     };
     let ip = address.ip().to_bits();
     let backend = ip.checked_sub(BACKENDS.to_bits()).map(Node::Backend);
-    backend.or(ip.checked_sub(BALANCERS.to_bits()).map(Node::Balancer))
+    let bridge = ip.checked_sub(BRIDGES.to_bits()).map(Node::Bridge);
+    bridge
+        .or(backend)
+        .or(ip.checked_sub(BALANCERS.to_bits()).map(Node::Balancer))
 }

@@ -1,5 +1,6 @@
 //! The production cores on a virtual clock in one thread, replayable from a seed.
 
+mod bridge;
 mod depot;
 mod fleet;
 mod machine;

@@ -1,7 +1,7 @@
 //! What a node's process does around its production core, without the sockets.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use homing_courier::protocol::{BackendSession, Config, Fault};
@@ -10,13 +10,16 @@ use homing_quic::{Connection, SessionId, Time};
 use homing_route::tunnel::HEADER_LEN;
 use rustc_hash::FxHashMap;
 
+use super::bridge::BridgeProcess;
 use super::depot::{Photo, Tray};
+use crate::world::FromBridge;
 
 /// What a process does to the outside.
 pub(super) enum Output {
     ToNode(SocketAddr, Vec<u8>),
     /// From this public address, to that phone.
     ToPhone(SocketAddr, SocketAddr, Vec<u8>),
+    ByBridge(SocketAddrV4, FromBridge),
     /// The application was told of a session at this address.
     Saw(SocketAddr),
     Stored(Vec<u8>),
@@ -28,6 +31,7 @@ pub(super) enum Output {
 pub(super) enum Process {
     Balancer(Box<BalancerProcess>),
     Backend(Box<BackendProcess>),
+    Bridge(Box<BridgeProcess>),
 }
 
 pub(super) struct BalancerProcess {
@@ -61,6 +65,7 @@ impl Process {
     ) {
         match self {
             Self::Backend(backend) => backend.inbox.push((from, datagram)),
+            Self::Bridge(bridge) => bridge.receive(now, from, &datagram, out),
             Self::Balancer(balancer) => {
                 match balancer.forwarder.fleet_packet(now, from, &mut datagram) {
                     Action::Control => balancer.control.handle_datagram(now, from, &datagram),
@@ -88,6 +93,7 @@ impl Process {
         match self {
             Self::Balancer(balancer) => balancer.control.drain(now, grace),
             Self::Backend(backend) => backend.worker.drain(now, grace),
+            Self::Bridge(bridge) => bridge.control.drain(now, grace),
         }
     }
 
@@ -96,6 +102,7 @@ impl Process {
         let report = match self {
             Self::Balancer(balancer) => balancer.control.report(),
             Self::Backend(backend) => backend.worker.report(),
+            Self::Bridge(bridge) => bridge.control.report(now),
         };
         if secrets.can_replace(report.secrets).is_err() {
             return false;
@@ -103,6 +110,7 @@ impl Process {
         match self {
             Self::Balancer(balancer) => balancer.control.set_secrets(now, secrets),
             Self::Backend(backend) => backend.worker.set_secrets(now, secrets),
+            Self::Bridge(bridge) => bridge.control.set_secrets(secrets),
         }
         true
     }
@@ -111,6 +119,7 @@ impl Process {
         match self {
             Self::Balancer(balancer) => balancer.control.state(),
             Self::Backend(backend) => backend.worker.state(),
+            Self::Bridge(bridge) => bridge.control.state(),
         }
     }
 
@@ -119,6 +128,7 @@ impl Process {
         match self {
             Self::Balancer(balancer) => balancer.run(now, out),
             Self::Backend(backend) => backend.run(now, out),
+            Self::Bridge(bridge) => bridge.run(now, out),
         }
     }
 }
@@ -228,7 +238,7 @@ impl BackendProcess {
         if matches!(event, Connected | Path(_))
             && let Some(connection) = self.worker.listener().session(id)
         {
-            out.push(Output::Saw(connection.route().remote));
+            out.push(Output::Saw(connection.route().peer()));
         }
         if event == Connected {
             let session = BackendSession::new(now.as_micros());

@@ -211,6 +211,9 @@ impl Simulation {
             self.world.advance(now, &mut |source, datagram| {
                 self.fleet.route(source, datagram)
             });
+            for (source, said) in self.world.take_for_bridges() {
+                self.fleet.route_tcp(source, said);
+            }
         }
         self.fleet.advance();
         self.operator
@@ -218,6 +221,7 @@ impl Simulation {
         for effect in std::mem::take(&mut self.fleet.effects) {
             match effect {
                 Effect::ToPhone(to, datagram) => self.world.receive(now, to, &datagram),
+                Effect::ByBridge(to, said) => self.world.hear_bridge(now, to, said),
                 Effect::ApplicationSaw(address) => self.world.judge().application_saw(now, address),
                 Effect::Routed(verdict) => {
                     self.world

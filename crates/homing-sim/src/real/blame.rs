@@ -131,6 +131,8 @@ mod tests {
         // Machines 1 to 3 are the balancers', 4 and 5 the backends', and 6 the phones'.
         let ip = |last: u8| Ipv4Addr::new(192, 0, 2, last);
         let layout = Layout {
+            bridge_hosts: Vec::new(),
+            bridges: 0,
             balancer_hosts: [1, 2, 3].map(ip).into(),
             backend_hosts: [4, 5].map(ip).into(),
             phone_hosts: vec![ip(6)],

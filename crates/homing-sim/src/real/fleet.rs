@@ -277,6 +277,7 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
             command.args(["--listen", &layout.public(number).to_string()]);
             command.args(["--threads", &plan.balancer_threads.to_string()]);
         }
+        Node::Bridge(_) => command = install.command(["bridge"]),
         Node::Backend(number) => {
             let fleet = &plan.scenario.fleet;
             let hot_factor = if number < fleet.hot_backends {

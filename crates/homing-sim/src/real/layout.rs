@@ -22,6 +22,8 @@ const BALANCER_PUBLIC_PORT: u16 = 4700;
 const BACKEND_TUNNEL_PORT: u16 = 5000;
 const BALANCER_ADMIN_PORT: u16 = 9500;
 const BACKEND_ADMIN_PORT: u16 = 9800;
+const BRIDGE_TUNNEL_PORT: u16 = 5300;
+const BRIDGE_ADMIN_PORT: u16 = 10_100;
 const LANE_PORT: u16 = 11_000;
 /// How many of one kind fit on a host before their ports would meet those of the next kind.
 const MOST_ON_A_HOST: u16 = 256;
@@ -37,11 +39,13 @@ const BLOCK_BALANCERS: u32 = 256;
 pub struct Layout {
     pub balancer_hosts: Vec<Ipv4Addr>,
     pub backend_hosts: Vec<Ipv4Addr>,
+    pub bridge_hosts: Vec<Ipv4Addr>,
     /// Empty in a run on one machine.
     pub phone_hosts: Vec<Ipv4Addr>,
     /// Nodes that ever exist, those that events add included.
     pub balancers: u32,
     pub backends: u32,
+    pub bridges: u32,
     pub shards: u32,
 }
 
@@ -72,26 +76,24 @@ impl Layout {
         phone_hosts: Vec<Ipv4Addr>,
         shards: u32,
     ) -> anyhow::Result<Self> {
-        let (mut balancers, mut backends) = (scenario.fleet.balancers, scenario.fleet.backends);
+        let mut counts =
+            [Role::Balancer, Role::Backend, Role::Bridge].map(|it| scenario.fleet.count(it));
         for event in &scenario.events {
             match event.kind {
-                EventKind::Add {
-                    role: Role::Balancer,
-                    count,
-                } => balancers += count,
-                EventKind::Add {
-                    role: Role::Backend,
-                    count,
-                } => backends += count,
+                EventKind::Add { role, count } => counts[role as usize] += count,
                 EventKind::ReplaceSecret(_) => {
                     anyhow::bail!("only `homing sim seeds` plays a `replace_secret` event")
                 }
                 _ => {}
             }
         }
+        let [balancers, backends, bridges] = counts;
+        // On one machine, the last address of a block is no balancer's.
+        let bridge_hosts = Vec::from_iter(balancer_hosts.last().copied());
         for (what, count, hosts) in [
             ("balancers", balancers, &balancer_hosts),
             ("backends", backends, &backend_hosts),
+            ("bridges", bridges, &bridge_hosts),
         ] {
             ensure!(
                 (0..count).all(|number| deal(hosts, number, 0).port() < MOST_ON_A_HOST),
@@ -109,13 +111,17 @@ impl Layout {
             phone_hosts,
             balancers,
             backends,
+            bridges,
+            bridge_hosts,
             shards,
         })
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
         let balancers = (0..self.balancers).map(Node::Balancer);
-        balancers.chain((0..self.backends).map(Node::Backend))
+        balancers
+            .chain((0..self.backends).map(Node::Backend))
+            .chain((0..self.bridges).map(Node::Bridge))
     }
 
     /// A node's address inside the fleet.
@@ -123,6 +129,7 @@ impl Layout {
         match node {
             Node::Balancer(n) => deal(&self.balancer_hosts, n, BALANCER_TUNNEL_PORT),
             Node::Backend(n) => deal(&self.backend_hosts, n, BACKEND_TUNNEL_PORT),
+            Node::Bridge(n) => deal(&self.bridge_hosts, n, BRIDGE_TUNNEL_PORT),
         }
     }
 
@@ -131,6 +138,7 @@ impl Layout {
         match node {
             Node::Balancer(n) => deal(&self.balancer_hosts, n, BALANCER_ADMIN_PORT),
             Node::Backend(n) => deal(&self.backend_hosts, n, BACKEND_ADMIN_PORT),
+            Node::Bridge(n) => deal(&self.bridge_hosts, n, BRIDGE_ADMIN_PORT),
         }
     }
 

@@ -107,14 +107,12 @@ pub fn hits(scenario: &Scenario) -> Vec<Hit> {
 
 /// The nodes that join after time 0, and when.
 pub fn additions(scenario: &Scenario) -> Vec<(Duration, Node)> {
-    let (mut balancers, mut backends) = (scenario.fleet.balancers, scenario.fleet.backends);
+    let mut counts =
+        [Role::Balancer, Role::Backend, Role::Bridge].map(|it| scenario.fleet.count(it));
     let mut additions = Vec::new();
     for event in &scenario.events {
         if let EventKind::Add { role, count } = event.kind {
-            let next = match role {
-                Role::Balancer => &mut balancers,
-                Role::Backend => &mut backends,
-            };
+            let next = &mut counts[role as usize];
             additions.extend((*next..*next + count).map(|number| (event.at, node(role, number))));
             *next += count;
         }
@@ -156,5 +154,6 @@ fn node(role: Role, number: u32) -> Node {
     match role {
         Role::Balancer => Node::Balancer(number),
         Role::Backend => Node::Backend(number),
+        Role::Bridge => Node::Bridge(number),
     }
 }

@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 
 fn scenario(network: &str, events: &str) -> Scenario {
     let text = format!(
-        "duration = '60s'\nevents = [{events}]\nfleet = {{ balancers = 16, backends = 400 }}\n\
+        "duration = '60s'\nevents = [{events}]\nfleet = {{ balancers = 16, backends = 400, bridges = 0 }}\n\
          networks.cell = {{ rtt = '50ms'{network} }}\nphones.road = {{ count = 9, networks = ['cell'] }}"
     );
     Scenario::parse("test.toml", &text).unwrap()

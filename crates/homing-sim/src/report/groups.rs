@@ -19,6 +19,9 @@ pub struct GroupFigures {
     pub first_update_round_trips: Percentiles,
     /// Silences in which a phone dialled a second session, though no node on its way had failed.
     pub false_alarms: u64,
+    /// The share of its phones that ever began a TCP connection.
+    pub tcp_share: f64,
+    pub tcp_dials: u64,
     /// On all its networks.
     pub bytes_per_phone_hour: f64,
     pub networks: BTreeMap<String, NetworkFigures>,
@@ -30,6 +33,7 @@ pub struct GroupFigures {
 pub struct NetworkFigures {
     pub bytes_up: u64,
     pub bytes_down: u64,
+    pub tcp_bytes: u64,
     pub bytes_per_phone_hour: f64,
     /// These two are 0 unless the network has a `radio`.
     pub radio_s_per_phone_hour: f64,
@@ -45,6 +49,7 @@ impl GroupFigures {
                 .saturating_sub(group.start + group.ramp / 2);
             f64::from(group.count) * on.as_secs_f64() / 3600.0
         };
+        let phones: u32 = groups.iter().map(|group| group.count).sum();
         let hours: f64 = groups.iter().map(hours).sum();
         let hourly = |total: f64| if hours > 0.0 { total / hours } else { 0.0 };
         let networks = scenario.networks.iter().enumerate().map(|(id, network)| {
@@ -53,6 +58,7 @@ impl GroupFigures {
             let figures = NetworkFigures {
                 bytes_up,
                 bytes_down,
+                tcp_bytes: usage.tcp_bytes,
                 bytes_per_phone_hour: hourly((bytes_up + bytes_down) as f64),
                 radio_s_per_phone_hour: hourly(usage.radio.as_secs_f64()),
                 radio_wakes: usage.wakes,
@@ -67,6 +73,8 @@ impl GroupFigures {
             first_update_ms: (&results.first_update).into(),
             first_update_round_trips: (&results.first_update_round_trips).into(),
             false_alarms: results.false_alarms,
+            tcp_share: results.tcp_phones as f64 / f64::from(phones.max(1)),
+            tcp_dials: results.tcp_dials,
             bytes_per_phone_hour: networks.values().map(|it| it.bytes_per_phone_hour).sum(),
             networks,
         }

@@ -101,9 +101,10 @@ pub struct Report {
     pub reconnect_ms: Percentiles,
     /// From a photo's taking to its receipt.
     pub photo_ms: Percentiles,
-    /// These three sum up the figures of that name in `groups`.
+    /// These four sum up the figures of that name in `groups`.
     pub first_update_ms: Percentiles,
     pub false_alarms: u64,
+    pub tcp_share: f64,
     pub networks: BTreeMap<String, NetworkFigures>,
     pub groups: BTreeMap<String, GroupFigures>,
     pub goals: Vec<GoalFigures>,
@@ -297,6 +298,7 @@ impl Report {
             photo_ms: everyone.photo_ms,
             first_update_ms: everyone.first_update_ms,
             false_alarms: everyone.false_alarms,
+            tcp_share: everyone.tcp_share,
             networks: everyone.networks,
             groups: groups
                 .map(|(one, its)| (one[0].name.clone(), GroupFigures::new(scenario, one, its)))

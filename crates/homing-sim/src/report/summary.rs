@@ -236,6 +236,10 @@ impl Report {
                 .map(|(what, wait)| format!("{what} p99 {} ms", millis(wait.p99)))
                 .collect();
             parts.push(format!("{} false alarms", grouped(group.false_alarms)));
+            if group.tcp_dials > 0 {
+                let (share, dials) = (group.tcp_share * 100.0, grouped(group.tcp_dials));
+                parts.push(format!("{share:.1}% dialled a bridge, {dials} times"));
+            }
             for (name, used) in group.networks.iter().filter(|it| it.1.bytes_up > 0) {
                 let kilobytes = grouped((used.bytes_per_phone_hour / 1e3).round() as u64);
                 let radio = match used.radio_wakes {

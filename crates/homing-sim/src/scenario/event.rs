@@ -163,6 +163,7 @@ pub enum Target {
 pub enum Role {
     Balancer,
     Backend,
+    Bridge,
 }
 
 /// What a restarted node finds.

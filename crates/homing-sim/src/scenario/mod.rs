@@ -91,6 +91,8 @@ impl Scenario {
 pub struct Fleet {
     pub balancers: u32,
     pub backends: u32,
+    /// With none, phones never try TCP.
+    pub bridges: u32,
     /// How long the router keeps sending to a balancer that has died, frozen or been cut off.
     pub failover: Duration,
     /// Backends numbered below this are hot.
@@ -99,6 +101,16 @@ pub struct Fleet {
     pub hot_factor: f64,
     /// Only the deterministic engine can make any but the default.
     pub links: FleetLinks,
+}
+
+impl Fleet {
+    pub fn count(&self, role: Role) -> u32 {
+        match role {
+            Role::Balancer => self.balancers,
+            Role::Backend => self.backends,
+            Role::Bridge => self.bridges,
+        }
+    }
 }
 
 /// The network inside the fleet. By default it is instant, and loses nothing.
@@ -242,6 +254,8 @@ pub struct Group {
     pub standby: Option<NetworkId>,
     /// The standby is left untouched while the other path works, as on battery.
     pub standby_is_cold: bool,
+    /// A network on which an earlier start of the app found no UDP.
+    pub known_without_udp: Option<NetworkId>,
 }
 
 /// A phone's messages of one kind.

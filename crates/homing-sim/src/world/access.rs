@@ -22,6 +22,15 @@ pub(super) enum Way {
     Down,
 }
 
+impl Way {
+    pub fn back(self) -> Self {
+        match self {
+            Self::Up => Self::Down,
+            Self::Down => Self::Up,
+        }
+    }
+}
+
 pub(super) struct Access {
     /// The phone's number in the scenario.
     phone: u32,
@@ -69,8 +78,20 @@ impl Access {
         Ok(arrivals)
     }
 
-    /// Decides the fate of any IP packet.
-    pub fn carry(
+    pub fn carry_tcp(
+        &mut self,
+        sent: (Time, Way),
+        ip_bytes: u64,
+        stage: &mut Stage,
+    ) -> Result<Arrivals, Loss> {
+        stage
+            .judge
+            .usage(self.group as GroupId, self.network())
+            .tcp_bytes += ip_bytes;
+        self.carry(sent, ip_bytes, stage)
+    }
+
+    fn carry(
         &mut self,
         (now, way): (Time, Way),
         ip_bytes: u64,
@@ -117,7 +138,7 @@ impl Access {
     ) -> Result<(), Loss> {
         let udp = stage.networks[self.network()].conditions.udp;
         if udp.is_blocked || udp.flow_packets.is_some_and(|most| *passed >= most) {
-            return Err(Loss::Blackout);
+            return Err(Loss::Firewall);
         }
         if let Some(speed) = udp.speed {
             self.links[way as usize].police(at, ip_bytes, speed)?;

@@ -159,6 +159,10 @@ impl Addresses {
         Some(address)
     }
 
+    pub fn is_shared(&self, address: SocketAddrV4) -> bool {
+        address.ip().to_bits() < self.unshared.first_ip
+    }
+
     pub fn release(&mut self, address: SocketAddrV4) {
         self.holders.remove(&address);
     }

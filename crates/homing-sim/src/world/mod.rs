@@ -15,6 +15,7 @@ mod phone;
 mod prefetch;
 mod schedule;
 mod stage;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -27,14 +28,14 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use homing_courier::Name;
-use homing_quic::{ClientConfig, Connection, Time};
+use homing_quic::{ClientConfig, Connection, Kind, Time};
 
 pub use self::address::{FIRST_VIRTUAL_IP, MAX_SHARDS, shard_of, usual_port};
 pub use self::forecast::addresses_handed_out;
 use self::newcomers::Newcomers;
 use self::phone::Phone;
 use self::stage::{Packet, Stage, Task};
-use crate::check::{Judge, Keys, Loss, Origin, Receipt, Results, SessionId};
+use crate::check::{Judge, Keys, Loss, Note, Origin, Promise, Receipt, Results, SessionId};
 use crate::scenario::{EventKind, Scenario};
 
 /// What one call of [`Shard::advance`] may do, in units of about one packet's work.
@@ -46,6 +47,23 @@ const RAMP_STEP: Duration = Duration::from_millis(20);
 
 /// Takes a datagram at the public address, with its source, and says which balancer got it.
 pub type Router<'a> = dyn FnMut(SocketAddrV4, &[u8]) -> Option<u32> + 'a;
+
+/// What a phone's TCP connection brings to a bridge.
+#[derive(Debug)]
+pub enum ToBridge {
+    Connect,
+    Datagram(Vec<u8>),
+    Close,
+}
+
+/// What a bridge does to a connection. One that no bridge takes is `Closed`.
+#[derive(Debug, PartialEq, Eq)]
+pub enum FromBridge {
+    Accepted,
+    Datagram(Vec<u8>),
+    Drain,
+    Closed,
+}
 
 /// What a shard needs to know.
 #[derive(Clone)]
@@ -122,6 +140,13 @@ impl Shard {
     pub fn receive(&mut self, now: Duration, to: SocketAddrV4, datagram: &[u8]) {
         let note = self.stage.judge.left_fleet(now, to, datagram, &self.phones);
         match self.stage.addresses.holder(to) {
+            Some(holder) if Kind::of(holder.path) == Kind::Tcp => {
+                // Where phones share IPs, the address may have been a UDP port's before.
+                let is_excused = self.stage.addresses.is_shared(to);
+                self.stage.judge.check(Promise::P6, now, is_excused, || {
+                    format!("{to} has used only TCP, and was sent UDP")
+                });
+            }
             Some(holder) => {
                 let packet = self
                     .stage
@@ -130,6 +155,27 @@ impl Shard {
             }
             None => self.stage.judge.lost(now, note, Loss::PathGone),
         }
+    }
+
+    /// Takes what a bridge did to the connection from `to`, and starts it down the phone's network.
+    pub fn hear_bridge(&mut self, now: Duration, to: SocketAddrV4, said: FromBridge) {
+        let stage = &mut self.stage;
+        stage.now = Time::ZERO + now;
+        let note = match &said {
+            FromBridge::Datagram(datagram) => {
+                stage.judge.left_fleet(now, to, datagram, &self.phones)
+            }
+            _ => Note::default(),
+        };
+        match stage.addresses.holder(to) {
+            Some(holder) => self.phones[holder.phone as usize].hear_bridge(to, said, note, stage),
+            None => stage.judge.lost(now, note, Loss::PathGone),
+        }
+    }
+
+    /// What [`advance`](Self::advance) has brought to the bridges, with the address of each connection.
+    pub fn take_for_bridges(&mut self) -> Vec<(SocketAddrV4, ToBridge)> {
+        std::mem::take(&mut self.stage.for_bridges)
     }
 
     /// Plays what is due by `now`, calling `router` with each datagram that reaches the public
@@ -237,6 +283,15 @@ impl Shard {
                 stage.recycle(packet);
             }
             Task::Attack(campaign) => stage.attack(due, campaign, router),
+            Task::Segment(segment) => {
+                let phone = segment.phone as usize;
+                phones[phone].receive_segment(&segment, stage);
+                while let Some(packet) = self.phones[phone].read_tcp(&segment, &mut self.stage) {
+                    self.deliver(due, packet);
+                }
+                self.phones[phone].drive(&mut self.stage);
+            }
+            Task::TcpTimer(phone) => phones[phone as usize].handle_tcp_timer(due, stage),
             Task::ClientTimer(phone) => phones[phone as usize].handle_timer(due, stage),
             Task::Connect(phone) => schedule::connect(due, &mut phones[phone as usize], stage),
             Task::Ping(phone) => schedule::ping(due, &mut phones[phone as usize], stage),
@@ -248,7 +303,7 @@ impl Shard {
             Task::EndGap { phone, network } => {
                 phones[phone as usize].end_gap(network as usize, stage);
             }
-            Task::EndLinger(holder) => phones[holder.phone as usize].drop_path(holder.path, stage),
+            Task::EndLinger(holder) => phones[holder.phone as usize].end_linger(holder.path, stage),
             Task::Network { event, starts } => self.change_network(due, event, starts),
         }
     }

@@ -16,8 +16,9 @@ use super::address::{Addresses, Holder};
 use super::agenda::Agenda;
 use super::attack::Campaign;
 use super::dice::{Dice, Purpose};
+use super::phone::Segment;
 use super::tickets::Tickets;
-use super::{Router, ShardConfig, since_start};
+use super::{Router, ShardConfig, ToBridge, since_start};
 use crate::check::{Judge, Load, Note, Origin};
 use crate::scenario::{Conditions, Scenario};
 
@@ -31,6 +32,8 @@ pub(super) enum Task {
     Raced(Box<Packet>),
     /// The next datagram of this campaign.
     Attack(u32),
+    Segment(Box<Segment>),
+    TcpTimer(u32),
     ClientTimer(u32),
     Connect(u32),
     Ping(u32),
@@ -79,6 +82,8 @@ pub(super) struct Stage {
     pub addresses: Addresses,
     pub networks: Vec<NetworkState>,
     pub campaigns: Vec<Campaign>,
+    /// What has come out of the far end of phones' TCP connections, by their address.
+    pub for_bridges: Vec<(SocketAddrV4, ToBridge)>,
     /// For what happens to each packet.
     pub dice: Dice,
     pub client: Arc<ClientConfig>,
@@ -134,6 +139,7 @@ impl Stage {
                 })
                 .collect(),
             campaigns: Vec::new(),
+            for_bridges: Vec::new(),
             dice: Dice::new(scenario.seed, Purpose::Packets, config.index, 0),
             // Copied, so that threads do not contend for the reference counts.
             client: Arc::new(ClientConfig {

@@ -15,6 +15,12 @@ const COMMON_KEYS: &[&str] = &["at", "do"];
 const CROWD_KEYS: &[&str] = &["group", "share", "over", "kind"];
 const FAULT_KEYS: &[&str] = &["target", "first", "count", "stagger", "for"];
 
+const ROLES: [(&str, Role); 3] = [
+    ("balancer", Role::Balancer),
+    ("backend", Role::Backend),
+    ("bridge", Role::Bridge),
+];
+
 type Reader = fn(&Table, &Scenario) -> Parsed<EventKind>;
 
 const READERS: &[(&str, Reader)] = &[
@@ -97,10 +103,7 @@ fn check_nodes_exist(
         return Ok(());
     };
     let check = |key: &str, role: Role, number: u32, at: Duration| {
-        let (name, mut nodes) = match role {
-            Role::Balancer => ("balancer", scenario.fleet.balancers),
-            Role::Backend => ("backend", scenario.fleet.backends),
-        };
+        let (name, mut nodes) = (ROLES[role as usize].0, scenario.fleet.count(role));
         for (position, event) in events.iter().enumerate() {
             if let EventKind::Add { role: added, count } = event.kind
                 && added == role
@@ -273,11 +276,10 @@ fn disk(table: &Table) -> Parsed<Disk> {
 }
 
 fn target(table: &Table) -> Parsed<Target> {
-    let targets = [
-        ("balancer", Target::Nodes(Role::Balancer)),
-        ("backend", Target::Nodes(Role::Backend)),
-        ("config", Target::Config),
-    ];
+    let mut targets = ROLES
+        .map(|(name, role)| (name, Target::Nodes(role)))
+        .to_vec();
+    targets.push(("config", Target::Config));
     table.required("target", |name| choice(name, &targets))
 }
 
@@ -285,6 +287,11 @@ fn fault(table: &Table, kind: FaultKind) -> Parsed<EventKind> {
     let target = target(table)?;
     if target == Target::Config {
         table.refuse(&["first", "count", "stagger"], "when `target` is `config`")?;
+    }
+    if target == Target::Nodes(Role::Bridge)
+        && matches!(kind, FaultKind::Cut { .. } | FaultKind::Degrade(_))
+    {
+        return Err(table.mistake("target", "a bridge can only be killed, stopped or paused"));
     }
     Ok(EventKind::Fault(Fault {
         kind,
@@ -298,9 +305,8 @@ fn fault(table: &Table, kind: FaultKind) -> Parsed<EventKind> {
 
 fn add(table: &Table, _: &Scenario) -> Parsed<EventKind> {
     table.allow(&[COMMON_KEYS, &["target", "count"]])?;
-    let roles = [("balancer", Role::Balancer), ("backend", Role::Backend)];
     Ok(EventKind::Add {
-        role: table.required("target", |name| choice(name, &roles))?,
+        role: table.required("target", |name| choice(name, &ROLES))?,
         count: table.or("count", 1, integer(0, MOST_NODES))?,
     })
 }

@@ -122,6 +122,7 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
     table.allow(&[&[
         "balancers",
         "backends",
+        "bridges",
         "failover",
         "hot_backends",
         "hot_factor",
@@ -130,6 +131,7 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
     Ok(Fleet {
         balancers: table.required("balancers", integer(1, MOST_NODES))?,
         backends: table.required("backends", integer(1, MOST_NODES))?,
+        bridges: table.or("bridges", 0, integer(0, MOST_NODES))?,
         failover: table.or("failover", Duration::from_secs(1), duration)?,
         hot_backends: table.or("hot_backends", 0, integer(0, MOST_NODES))?,
         hot_factor: table.or("hot_factor", 1.0, number)?,
@@ -256,10 +258,10 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
             "count", "networks", "start", "ramp", "ping", "update", "photo",
         ],
         &["moves", "linger", "gap", "standby", "pings_end"],
-        &["cold_standby", "first_update"],
+        &["cold_standby", "first_update", "known_without_udp"],
     ])?;
-    let standby = |key| table.optional(key, |name| network_named(name, scenario));
-    let cold_standby = standby("cold_standby")?;
+    let network = |key| table.optional(key, |name| network_named(name, scenario));
+    let cold_standby = network("cold_standby")?;
     if cold_standby.is_some() {
         table.refuse(&["standby"], "with `cold_standby`")?;
     }
@@ -284,8 +286,9 @@ fn group(name: &str, table: &Table, scenario: &Scenario) -> Parsed<Group> {
         moves: table.or("moves", MoveRates::default(), move_rates)?,
         linger: table.or("linger", Duration::from_secs(2), duration)?,
         gap: table.or("gap", Range::exactly(Duration::ZERO), range(duration))?,
-        standby: standby("standby")?.or(cold_standby),
+        standby: network("standby")?.or(cold_standby),
         standby_is_cold: cold_standby.is_some(),
+        known_without_udp: network("known_without_udp")?,
     })
 }
 

@@ -1,6 +1,7 @@
 //! One phone: the real client, the application above it and the paths below it.
 
 mod application;
+mod bridged;
 mod handshakes;
 mod moves;
 mod paths;
@@ -11,7 +12,10 @@ use homing_quic::{Connection, Dialer, Direction, Ecn, Route, Time};
 use smallvec::SmallVec;
 
 use self::application::Session;
+use self::bridged::Bridged;
+pub(super) use self::bridged::Segment;
 use self::paths::Path;
+use super::address::Holder;
 use super::dice::Purpose;
 use super::stage::{Packet, Stage, Task};
 use super::trace::{Contents, trace};
@@ -30,6 +34,7 @@ pub(super) struct Phone {
 
     paths: SmallVec<[Path; 2]>,
     paths_made: u32,
+    bridged: Vec<Bridged>,
     /// `None` before the phone is switched on, and in a hard move's gap.
     current: Option<u32>,
     standby: Option<u32>,
@@ -60,6 +65,7 @@ impl Phone {
             timer: Time::NEVER,
             paths: SmallVec::new(),
             paths_made: 0,
+            bridged: Vec::new(),
             current: None,
             standby: None,
             sessions: SmallVec::new(),
@@ -110,6 +116,7 @@ impl Phone {
     pub fn switch_on(&mut self, stage: &mut Stage) {
         let group = &stage.scenario.groups[self.group()];
         self.waiting_since = group.first_update.map(|_| stage.now);
+        (self.dialer).set_networks_without_udp(group.known_without_udp.map(|it| it as u32));
         self.attach(group.networks[0], stage);
         self.client(stage).dial(stage.now);
         self.drive(stage);
@@ -132,7 +139,7 @@ impl Phone {
     /// Hands the client a datagram, unless its path or address has gone. Follow with `drive`.
     pub fn receive(&mut self, packet: &Packet, stage: &mut Stage) -> bool {
         let (local, len) = (packet.holder.path, packet.datagram.len());
-        let arrives = self.nat_admits(packet, stage);
+        let arrives = self.reads_from(packet.address) || self.nat_admits(packet, stage);
         trace!(
             self,
             stage,
@@ -164,7 +171,7 @@ impl Phone {
                 self.send(number, transmit.route.local, &buffer[..transmit.len], stage);
             }
             // Sending makes room in streams, which the application may fill.
-            if !self.run_application(stage) {
+            if !self.run_application(stage) && !self.tend_connections(stage) {
                 break;
             }
         }
@@ -186,6 +193,13 @@ impl Phone {
     fn client(&mut self, stage: &Stage) -> &mut Dialer {
         stage.tickets.switch_to(self.index);
         &mut self.dialer
+    }
+
+    fn holder(&self, path: u32) -> Holder {
+        Holder {
+            phone: self.index,
+            path,
+        }
     }
 
     fn session_id(&self, number: SessionNumber) -> SessionId {

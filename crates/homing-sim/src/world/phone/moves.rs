@@ -6,7 +6,6 @@ use homing_quic::Path;
 
 use super::Phone;
 use crate::scenario::{MoveKind, NetworkId};
-use crate::world::address::Holder;
 use crate::world::stage::{Stage, Task};
 use crate::world::trace::trace;
 
@@ -15,12 +14,18 @@ impl Phone {
         let Some(old) = self.current else { return };
         self.begin_move(MoveKind::Soft, stage);
         let linger = stage.scenario.groups[self.group()].linger;
-        let task = Task::EndLinger(Holder {
-            phone: self.index,
-            path: old,
-        });
+        let task = Task::EndLinger(self.holder(old));
         stage.agenda.add(stage.now + linger, task);
         self.end_gap(to, stage);
+    }
+
+    /// The old path of a soft move goes. The client is told only of the TCP connections that it had.
+    pub fn end_linger(&mut self, old: u32, stage: &mut Stage) {
+        let connections = self.bridged.len();
+        self.drop_path(old, stage);
+        if self.bridged.len() < connections {
+            self.drive(stage);
+        }
     }
 
     pub fn move_hard(&mut self, to: NetworkId, gap: Duration, stage: &mut Stage) {
@@ -28,8 +33,8 @@ impl Phone {
             return;
         };
         self.begin_move(MoveKind::Hard, stage);
-        self.drop_path(old, stage);
         self.client(stage).path_lost(stage.now, old);
+        self.drop_path(old, stage);
         if gap.is_zero() || self.has_standby_on(to) {
             return self.end_gap(to, stage);
         }
@@ -70,7 +75,7 @@ impl Phone {
         let path = taken.unwrap_or_else(|| self.add_path(network, stage));
         self.current = Some(path);
         self.client(stage)
-            .migrate(stage.now, described(path, network));
+            .migrate(stage.now, described(path, network, stage));
 
         let standby_network = stage.scenario.groups[self.group()].standby;
         if let Some(standby_network) = standby_network.filter(|standby| *standby != network) {
@@ -80,7 +85,7 @@ impl Phone {
                 .unwrap_or_else(|| self.add_path(standby_network, stage));
             self.standby = Some(standby);
             self.client(stage)
-                .set_standby(stage.now, described(standby, standby_network));
+                .set_standby(stage.now, described(standby, standby_network, stage));
         }
     }
 
@@ -90,11 +95,11 @@ impl Phone {
     }
 }
 
-fn described(name: u32, network: NetworkId) -> Path {
+fn described(name: u32, network: NetworkId, stage: &Stage) -> Path {
     Path {
         name,
         network: network as u32,
         has_ports: true,
-        has_tcp: false,
+        has_tcp: stage.scenario.fleet.bridges > 0,
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use homing_quic::dialer::SessionNumber;
 use homing_quic::prefetch::prefetch;
-use homing_quic::{Direction, Time, path_of};
+use homing_quic::{Direction, Kind, Time, path_of};
 use smallvec::{SmallVec, smallvec};
 
 use super::Phone;
@@ -157,6 +157,7 @@ impl Phone {
         if let Some(position) = self.paths.iter().position(|path| path.name == name) {
             self.paths.swap_remove(position).revoke(stage);
             self.paths.shrink_to_fit();
+            self.cut_connections(name, stage);
         }
     }
 
@@ -264,6 +265,22 @@ impl Phone {
         if let Some(path) = self.path_mut(name) {
             path.revoke(stage);
         }
+        self.cut_connections(name, stage);
+    }
+
+    /// The address of a new TCP connection. It may be the first that is sent after a rebinding.
+    pub(super) fn bind_for_tcp(
+        &mut self,
+        holder: Holder,
+        stage: &mut Stage,
+    ) -> Option<SocketAddrV4> {
+        let path = self.path_mut(holder.path)?;
+        let address = (stage.addresses).assign(path.network(), holder, &mut stage.dice)?;
+        let rebound = path.lapse.take() == Some(Binding::Revoked);
+        if rebound && self.current == Some(path_of(holder.path)) && self.owner().is_some() {
+            self.write_probe(false, stage);
+        }
+        Some(address)
     }
 
     /// Takes a datagram from the client.
@@ -281,10 +298,17 @@ impl Phone {
             .map_or_else(Note::default, |keys| {
                 stage.judge.phone_sent(at, session, keys, name, datagram)
             });
-        let holder = Holder {
-            phone: self.index,
-            path: name,
-        };
+        if Kind::of(name) == Kind::Tcp {
+            let contents = Contents::new(&self.dialer, Direction::Sent, datagram);
+            trace!(
+                self,
+                stage,
+                "-> TCP path {name} {} B {contents}",
+                datagram.len()
+            );
+            return self.send_by_tcp(name, note, datagram, stage);
+        }
+        let holder = self.holder(name);
         let Some(path) = self.path_mut(name) else {
             trace!(
                 self,
@@ -356,7 +380,7 @@ impl Phone {
         dropped
     }
 
-    fn path_mut(&mut self, name: u32) -> Option<&mut Path> {
+    pub(super) fn path_mut(&mut self, name: u32) -> Option<&mut Path> {
         self.paths
             .iter_mut()
             .find(|path| path.name == path_of(name))
