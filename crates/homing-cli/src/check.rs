@@ -3,15 +3,15 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use homing_fleet::AddressError;
 use nix::errno::Errno;
 use nix::unistd::{AccessFlags, access};
 
 use crate::config::{self, Config, ConfigArgs};
-use crate::node::{self, Role, Tls};
+use crate::node::{self, Identity, Role, Tls};
 use crate::operator::NotYet;
-use crate::{host, photos};
+use crate::photos;
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
@@ -38,19 +38,27 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         format!("balancers     {}", seeds.join(", ")),
         format!("backends      {range}"),
     ];
-    if let Some(tunnel) = config.balancer.tunnel {
-        let fault = || {
-            format!(
+    for (key, tunnel) in [
+        ("balancer.tunnel", config.balancer.tunnel),
+        ("bridge.tunnel", config.bridge.tunnel),
+    ] {
+        if let Some(tunnel) = tunnel.filter(|it| it.ip().is_unspecified()) {
+            bail!(
                 "{}: {}",
-                config.origin.at("balancer.tunnel"),
+                config.origin.at(key),
                 AddressError::Unspecified(tunnel)
-            )
-        };
-        ensure!(!tunnel.ip().is_unspecified(), fault());
+            );
+        }
     }
     expect_writable(&config, "node.state", config.node.state.as_ref())?;
     match args.role {
         Some(Role::Balancer) => {}
+        Some(Role::Bridge) => {
+            if let Some(identity) = Identity::of_bridge(&config)? {
+                lines.push(identity.check()?);
+                lack = identity.doubt().or(lack);
+            }
+        }
         None if !holds_tls_files(&config) => lines.push(
             "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
         ),
@@ -143,9 +151,6 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     expect_writable(config, "log.qlog", config.log.qlog.as_ref())?;
     expect_writable(config, "log.tls_keys", config.log.tls_keys.as_ref())?;
     let tls = Tls::load(config)?;
-    let doubt = tls.doubt(config).map(NotYet);
-    tls.acceptable?;
-    let left_s = tls.expiry_s - host::unix_time().cast_signed();
     let protocols: Vec<_> = tls
         .server
         .alpn_protocols
@@ -154,11 +159,7 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
         .collect();
     let lines = [
         format!("applications  {}", protocols.join(", ")),
-        format!(
-            "certificate   expires in {} days, and is for {}",
-            left_s / 86_400,
-            crate::pem::names(&tls.chain)?.join(", ")
-        ),
+        tls.identity.check()?,
     ];
-    Ok((lines, doubt))
+    Ok((lines, tls.identity.doubt()))
 }

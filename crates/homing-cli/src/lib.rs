@@ -51,6 +51,8 @@ enum Command {
     Balancer(node::balancer::BalancerArgs),
     /// Run a backend
     Backend(node::backend::BackendArgs),
+    /// Run a bridge, for phones whose network blocks UDP
+    Bridge(node::bridge::BridgeArgs),
     /// Carry a local TCP port over one roaming session
     Connect(connect::ConnectArgs),
     /// Show each node's state, load and key epoch. Exits with 1 if a balancer is missing.
@@ -79,6 +81,7 @@ fn run_command() -> ExitCode {
         Command::Check(args) => block_on(check::run(args)).and_then(print),
         Command::Balancer(args) => block_on(node::balancer::run(args)),
         Command::Backend(args) => block_on(node::backend::run(args)),
+        Command::Bridge(args) => block_on(node::bridge::run(args)),
         Command::Connect(args) => block_on(connect::run(args)),
         Command::Status(args) => block_on(operator::status::run(args)),
         Command::Keys(args) => block_on(operator::keys::run(args)).and_then(print),

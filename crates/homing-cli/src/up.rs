@@ -1,5 +1,6 @@
 //! `homing up`: a whole fleet on this machine, one process a node.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,7 @@ use homing_udp::{Options, Socket};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Serialize;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket as TcpSocket, Type};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -25,6 +26,7 @@ use crate::signals::{Request, Signals};
 
 const SERVER_NAME: &str = "localhost";
 const FIRST_BALANCER_PORT: u16 = 4434;
+const BRIDGE_PORT: u16 = 4400;
 const FIRST_ADMIN_PORT: u16 = 19464;
 const START_LIMIT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(20);
@@ -38,9 +40,12 @@ pub struct UpArgs {
     balancers: u16,
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=256))]
     backends: u16,
-    /// The public address that the balancers share. Port 0 picks one.
+    /// The public address that the balancers share on UDP, and that a bridge has on TCP. Port 0 picks one.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    /// Run no bridge, and leave that TCP port to another program
+    #[arg(long)]
+    no_bridge: bool,
     /// Forward each stream to this TCP service, in place of serving the courier application
     #[arg(long, value_name = "HOST:PORT")]
     forward: Option<HostPort>,
@@ -69,7 +74,7 @@ struct Manifest {
     ca: PathBuf,
     nodes: Vec<Node>,
     #[serde(skip)]
-    _reservation: Socket,
+    _reservations: (Socket, Option<TcpSocket>),
 }
 
 #[derive(Serialize)]
@@ -113,10 +118,15 @@ pub async fn run(args: UpArgs) -> Result<()> {
     };
     files::write(&manifest, serde_json::to_string_pretty(&fleet)?, readers)?;
     report(format_args!(
-        "{} balancers and {} backends are serving on {}. See {}. Ctrl-C stops them.",
+        "{} balancers and {} backends are serving on {}.{} See {}. Ctrl-C stops them.",
         args.balancers,
         args.backends,
         fleet.public,
+        if fleet.nodes.iter().any(|it| it.role == Role::Bridge) {
+            " A bridge takes TCP there."
+        } else {
+            ""
+        },
         manifest.display()
     ));
 
@@ -133,8 +143,9 @@ pub async fn run(args: UpArgs) -> Result<()> {
     }
     // Scripts take this file to mean that the fleet is serving.
     let _ = std::fs::remove_file(&manifest);
-    // Balancers go last, so that clients hear their sessions close.
+    // Backends go first, so that clients hear their sessions close.
     fleet.stop(Role::Backend, Duration::from_millis(500)).await;
+    fleet.stop(Role::Bridge, Duration::from_millis(50)).await;
     fleet.stop(Role::Balancer, Duration::from_millis(50)).await;
     Ok(())
 }
@@ -150,11 +161,28 @@ fn lock(dir: &Path) -> Result<std::fs::File> {
 }
 
 /// Keeps the kernel from giving the port to another program while no balancer is bound to it.
-fn reserve(listen: SocketAddr) -> std::io::Result<Socket> {
+/// A port that it picks is free on TCP too.
+fn reserve(listen: SocketAddr) -> std::io::Result<(Socket, std::io::Result<TcpSocket>)> {
     // Sharing is allowed only after the bind, so that the bind notices another fleet there.
     let socket = Socket::bind(listen, Options::default())?;
+    let tcp = reserve_tcp(socket.local_addr());
+    if listen.port() == 0
+        && tcp
+            .as_ref()
+            .is_err_and(|it| it.kind() == ErrorKind::AddrInUse)
+    {
+        return reserve(listen);
+    }
     socket.step_aside()?;
     SockRef::from(&socket).set_reuse_port(true)?;
+    Ok((socket, tcp))
+}
+
+/// It does not listen, so the bridge can bind beside it.
+fn reserve_tcp(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
     Ok(socket)
 }
 
@@ -237,16 +265,31 @@ impl Manifest {
             config.origin.at("fleet.backend_ports"),
             args.backends
         );
-        let reservation =
+        let (reservation, tcp) =
             reserve(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
         let public = reservation.local_addr();
+        let tcp = match tcp {
+            _ if args.no_bridge => None,
+            Ok(tcp) => Some(tcp),
+            Err(error) => {
+                report(format_args!(
+                    "running no bridge, since it cannot listen on TCP {public}: {error}"
+                ));
+                None
+            }
+        };
 
         let program = std::env::current_exe()?;
         let balancers =
             (0..args.balancers).map(|n| (Role::Balancer, seed.port().saturating_add(n)));
         let backends = (0..args.backends).map(|n| (Role::Backend, ports.first + n * threads));
         let mut nodes = Vec::new();
-        for ((role, port), admin_port) in balancers.chain(backends).zip(FIRST_ADMIN_PORT..) {
+        let bridge = tcp.is_some().then_some((Role::Bridge, BRIDGE_PORT));
+        for ((role, port), admin_port) in balancers
+            .chain(backends)
+            .chain(bridge)
+            .zip(FIRST_ADMIN_PORT..)
+        {
             let admin = SocketAddr::new(seed.ip(), admin_port);
             // Another fleet's node there would answer `/ready` for this one.
             std::net::TcpListener::bind(admin).with_context(|| {
@@ -263,7 +306,7 @@ impl Manifest {
             option("--tunnel", &SocketAddr::new(seed.ip(), port));
             option("--admin", &admin);
             option("--threads", &threads);
-            if role == Role::Balancer {
+            if role != Role::Backend {
                 option("--listen", &public);
             }
             settings.set.iter().for_each(|set| option("--set", set));
@@ -274,7 +317,7 @@ impl Manifest {
             server_name: SERVER_NAME,
             ca: dir.join("ca.pem"),
             nodes,
-            _reservation: reservation,
+            _reservations: (reservation, tcp),
         })
     }
 

@@ -1,11 +1,46 @@
 //! The `[bridge]` table.
 
 use std::net::SocketAddr;
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::path::PathBuf;
+use std::time::Duration;
 
+use ipnet::IpNet;
 use serde::Deserialize;
 
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+use super::values;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Bridge {
+    pub listen: SocketAddr,
     pub tunnel: Option<SocketAddr>,
+    pub threads: Option<NonZeroU16>,
+    pub tls: bool,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    #[serde(deserialize_with = "values::networks")]
+    pub proxy_protocol_from: Vec<IpNet>,
+    #[serde(deserialize_with = "values::networks")]
+    pub forwarded_for_from: Vec<IpNet>,
+    pub max_phones: NonZeroUsize,
+    #[serde(deserialize_with = "values::duration")]
+    pub drain: Duration,
+}
+
+impl Default for Bridge {
+    fn default() -> Self {
+        Self {
+            listen: ([0; 16], 443).into(),
+            tunnel: None,
+            threads: None,
+            tls: true,
+            certificate: None,
+            key: None,
+            proxy_protocol_from: Vec::new(),
+            forwarded_for_from: Vec::new(),
+            max_phones: const { NonZeroUsize::new(150_000).unwrap() },
+            drain: Duration::from_secs(30),
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -15,6 +15,19 @@ use serde::{Deserialize, Deserializer};
 pub fn at_least_one<'de, D: Deserializer<'de>>(value: D) -> Result<Vec<HostPort>, D::Error> {
     let list = Some(Vec::deserialize(value)?).filter(|list| !list.is_empty());
     list.ok_or_else(|| Error::custom("expected at least one HOST:PORT"))
+}
+
+/// An address stands for itself alone.
+pub fn networks<'de, D: Deserializer<'de>>(value: D) -> Result<Vec<IpNet>, D::Error> {
+    let parse = |text: String| {
+        let network = text.parse().or(text.parse::<IpAddr>().map(IpNet::from));
+        network.map_err(|_| {
+            Error::custom(format!(
+                "expected a network, such as 10.0.0.0/24, but found {text:?}"
+            ))
+        })
+    };
+    Vec::deserialize(value)?.into_iter().map(parse).collect()
 }
 
 /// Reads every duration, in the file and on the command line.

@@ -10,10 +10,10 @@ use arc_swap::ArcSwap;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
-use rustls::pki_types::CertificateDer;
 
 use super::applications::Applications;
 use super::courier::CourierSlot;
+use super::identity::Identity;
 use super::metrics::{Histogram, Metrics};
 use super::tls::Tls;
 use super::{NodeArgs, Role, Service, overload};
@@ -51,31 +51,14 @@ struct Backend {
 struct Offer {
     applications: Applications,
     server: ServerConfig,
-    chain: Vec<CertificateDer<'static>>,
-    expiry_s: i64,
+    identity: Identity,
     client_roots: Vec<u8>,
 }
 
 impl Offer {
     fn load(config: &Config, courier: &CourierSlot, in_force: Option<&Self>) -> Result<Self> {
         let mut tls = Tls::load(config)?;
-        if let Err(error) = std::mem::replace(&mut tls.acceptable, Ok(())) {
-            // With no other chain to keep, the node goes on: its own clock may be what is wrong.
-            if in_force.is_some_and(|offer| offer.chain != tls.chain) {
-                return Err(error);
-            }
-            tracing::error!(
-                cause = format!("{error:#}"),
-                "phones may refuse this backend"
-            );
-        }
-        if let Some(offer) = in_force.filter(|offer| offer.chain != tls.chain) {
-            crate::pem::ensure_successor(&offer.chain, &tls.chain)
-                .with_context(|| config.origin.at("backend.certificate"))?;
-        }
-        if let Some(cause) = tls.doubt(config) {
-            tracing::warn!(cause, "phones may refuse this chain");
-        }
+        tls.identity.vet(in_force.map(|it| &it.identity))?;
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
             tls.log_keys_to(&path)
                 .with_context(|| config.origin.at("log.tls_keys"))?;
@@ -96,8 +79,7 @@ impl Offer {
         Ok(Self {
             applications: Applications::open(config, courier)?,
             server,
-            chain: tls.chain,
-            expiry_s: tls.expiry_s,
+            identity: tls.identity,
             client_roots: tls.client_roots,
         })
     }
@@ -176,11 +158,7 @@ impl Service for Backend {
         if let Some(dispatch) = self.courier.dispatch() {
             super::dispatch::add_metrics(metrics, dispatch);
         }
-        metrics.gauge(
-            "certificate_expiry_timestamp_seconds",
-            "When the TLS chain expires",
-            self.offer.load().expiry_s,
-        );
+        self.offer.load().identity.add_metrics(metrics);
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {

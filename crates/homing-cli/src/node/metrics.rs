@@ -43,7 +43,7 @@ impl Metrics {
         self.0.register(name, help, family);
     }
 
-    /// Both roles count drops under one name.
+    /// All roles count drops under one name.
     pub fn dropped(&mut self, reasons: impl IntoIterator<Item = (&'static str, u64)>) {
         self.counters("dropped_packets", "Packets dropped", "reason", reasons);
     }

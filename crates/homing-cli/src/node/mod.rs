@@ -1,11 +1,13 @@
-//! The life of a balancer or backend process: start, report, reload, drain, exit.
+//! The life of a node's process: start, report, reload, drain, exit.
 
 mod admin;
 mod applications;
 pub mod backend;
 pub mod balancer;
+pub mod bridge;
 mod courier;
 pub mod dispatch;
+mod identity;
 mod metrics;
 mod overload;
 mod reload;
@@ -27,6 +29,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use admin::Verdict;
 pub use admin::is_ready;
 pub use courier::courier_settings;
+pub use identity::Identity;
 pub use metrics::Metrics;
 pub use tls::Tls;
 
@@ -94,12 +97,12 @@ impl NodeArgs {
     }
 }
 
-/// What a balancer and a backend do differently.
+/// What the roles do differently.
 pub trait Service: Sized + Send + Sync + 'static {
     const ROLE: Role;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self>;
-    /// What it tells the fleet: a balancer's one report, or one for each worker.
+    /// What it tells the fleet: one report, or one for each of a backend's workers.
     fn reports(&self) -> Vec<Report>;
     fn is_ready(&self) -> bool;
     fn is_alive(&self) -> bool;

@@ -95,6 +95,9 @@ fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
         backend.threads,
         backend.gather,
         backend.direct_return,
+        bridge.listen,
+        bridge.tunnel,
+        bridge.threads,
         log.format,
         log.qlog
     ];

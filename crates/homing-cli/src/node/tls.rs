@@ -6,21 +6,17 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
-use rustls::pki_types::CertificateDer;
+use anyhow::{Context, Result};
 use rustls::server::WebPkiClientVerifier;
+use rustls::sign::SingleCertAndKey;
 
-use super::applications;
+use super::{Identity, applications};
 use crate::config::Config;
 use crate::{files, pem};
 
 pub struct Tls {
     pub server: rustls::ServerConfig,
-    /// When the chain expires, in Unix time.
-    pub expiry_s: i64,
-    pub chain: Vec<CertificateDer<'static>>,
-    /// Why phones would refuse the chain, if they would. Its dates are judged by this machine's clock.
-    pub acceptable: Result<()>,
+    pub identity: Identity,
     /// A resumed session skips client authentication, so a ticket is tied to these roots and their use.
     pub client_roots: Vec<u8>,
 }
@@ -28,16 +24,7 @@ pub struct Tls {
 impl Tls {
     pub fn load(config: &Config) -> Result<Self> {
         let origin = &config.origin;
-        let (chain_path, key_path) = (
-            origin.path(&config.backend.certificate),
-            origin.path(&config.backend.key),
-        );
-        let chain =
-            pem::certificates(&chain_path).with_context(|| origin.at("backend.certificate"))?;
-        let expiry_s = pem::expiry_s(&chain).with_context(|| origin.at("backend.certificate"))?;
-        let acceptable =
-            pem::ensure_acceptable(&chain).with_context(|| origin.at("backend.certificate"));
-        let key = pem::key(&key_path).with_context(|| origin.at("backend.key"))?;
+        let identity = Identity::of_backend(config)?;
         let protocols = applications::protocols(config);
 
         let (mut clients, mut client_roots) = (WebPkiClientVerifier::no_client_auth(), Vec::new());
@@ -60,34 +47,14 @@ impl Tls {
         let mut server = rustls::ServerConfig::builder_with_provider(homing::tls::provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(clients)
-            .with_single_cert(chain.clone(), key)
-            .map_err(|error| match error {
-                rustls::Error::InconsistentKeys(_) => anyhow!(
-                    "{} is not the key of {}",
-                    key_path.display(),
-                    chain_path.display()
-                ),
-                other => other.into(),
-            })
-            .with_context(|| origin.at("backend.key"))?;
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity.certified.clone())));
         server.alpn_protocols = protocols.into_iter().map(Vec::from).collect();
         server.send_tls13_tickets = 1;
         Ok(Self {
             server,
-            expiry_s,
-            chain,
-            acceptable,
+            identity,
             client_roots,
         })
-    }
-
-    /// Why some phones could refuse the chain. Only they know whom they trust, so it may be right.
-    pub fn doubt(&self, config: &Config) -> Option<String> {
-        let error = pem::ensure_linked(&self.chain).err()?;
-        Some(format!(
-            "{}: {error:#}",
-            config.origin.at("backend.certificate")
-        ))
     }
 
     pub fn log_keys_to(&mut self, path: &Path) -> Result<()> {

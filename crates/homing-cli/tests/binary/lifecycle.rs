@@ -199,7 +199,7 @@ async fn the_drain_command_stops_either_kind_of_node() {
 #[tokio::test]
 async fn a_node_alone_is_live_but_not_ready() {
     let mut fleet = Fleet::up(&["--balancers", "1", "--backends", "1"]).await;
-    let [balancer, backend] = &fleet.manifest.nodes.clone()[..] else {
+    let [balancer, backend, _bridge] = &fleet.manifest.nodes.clone()[..] else {
         unreachable!()
     };
     fleet.kill(balancer).await;

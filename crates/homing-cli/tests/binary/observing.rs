@@ -31,7 +31,7 @@ async fn status_and_a_decoded_id_agree_on_a_sessions_owner() {
     })
     .await;
     let nodes = status["nodes"].as_array().unwrap();
-    assert_eq!(nodes.len(), 5);
+    assert_eq!(nodes.len(), 6);
     for node in nodes {
         assert_eq!(
             node["sessions"] == 1,
@@ -101,7 +101,7 @@ async fn a_balancer_with_a_retired_secret_takes_no_traffic_and_is_counted() {
 #[tokio::test]
 async fn metrics_count_sessions_handovers_and_drops() {
     let fleet = Fleet::echoing(ONE_OF_EACH).await;
-    let [balancer, backend] = &fleet.manifest.nodes[..] else {
+    let [balancer, backend, _bridge] = &fleet.manifest.nodes[..] else {
         unreachable!()
     };
     let endpoint = stock::endpoint(&fleet);

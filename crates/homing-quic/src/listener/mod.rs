@@ -13,7 +13,7 @@ mod lookahead;
 mod memory;
 mod renewal;
 mod runs;
-mod shares;
+pub mod shares;
 mod stateless;
 mod table;
 mod timer_wheel;

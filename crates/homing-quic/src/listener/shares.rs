@@ -1,4 +1,5 @@
-//! Keeps one address from taking all of a worker's lobby, handshakes or sessions.
+//! Keeps one address from taking all of a worker's lobby, handshakes or sessions, or of a
+//! bridge's connections.
 //!
 //! A carrier's NAT puts thousands of phones behind one address, so there is no fixed limit. An
 //! address may hold a multiple of what is still free (Choudhury and Hahne's dynamic threshold), which
@@ -13,7 +14,7 @@ const TIMES_FREE: usize = 4;
 
 /// An IPv4 address, or an IPv6 /64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Origin(u64);
+pub struct Origin(u64);
 
 impl From<SocketAddr> for Origin {
     fn from(address: SocketAddr) -> Self {
@@ -26,7 +27,7 @@ impl From<SocketAddr> for Origin {
 
 /// How much of one thing each origin holds. Clients choose the keys, so the hash is a keyed one.
 #[derive(Default)]
-pub(super) struct Shares(HashMap<Origin, usize>);
+pub struct Shares(HashMap<Origin, usize>);
 
 impl Shares {
     pub fn held(&self, origin: Origin) -> usize {
@@ -46,6 +47,6 @@ impl Shares {
 }
 
 /// Whether an origin that holds `held` gets no more, while `taken` of `limit` are in use.
-pub(super) fn is_spent(held: usize, taken: usize, limit: usize) -> bool {
+pub fn is_spent(held: usize, taken: usize, limit: usize) -> bool {
     held >= limit.saturating_sub(taken).saturating_mul(TIMES_FREE)
 }

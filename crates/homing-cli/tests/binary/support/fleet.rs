@@ -20,6 +20,7 @@ pub const HOMING: &str = env!("CARGO_BIN_EXE_homing");
 pub enum Role {
     Balancer,
     Backend,
+    Bridge,
 }
 
 #[derive(Clone, Deserialize)]

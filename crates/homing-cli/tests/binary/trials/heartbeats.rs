@@ -134,7 +134,7 @@ async fn wrong_macs_under_load() {
 async fn send_wrong_macs(traffic: Traffic) {
     let fleet = load::fleet(1, 1, 1).await;
     let load = Load::start(&fleet, traffic, 1).await;
-    let [balancer, backend] = &fleet.manifest.nodes[..] else {
+    let [balancer, backend, _bridge] = &fleet.manifest.nodes[..] else {
         unreachable!()
     };
     let (phone, payload) = (super::socket().await, [0x40; 60]);

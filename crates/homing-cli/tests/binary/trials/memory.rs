@@ -21,7 +21,7 @@ fn private_kilobytes(node: &Node) -> u64 {
 #[tokio::test]
 async fn a_backlog_from_many_phones_does_not_make_a_balancer_grow() {
     let fleet = load::fleet(1, 1, 1).await;
-    let [balancer, backend] = &fleet.manifest.nodes[..] else {
+    let [balancer, backend, _bridge] = &fleet.manifest.nodes[..] else {
         unreachable!()
     };
     let SocketAddr::V4(worker) = tunnel(backend) else {

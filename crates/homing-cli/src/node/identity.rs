@@ -1,0 +1,113 @@
+//! The certificate chain and key that a node shows to phones.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use rustls::sign::CertifiedKey;
+
+use super::Metrics;
+use crate::config::Config;
+use crate::operator::NotYet;
+use crate::{host, pem};
+
+pub struct Identity {
+    pub certified: Arc<CertifiedKey>,
+    /// When the chain expires, in Unix time.
+    expiry_s: i64,
+    /// The setting that names the chain.
+    setting: String,
+}
+
+impl Identity {
+    pub fn of_backend(config: &Config) -> Result<Self> {
+        Self::load(
+            config,
+            "backend",
+            &config.backend.certificate,
+            &config.backend.key,
+        )
+    }
+
+    /// `None` if it ends no TLS.
+    pub fn of_bridge(config: &Config) -> Result<Option<Self>> {
+        let load = || match (&config.bridge.certificate, &config.bridge.key) {
+            (Some(chain), Some(key)) => Self::load(config, "bridge", chain, key),
+            (None, None) => Self::of_backend(config),
+            _ => Err(anyhow!(
+                "{} and `bridge.key` must be set together",
+                config.origin.at("bridge.certificate")
+            )),
+        };
+        config.bridge.tls.then(load).transpose()
+    }
+
+    fn load(config: &Config, table: &str, chain: &Path, key: &Path) -> Result<Self> {
+        let [chain_path, key_path] = [chain, key].map(|it| config.origin.path(it));
+        let [setting, key_setting] =
+            ["certificate", "key"].map(|it| config.origin.at(&format!("{table}.{it}")));
+        let chain = pem::certificates(&chain_path).context(setting.clone())?;
+        let expiry_s = pem::expiry_s(&chain).context(setting.clone())?;
+        let key = pem::key(&key_path).context(key_setting.clone())?;
+        let certified = CertifiedKey::from_der(chain, key, &homing::tls::provider())
+            .map_err(|error| match error {
+                rustls::Error::InconsistentKeys(_) => anyhow!(
+                    "{} is not the key of {}",
+                    key_path.display(),
+                    chain_path.display()
+                ),
+                other => other.into(),
+            })
+            .context(key_setting)?;
+        Ok(Self {
+            certified: certified.into(),
+            expiry_s,
+            setting,
+        })
+    }
+
+    /// Fails if it is not to replace the one `in_force`, and otherwise logs why phones may refuse it.
+    pub fn vet(&self, in_force: Option<&Self>) -> Result<()> {
+        let chain = &self.certified.cert;
+        if let Some(old) = in_force
+            .map(|it| &it.certified.cert)
+            .filter(|it| *it != chain)
+        {
+            self.ensure_acceptable()?;
+            pem::ensure_successor(old, chain).context(self.setting.clone())?;
+        } else if let Err(error) = self.ensure_acceptable() {
+            // With no other chain to keep, the node goes on: its own clock may be what is wrong.
+            tracing::error!(cause = format!("{error:#}"), "phones may refuse this node");
+        }
+        if let Some(NotYet(cause)) = self.doubt() {
+            tracing::warn!(cause, "phones may refuse this chain");
+        }
+        Ok(())
+    }
+
+    /// Its dates are judged by this machine's clock.
+    fn ensure_acceptable(&self) -> Result<()> {
+        pem::ensure_acceptable(&self.certified.cert).context(self.setting.clone())
+    }
+
+    /// Why some phones could refuse the chain. Only they know whom they trust, so it may be right.
+    pub fn doubt(&self) -> Option<NotYet> {
+        let error = pem::ensure_linked(&self.certified.cert).err()?;
+        Some(NotYet(format!("{}: {error:#}", self.setting)))
+    }
+
+    /// Its line in the report of `homing check`.
+    pub fn check(&self) -> Result<String> {
+        self.ensure_acceptable()?;
+        Ok(format!(
+            "certificate   expires in {} days, and is for {}",
+            (self.expiry_s - host::unix_time().cast_signed()) / 86_400,
+            pem::names(&self.certified.cert)?.join(", ")
+        ))
+    }
+
+    pub fn add_metrics(&self, metrics: &mut Metrics) {
+        let name = "certificate_expiry_timestamp_seconds";
+        metrics.gauge(name, "When the TLS chain expires", self.expiry_s);
+    }
+}
