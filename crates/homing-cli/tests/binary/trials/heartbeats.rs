@@ -98,7 +98,7 @@ async fn assert_refused(node: &Node, datagrams: impl Iterator<Item = Vec<u8>>) -
         let mut sum = 0.0;
         let malformed = match node.role {
             Role::Balancer => "malformed",
-            Role::Backend => "tunnel_malformed",
+            _ => "tunnel_malformed",
         };
         for reason in ["wrong_mac", malformed] {
             let name = format!("homing_dropped_packets_total{{reason=\"{reason}\"}}");
