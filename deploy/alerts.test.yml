@@ -95,3 +95,13 @@ tests:
           - {labels: '{alertname="HomingDispatchCutOff"}', value: 1}
           - {labels: '{alertname="HomingDispatchDropping"}', value: 1}
           - {labels: '{alertname="HomingEventsWait"}', value: 1}
+
+  - name: a bridge that is full, and one that only turns scanners away
+    interval: 1m
+    input_series:
+      - {series: 'homing_bridge_closed_total{instance="a",reason="full"}', values: 0+60x10}
+      - {series: 'homing_bridge_closed_total{instance="b",reason="malformed"}', values: 0+60x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="HomingBridgeRefuses",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]

@@ -34,6 +34,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "New sessions are turned away: {{ $labels.reason }}"}
 
+      - alert: HomingBridgeRefuses
+        expr: rate(homing_bridge_closed_total{reason=~"full|proxy"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} turns phones away: {{ $labels.reason }}"}
+
       - alert: HomingOverloaded
         expr: >-
           count(avg_over_time(homing_load[2m]) > 0.5 or homing_shed_uploads_percent > 0
