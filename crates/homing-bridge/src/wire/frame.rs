@@ -21,13 +21,10 @@ impl Masked<'_> {
     /// Writes the payload at the start of `out`, which holds [`MAX_DATAGRAM`] bytes, and gives it.
     #[inline]
     pub fn unmask<'a>(&self, out: &'a mut [u8]) -> &'a [u8] {
-        const STRIDE: usize = 64;
-        let out = &mut out[..self.bytes.len()];
-        let mask: [u8; STRIDE] = std::array::from_fn(|at| self.mask[at % 4]);
-        let (from, from_rest) = self.bytes.as_chunks::<STRIDE>();
-        let (to, to_rest) = out.as_chunks_mut::<STRIDE>();
+        let (out, mask) = (&mut out[..self.bytes.len()], self.mask);
+        let ((from, from_rest), (to, to_rest)) = (self.bytes.as_chunks(), out.as_chunks_mut());
         for (to, from) in to.iter_mut().zip(from) {
-            *to = std::array::from_fn(|at| from[at] ^ mask[at]);
+            *to = (u32::from_ne_bytes(*from) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
         }
         for ((to, from), mask) in to_rest.iter_mut().zip(from_rest).zip(mask) {
             *to = from ^ mask;
