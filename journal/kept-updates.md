@@ -32,4 +32,4 @@ A list is split into ordinary requests, whose answers come back through NATS to 
 
 ## The checks
 
-The simulation of dispatch has a dispatcher that keeps updates through all of its faults. It checks that `kept` is committed, that each is shown once and in order, and that none is left unshown. A planted fault breaks each rule.
+The simulation of dispatch has a dispatcher that keeps updates through all of its faults. It checks that `kept` is committed, that each is shown once and in order, and that none is left unshown. A planted fault breaks each rule, and seeds 1,000 to 12,999 break none.

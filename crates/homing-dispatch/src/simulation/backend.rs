@@ -152,7 +152,10 @@ impl Host for SimulatedHost {
     }
 
     /// A session has no room for one in seven.
-    fn send_kept(&mut self, driver: &str, _: Since, id: KeptId, _: &[u8]) -> bool {
+    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, _: &[u8]) -> bool {
+        if self.sessions.get(driver).map(|it| it.since) != Some(session) {
+            return false;
+        }
         let has_room = !mix(self.unix_micros ^ id.slot).is_multiple_of(7);
         (self.outputs).extend(has_room.then(|| Output::SendKept(driver.into(), id)));
         has_room || self.planted == Some(Planted::HidesAFullSession)
