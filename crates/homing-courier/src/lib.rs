@@ -1,10 +1,11 @@
-//! The courier application: route updates down, pings and photos up.
+//! The courier application: route updates down, pings, photos and other items up.
 //!
 //! [`Courier`] serves sessions on a backend and [`CourierClient`] runs on a phone. Both are thin
 //! shells around the state machines in [`protocol`], which the simulator runs as they are.
 
 #[cfg(feature = "client")]
 mod client;
+mod item;
 mod name;
 pub mod protocol;
 #[cfg(feature = "server")]
@@ -17,10 +18,11 @@ mod token;
 
 #[cfg(feature = "client")]
 pub use client::*;
+pub use item::{Headers, HeadersTooLarge, Item, ItemId, Priority, SMALL_ITEM_BYTES};
 pub use name::{InvalidName, Name};
 pub use protocol::{
-    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Refusal, UpdateError,
-    UpdateId, UpdateOutcome,
+    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Progress, Refusal,
+    UpdateError, UpdateId, UpdateOutcome,
 };
 #[cfg(feature = "server")]
 pub use server::{

@@ -1,13 +1,18 @@
-//! The courier: route updates down, pings and photos up.
+//! The courier: route updates down, pings, photos and other items up.
 
 use std::sync::Arc;
 
-use homing_courier::{ALPN, ClientOptions, CourierClient, Name, Refusal, TokenSource, Updates};
-use tokio::sync::Mutex;
+use homing_courier::{
+    ALPN, ClientOptions, CourierClient, Name, Progress, Refusal, TokenSource, Updates,
+};
+use tokio::sync::{Mutex, watch};
 
 use crate::link::Link;
 use crate::runtime::RUNTIME;
-use crate::{HomingError, LinkEvent, Networks, PhotoRefusal, Settings};
+use crate::{
+    HomingError, Item, ItemId, ItemOutcome, ItemProgress, LinkEvent, Networks, PhotoRefusal,
+    Settings,
+};
 
 /// The application's way to get the driver's token, usually from its login service.
 #[uniffi::export(with_foreign)]
@@ -50,6 +55,7 @@ pub struct Courier {
     link: Arc<Link>,
     client: Arc<CourierClient>,
     updates: Mutex<Updates>,
+    progress: Mutex<watch::Receiver<Vec<Progress>>>,
 }
 
 #[uniffi::export]
@@ -89,6 +95,7 @@ impl Courier {
         link.rejection.get_or_init(|| client.rejection().into());
         Ok(Self {
             link,
+            progress: client.progress().into(),
             client,
             updates: updates.into(),
         })
@@ -167,6 +174,59 @@ impl Courier {
     /// Takes the outcome that was last given out of the folder, with a refused photo.
     pub fn confirm_photo_outcome(&self) -> Result<(), HomingError> {
         Ok(self.client.confirm_outcome()?)
+    }
+
+    /// Like `queue_photo`, for any item.
+    pub async fn queue_item(&self, item: Item) -> Result<(), HomingError> {
+        self.link
+            .run(self.client.enqueue_item(item.try_into()?))
+            .await
+    }
+
+    /// The items that have no outcome yet, photos included, oldest first.
+    pub fn queued_items(&self) -> Result<Vec<ItemId>, HomingError> {
+        self.link.client()?;
+        Ok(self
+            .client
+            .queued_items()
+            .iter()
+            .map(ItemId::from)
+            .collect())
+    }
+
+    /// Takes the items with this ID out of the queue, and says whether there were any. They get no
+    /// outcome. One that had been sent to its end may be stored all the same.
+    pub async fn cancel_item(&self, id: ItemId) -> Result<bool, HomingError> {
+        self.link.run(self.client.cancel(id.parse()?)).await
+    }
+
+    /// Waits for a change, and gives how far each item has come that has begun and has no outcome.
+    pub async fn next_progress(&self) -> Result<Vec<ItemProgress>, HomingError> {
+        self.link
+            .run(async {
+                let mut progress = self.progress.lock().await;
+                let changed = progress.changed().await.map_err(|_| HomingError::ShutDown);
+                changed.map(|()| {
+                    progress
+                        .borrow_and_update()
+                        .iter()
+                        .map(Into::into)
+                        .collect()
+                })
+            })
+            .await
+    }
+
+    /// Like `peek_photo_outcome`, for all items, photos included.
+    pub async fn peek_item_outcome(&self) -> Result<ItemOutcome, HomingError> {
+        let (id, outcome) = self.link.run(self.client.peek_item_outcome()).await?;
+        let (id, refusal) = ((&id).into(), outcome.err().map(Into::into));
+        Ok(ItemOutcome { id, refusal })
+    }
+
+    /// The same as `confirm_photo_outcome`.
+    pub fn confirm_item_outcome(&self) -> Result<(), HomingError> {
+        self.confirm_photo_outcome()
     }
 
     /// The next event. Only the latest 16 are kept.

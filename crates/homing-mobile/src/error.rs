@@ -120,7 +120,7 @@ impl From<Refusal> for PhotoRefusal {
             Refusal::TooLarge => Self::TooLarge,
             Refusal::Conflict => Self::Conflict,
             Refusal::Malformed | Refusal::WrongByte => Self::Malformed,
-            Refusal::DiskFull | Refusal::StoreFailed => Self::StoreFailed,
+            Refusal::DiskFull | Refusal::StoreFailed | Refusal::PiecesLost => Self::StoreFailed,
         }
     }
 }

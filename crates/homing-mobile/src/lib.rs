@@ -6,6 +6,7 @@
 mod arrivals;
 mod courier;
 mod error;
+mod item;
 mod link;
 mod networks;
 mod runtime;
@@ -14,6 +15,7 @@ mod streams;
 
 pub use courier::{Courier, PhotoOutcome, PingOutcome, TokenProvider};
 pub use error::{Ending, HomingError, PhotoRefusal};
+pub use item::{Item, ItemId, ItemOutcome, ItemPriority, ItemProgress};
 pub use link::LinkEvent;
 pub use networks::{NetworkAccess, Networks};
 pub use settings::Settings;

@@ -50,7 +50,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    failures: [depot_fade, silent_wifi],
+    failures: [depot_fade, silent_wifi, slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, worse_standby]
 }

@@ -14,24 +14,26 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientError;
 use super::credentials::Credentials;
-use super::queue::Tray;
+use super::queue::{News, Tray};
 use super::updates::Hatch;
-use crate::protocol::{Contents, Event, Persistence, Phone, PhoneEvent, Photo, Sessions};
-use crate::{Fault, Name, PingOutcome};
+use crate::protocol::{Contents, Event, Outgoing, Phone, PhoneEvent, Sessions};
+use crate::{Fault, Item, PingOutcome, Progress};
 
 /// Keeps a handshake that fails at once from being waited for in a tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) type Reply<T = ()> = oneshot::Sender<Result<T, ClientError>>;
-/// Those who wait for photos, by ticket.
+/// Those who wait for receipts, by ticket.
 type Uploads = BTreeMap<u64, Reply>;
 type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 
 #[derive(Debug)]
 pub(super) enum Command {
-    Upload(Name, Bytes, Reply),
-    /// A photo from the folder, with its number there.
-    Queued(Name, Bytes, u64, Tray),
+    Upload(Item, Reply),
+    /// An item from the folder, whose ticket is its number there.
+    Queued(Outgoing, Tray),
+    /// The item of this number has left the folder.
+    Cancel(u64),
     Ping(Bytes, Reply),
     AwaitedPing(Bytes, Reply<PingOutcome>),
     Token(String, Reply),
@@ -55,6 +57,7 @@ pub(super) struct Driver {
     /// Those who wait to learn whose photo they are queueing.
     inquiries: Vec<Reply>,
     pub rejection: watch::Sender<Option<ClientError>>,
+    pub progress: watch::Sender<Vec<Progress>>,
     started: Instant,
 }
 
@@ -87,6 +90,7 @@ impl Driver {
             pings: VecDeque::new(),
             inquiries: Vec::new(),
             rejection: watch::Sender::default(),
+            progress: watch::Sender::default(),
             started: Instant::now(),
         }
     }
@@ -114,13 +118,18 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Upload(delivery, photo, reply) => {
-                let ticket = self.send_photo(delivery, photo, Persistence::UntilStored);
+            Command::Upload(item, reply) => {
+                let ticket = self.send_item(Outgoing::of_item(0, item));
                 self.uploads.insert(ticket, reply);
             }
-            Command::Queued(delivery, photo, number, tray) => {
-                let ticket = self.send_photo(delivery, photo, Persistence::Brief);
+            Command::Queued(item, tray) => {
+                let (number, ticket) = (item.ticket, self.send_item(item));
                 self.queued.insert(ticket, (number, tray));
+            }
+            Command::Cancel(number) => {
+                for (ticket, _) in self.queued.extract_if(.., |_, it| it.0 == number) {
+                    self.phone.cancel_item(&mut self.links, ticket);
+                }
             }
             Command::Ping(_, reply) if self.has_malformed_token() => {
                 _ = reply.send(Err(ClientError::MalformedToken));
@@ -149,14 +158,11 @@ impl Driver {
         }
     }
 
-    fn send_photo(&mut self, delivery: Name, photo: Bytes, persistence: Persistence) -> u64 {
+    /// Gives the item a ticket of this task's own.
+    fn send_item(&mut self, mut item: Outgoing) -> u64 {
         self.next_ticket += 1;
-        self.phone.send_photo(Photo {
-            ticket: self.next_ticket,
-            delivery,
-            contents: Contents::Bytes(photo),
-            persistence,
-        });
+        item.ticket = self.next_ticket;
+        self.phone.send_item(item);
         self.next_ticket
     }
 
@@ -234,7 +240,7 @@ impl Driver {
     /// Does whatever the last change has made possible.
     fn advance(&mut self) {
         for (ticket, _) in (self.uploads).extract_if(.., |_, reply| reply.is_closed()) {
-            self.phone.cancel_photo(&mut self.links, ticket);
+            self.phone.cancel_item(&mut self.links, ticket);
         }
         loop {
             if !self.updates.is_occupied()
@@ -261,6 +267,10 @@ impl Driver {
         if *self.rejection.borrow() != rejection {
             self.rejection.send_replace(rejection);
         }
+        let progress = self.phone.progress(&mut self.links);
+        if *self.progress.borrow() != progress {
+            self.progress.send_replace(progress);
+        }
         match (self.credentials.token(), &self.next_session) {
             (None, _) => self.next_session = None,
             (Some(_), None) => self.dial(Duration::ZERO),
@@ -278,11 +288,16 @@ impl Driver {
                 self.answer_pings(below, &Err(ClientError::PingRefused))
             }
             PhoneEvent::PingsSettled(below, outcome) => self.answer_pings(below, &Ok(outcome)),
-            PhoneEvent::PhotoDone(photo, outcome) => {
-                if let Some(reply) = self.uploads.remove(&photo.ticket) {
+            PhoneEvent::ItemDone(item, outcome) => {
+                if let Some(reply) = self.uploads.remove(&item.ticket) {
                     _ = reply.send(outcome.map_err(ClientError::from));
-                } else if let Some((number, tray)) = self.queued.remove(&photo.ticket) {
-                    _ = tray.send((number, outcome));
+                } else if let Some((number, tray)) = self.queued.remove(&item.ticket) {
+                    _ = tray.send((number, News::Outcome(outcome)));
+                }
+            }
+            PhoneEvent::ItemSaved(ticket, saved) => {
+                if let Some((number, tray)) = self.queued.get(&ticket) {
+                    _ = tray.send((*number, News::Saved(saved)));
                 }
             }
             PhoneEvent::Broken(number, fault) => {
@@ -306,7 +321,7 @@ impl Driver {
         let is_stuck = |ticket: &u64, _: &mut Reply| !self.phone.is_sending(*ticket);
         let stuck: Vec<_> = self.uploads.extract_if(.., is_stuck).collect();
         for (ticket, reply) in stuck {
-            self.phone.cancel_photo(&mut self.links, ticket);
+            self.phone.cancel_item(&mut self.links, ticket);
             _ = reply.send(Err(error.clone()));
         }
         if self.links.held.is_empty() {

@@ -1,7 +1,8 @@
-//! The phone: it stays connected, and sends each photo until it has a receipt.
+//! The phone: it stays connected, and sends each item until it has a receipt.
 
 mod credentials;
 mod driver;
+mod entry;
 mod folder;
 mod gate;
 mod queue;
@@ -25,7 +26,7 @@ use self::gate::Gate;
 use self::update_log::Logged;
 pub use self::updates::Updates;
 use crate::protocol::{MAX_MESSAGE_BYTES, Phone};
-use crate::{Fault, Name, PingBacklog, PingOutcome, Refusal, token};
+use crate::{Fault, Item, ItemId, Name, PingBacklog, PingOutcome, Progress, Refusal, token};
 
 const COMMAND_BACKLOG: usize = 64;
 
@@ -44,6 +45,7 @@ struct Shared {
     tasks: Vec<AbortHandle>,
     hurry_source: Arc<Notify>,
     rejection: watch::Receiver<Option<ClientError>>,
+    progress: watch::Receiver<Vec<Progress>>,
 }
 
 impl Shared {
@@ -136,9 +138,12 @@ impl CourierClient {
     /// long the store fails or is full. If this future is dropped, the photo is not sent any further,
     /// but may have been stored.
     pub async fn upload(&self, delivery: Name, photo: impl Into<Bytes>) -> Result<(), ClientError> {
-        let photo = photo.into();
-        self.ask(|reply| Command::Upload(delivery, photo, reply))
-            .await
+        self.upload_item(Item::new(delivery, photo)).await
+    }
+
+    /// Like [`Self::upload`], for any item.
+    pub async fn upload_item(&self, item: Item) -> Result<(), ClientError> {
+        self.ask(|reply| Command::Upload(item, reply)).await
     }
 
     /// Returns once the photo is on the phone's disk. It is sent from there until it has a receipt
@@ -151,24 +156,38 @@ impl CourierClient {
         delivery: Name,
         photo: impl Into<Bytes>,
     ) -> Result<(), ClientError> {
-        let (folder, photo) = (self.folder()?.clone(), photo.into());
-        self.ask(Command::Photographer).await?;
-        let push = move || {
-            let pushed = folder
-                .claim()
-                .and_then(|()| folder.queue.push(delivery, &photo));
-            pushed.map_err(|error| match folder.gate.is_shut() {
-                true => ClientError::ShutDown,
-                false => ClientError::queue(error),
-            })
-        };
-        let pushed = spawn_blocking(push).await;
-        pushed.unwrap_or(Err(ClientError::ShutDown))
+        self.enqueue_item(Item::new(delivery, photo)).await
     }
 
-    /// The deliveries that [`Self::enqueue`] has taken and that have no outcome yet, oldest first.
+    /// Like [`Self::enqueue`], for any item.
+    pub async fn enqueue_item(&self, item: Item) -> Result<(), ClientError> {
+        self.folder()?;
+        self.ask(Command::Photographer).await?;
+        self.on_disk(|folder| folder.claim().and_then(|()| folder.queue.push(item)))
+            .await
+    }
+
+    /// Takes the items with this ID out of the queue, and says whether there were any. They get no
+    /// outcome. One that had been sent to its end may be stored all the same.
+    pub async fn cancel(&self, id: impl Into<ItemId>) -> Result<bool, ClientError> {
+        let id = id.into();
+        self.on_disk(move |folder| folder.queue.cancel(&id)).await
+    }
+
+    /// The deliveries whose photos are queued and have no outcome yet, oldest first.
     pub fn queued(&self) -> Vec<Name> {
-        self.folder().map_or(Vec::new(), |it| it.queue.deliveries())
+        let photos = self.queued_items().into_iter().filter(is_photo);
+        photos.map(|id| id.delivery).collect()
+    }
+
+    /// Like [`Self::queued`], for all items.
+    pub fn queued_items(&self) -> Vec<ItemId> {
+        self.folder().map_or(Vec::new(), |it| it.queue.ids())
+    }
+
+    /// How far each item has come that has begun and has no outcome, whether it is queued or uploaded.
+    pub fn progress(&self) -> watch::Receiver<Vec<Progress>> {
+        self.0.progress.clone()
     }
 
     /// Confirms the outcome that it gave last time, and then waits for the next outcome of a queued
@@ -176,13 +195,21 @@ impl CourierClient {
     /// the latest 1,024 receipts. A photo whose file is damaged or gone is refused as `Malformed`.
     /// It is cancel-safe, and is for one reader.
     pub async fn next_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
-        let outcome = self.folder()?.queue.next_outcome().await;
-        outcome.ok_or(ClientError::ShutDown)
+        let outcome = self.folder()?.queue.next_outcome(is_photo).await;
+        let (id, outcome) = outcome.ok_or(ClientError::ShutDown)?;
+        Ok((id.delivery, outcome))
     }
 
-    /// Gives the oldest outcome that no run has confirmed, and confirms nothing.
+    /// Gives the oldest outcome of a photo that no run has confirmed, and confirms nothing.
     pub async fn peek_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
-        let outcome = self.folder()?.queue.peek_outcome().await;
+        let outcome = self.folder()?.queue.peek_outcome(is_photo).await;
+        let (id, outcome) = outcome.ok_or(ClientError::ShutDown)?;
+        Ok((id.delivery, outcome))
+    }
+
+    /// Like [`Self::peek_outcome`], for all items, photos included.
+    pub async fn peek_item_outcome(&self) -> Result<(ItemId, Result<(), Refusal>), ClientError> {
+        let outcome = self.folder()?.queue.peek_outcome(|_| true).await;
         outcome.ok_or(ClientError::ShutDown)
     }
 
@@ -292,7 +319,7 @@ impl CourierClient {
         let credentials = Credentials::new(driver, token, source);
         let hurry_source = credentials.hurry.clone();
         let task = Driver::new(client, phone, credentials, updates);
-        let rejection = task.rejection.subscribe();
+        let (rejection, progress) = (task.rejection.subscribe(), task.progress.subscribe());
         tasks.push(tokio::spawn(task.run(received)).abort_handle());
         let shared = Shared {
             commands,
@@ -301,6 +328,7 @@ impl CourierClient {
             tasks,
             hurry_source,
             rejection,
+            progress,
         };
         (Self(Arc::new(shared)), reader)
     }
@@ -308,6 +336,22 @@ impl CourierClient {
     fn folder(&self) -> Result<&Arc<Folder>, ClientError> {
         let missing = || ClientError::Queue("the client was given no folder".into());
         self.0.folder.as_ref().ok_or_else(missing)
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let folder = self.folder()?.clone();
+        let work = move || {
+            work(&folder).map_err(|error| match folder.gate.is_shut() {
+                true => ClientError::ShutDown,
+                false => ClientError::queue(error),
+            })
+        };
+        spawn_blocking(work)
+            .await
+            .unwrap_or(Err(ClientError::ShutDown))
     }
 
     async fn ask<T>(&self, command: impl FnOnce(Reply<T>) -> Command) -> Result<T, ClientError> {
@@ -323,6 +367,10 @@ impl CourierClient {
         let sent = self.0.commands.send(command).await;
         sent.map_err(|_| ClientError::ShutDown)
     }
+}
+
+fn is_photo(id: &ItemId) -> bool {
+    id.name.is_none()
 }
 
 fn check_ping(ping: &[u8]) -> Result<Bytes, ClientError> {

@@ -19,10 +19,11 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{
-    Fault, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, UpdateId, UpdateOutcome,
+    Fault, Heading, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, Saved, UpdateId,
+    UpdateOutcome,
 };
 use crate::token::KeyId;
-use crate::{Name, TokenError, TokenKey, token};
+use crate::{ItemId, Name, TokenError, TokenKey, token};
 
 /// Longer than the two minutes that a phone may spend without coverage.
 const HELLO_TIMEOUT_US: u64 = 150_000_000;
@@ -73,34 +74,38 @@ impl Config {
     }
 }
 
-/// Admits drivers, and takes the photos that a session receives. `()` is a desk that has no photo store.
+/// Admits drivers, and takes the items that a session receives. `()` is a desk that has no photo store.
 pub trait Desk {
     /// Says why not to welcome a driver whose token is genuine, if there is a reason.
     fn admit(&mut self, _driver: &Name, _expiry_s: u64) -> Result<(), Fault> {
         Ok(())
     }
 
-    fn begin_photo(
+    fn begin_item(
         &mut self,
         _stream: StreamId,
         _driver: &Name,
-        _delivery: &Name,
+        _heading: &Heading,
     ) -> Result<(), Refusal> {
         Err(Refusal::StoreFailed)
     }
 
-    /// The most that `photo_bytes` takes now. After a zero, pass the session an `Event::Readable`
+    /// The most that `item_bytes` takes now. After a zero, pass the session an `Event::Readable`
     /// once there is room again.
-    fn photo_room(&mut self, _stream: StreamId) -> usize {
+    fn item_room(&mut self, _stream: StreamId) -> usize {
         usize::MAX
     }
 
-    fn photo_bytes(&mut self, _stream: StreamId, _bytes: &[u8]) {}
+    fn item_bytes(&mut self, _stream: StreamId, _bytes: &[u8]) {}
 
-    /// The photo is whole. Make it durable, then call [`BackendSession::photo_stored`].
-    fn end_photo(&mut self, _stream: StreamId) {}
+    /// The upload is slow. If its bytes so far can be stored, call [`BackendSession::piece_saved`] once they are.
+    fn save_piece(&mut self, _stream: StreamId) {}
 
-    fn abandon_photo(&mut self, _stream: StreamId) {}
+    /// The item is whole. Make it durable when [`BackendSession::may_commit`] says so, then call [`BackendSession::item_stored`].
+    fn end_item(&mut self, _stream: StreamId) {}
+
+    /// Unless it `is_cancelled`, the phone may yet resume it.
+    fn abandon_item(&mut self, _stream: StreamId, _is_cancelled: bool) {}
 }
 
 impl Desk for () {}
@@ -122,8 +127,8 @@ pub enum Report {
     Ping(Arc<[u8]>, Option<Mark>),
     /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
     Answer(UpdateOutcome),
-    /// A delivery's photo, of this size, is durable.
-    Photo(Name, u64),
+    /// An item of this size is durable.
+    Item(ItemId, u64),
 }
 
 /// On an `Err`, close the session with the fault's code.
@@ -141,6 +146,7 @@ pub struct BackendSession {
     network: Option<Name>,
     /// The phone keeps its pings until it is told their outcomes.
     keeps_pings: bool,
+    resumes: bool,
     next_ping: u64,
     custody: Custody,
     unanswered: Unanswered,
@@ -180,6 +186,7 @@ impl BackendSession {
             origin: None,
             network: None,
             keeps_pings: false,
+            resumes: false,
             next_ping: 0,
             custody: Custody::default(),
             unanswered: Unanswered::default(),
@@ -288,7 +295,7 @@ impl BackendSession {
             Event::Readable(PROBE_STREAM) | Event::Writable(PROBE_STREAM) => {
                 self.echo_probes(session, now_us)
             }
-            Event::Readable(stream) => self.read_photo(session, desk, config, stream),
+            Event::Readable(stream) => self.read_item(session, desk, config, stream, now_us),
             Event::Writable(stream) | Event::Stopped(stream, _) => {
                 self.with_upload(stream, |upload| upload.flush(session))
             }
@@ -427,24 +434,46 @@ impl BackendSession {
         self.outbox.push_message(kind::PINGS_SETTLED, &body);
     }
 
-    /// The oldest photo that has no outcome yet, though its header may not have come. A later one must
-    /// not get its receipt first.
-    pub fn oldest_photo(&self) -> Option<StreamId> {
-        let oldest = self.uploads.iter().find(|upload| !upload.has_outcome());
-        oldest.map(|upload| upload.stream)
+    /// Whether each earlier item has its outcome, or may be passed by this one.
+    pub fn may_commit(&self, stream: StreamId) -> bool {
+        let Some(index) = self.uploads.iter().position(|it| it.stream == stream) else {
+            return false;
+        };
+        let (earlier, upload) = (&self.uploads[..index], &self.uploads[index]);
+        earlier
+            .iter()
+            .all(|it| it.has_outcome() || upload.passes(it.stream))
     }
 
-    /// Sends the receipt of a photo that is durable, or refuses one, whole or not.
-    pub fn photo_stored(
+    /// Tells the phone where it can resume, unless it is not reading.
+    pub fn piece_saved(
+        &mut self,
+        session: &mut Connection,
+        stream: StreamId,
+        saved: Saved,
+        now_us: u64,
+    ) {
+        if self.outbox.is_empty() {
+            let body = [&stream.0.to_be_bytes(), &saved.encode()[..]].concat();
+            self.outbox.push_message(kind::SAVED, &body);
+            self.write_control(session, now_us);
+        }
+    }
+
+    /// Sends the receipt of an item that is durable, or refuses one, whole or not.
+    pub fn item_stored(
         &mut self,
         session: &mut Connection,
         stream: StreamId,
         outcome: Result<(), Refusal>,
     ) {
-        let mut stored = None;
-        self.with_upload(stream, |upload| stored = upload.conclude(session, outcome));
-        self.reports
-            .extend(stored.map(|(delivery, size)| Report::Photo(delivery, size)));
+        let (Some(driver), mut stored) = (self.driver.clone(), None) else {
+            return;
+        };
+        self.with_upload(stream, |upload| {
+            stored = upload.conclude(session, &driver, outcome)
+        });
+        (self.reports).extend(stored.map(|heading| Report::Item(heading.id, heading.size)));
     }
 
     /// Streams are left with the transport until the hello, so a stranger's cost nothing here.
@@ -466,7 +495,7 @@ impl BackendSession {
                 session.mark_upload(stream);
                 self.uploads.reserve_exact(1);
                 self.uploads.push(Upload::new(stream));
-                self.read_photo(session, desk, config, stream);
+                self.read_item(session, desk, config, stream, now_us);
             }
         }
     }
@@ -519,6 +548,7 @@ impl BackendSession {
             (kind::ORIGIN, ..) => {
                 self.origin = Some(Origin::decode(piece.bytes)?);
                 let keeps_pings = piece.bytes.get(Origin::BYTES) == Some(&wire::KEEPS_PINGS);
+                self.resumes = piece.bytes.get(Origin::BYTES + 1) == Some(&wire::RESUMES);
                 if keeps_pings && !self.keeps_pings && self.test.is_none() {
                     self.keeps_pings = true;
                     // Some phones keep their pings only from the first such word on.
@@ -659,22 +689,24 @@ impl BackendSession {
         }
     }
 
-    fn read_photo(
+    fn read_item(
         &mut self,
         session: &mut Connection,
         desk: &mut impl Desk,
         config: &Config,
         stream: StreamId,
+        now_us: u64,
     ) {
         let Some(driver) = &self.driver else { return };
         let sender = Sender {
             config,
             driver,
             under_test: self.test.is_some(),
+            resumes: self.resumes,
         };
         for upload in &mut self.uploads {
             if upload.stream == stream {
-                upload.receive(session, desk, &sender);
+                upload.receive(session, desk, &sender, now_us);
             }
         }
         self.forget_finished_uploads();

@@ -7,24 +7,28 @@
 
 mod backend;
 mod custody;
+mod heading;
 mod lease;
 mod load;
 mod marks;
 mod outbox;
+mod pace;
 mod pattern;
 mod phone;
 mod phone_session;
+mod sending;
 mod unanswered;
 mod upload;
 mod wire;
 
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
+pub use heading::{Heading, Resumption, Saved};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
 pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
-    End, Memory, Persistence, Phone, PhoneEvent, Photo, PingBacklog, REMEMBERED_SENDERS,
-    REMEMBERED_UPDATES, Sessions,
+    End, Memory, Outgoing, Persistence, Phone, PhoneEvent, PingBacklog, Progress,
+    REMEMBERED_SENDERS, REMEMBERED_UPDATES, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};
 pub use wire::{

@@ -1,17 +1,21 @@
 //! The phone's side of one session.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, Bytes};
-use homing::quic::{Connection, Dir, Event as Transport, ReadError, StreamId};
+use homing::quic::{Connection, Dir, Event as Transport, StreamId};
 
 use super::outbox::Outbox;
 use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
+use super::sending::Sendings;
 use super::wire::{
-    self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, RECEIPT_BYTES, kind, priority,
+    self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
-use super::{Fault, LoadPlan, Origin, Owner, PingOutcome, Refusal, UpdateId, UpdateOutcome};
-use crate::{Name, token};
+use super::{
+    Fault, LoadPlan, Origin, Outgoing, Owner, PingOutcome, Refusal, Saved, UpdateId, UpdateOutcome,
+};
+use crate::{ItemId, Name, token};
 
-/// The bytes of a ping or a photo.
+/// The bytes of a ping or an item.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Contents {
     Bytes(Bytes),
@@ -25,6 +29,18 @@ impl Contents {
             Self::Bytes(bytes) => bytes.len() as u64,
             Self::Test(size) => *size,
         }
+    }
+
+    pub(super) fn digest(&self, test: Pattern) -> [u8; 32] {
+        let hash = match self {
+            Self::Bytes(bytes) => digest(&SHA256, bytes),
+            Self::Test(size) => {
+                let mut bytes = vec![0; *size as usize];
+                test.fill(&mut bytes);
+                digest(&SHA256, &bytes)
+            }
+        };
+        hash.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
     pub(super) fn held_bytes(&self) -> usize {
@@ -47,9 +63,11 @@ pub enum Event {
     PingsWanted,
     /// The token will soon expire.
     TokenWanted,
-    /// The photo is stored. The receipt has been checked. Outcomes come in the order of their photos.
-    Confirmed(Name),
-    Refused(Name, Refusal),
+    /// The item is stored, and its receipt has been checked. Outcomes come in the order of their items,
+    /// but for one that passes those of a lower rank.
+    Confirmed(ItemId),
+    Refused(ItemId, Refusal),
+    Saved(ItemId, Saved),
     /// Probes are numbered from 0 in each session. In a load test, `arrived_us` is when the
     /// backend's application read this one.
     Echo {
@@ -87,7 +105,7 @@ pub struct PhoneSession {
     /// The ID of the update that comes next.
     update_id: Option<UpdateId>,
     probes: Probes,
-    photos: Vec<Photo>,
+    pub(super) items: Sendings,
 }
 
 #[derive(Debug)]
@@ -99,17 +117,6 @@ struct Probes {
     echoed: u32,
     echo: [u8; PROBE_BYTES],
     echo_read: u8,
-}
-
-#[derive(Debug)]
-struct Photo {
-    delivery: Name,
-    size: u64,
-    stream: Option<StreamId>,
-    unsent: Outbox,
-    receipt: Vec<u8>,
-    /// It waits here for those of earlier photos.
-    outcome: Option<Result<(), Refusal>>,
 }
 
 impl PhoneSession {
@@ -138,14 +145,14 @@ impl PhoneSession {
                 echo: [0; PROBE_BYTES],
                 echo_read: 0,
             },
-            photos: Vec::new(),
+            items: Sendings::default(),
             driver,
         })
     }
 
-    /// Says that this phone marks its pings, can keep them, answers updates and can renew its token.
+    /// Says that this phone marks its pings, can keep them, answers updates, renews its token and resumes uploads.
     pub fn introduce(&mut self, session: &mut Connection, origin: Origin) {
-        let body = [origin.encode(), vec![wire::KEEPS_PINGS]].concat();
+        let body = [origin.encode(), vec![wire::KEEPS_PINGS, wire::RESUMES]].concat();
         self.send_message(session, kind::ORIGIN, &body);
     }
 
@@ -204,63 +211,14 @@ impl PhoneSession {
         self.probes.sent - 1
     }
 
-    /// Photos share no bandwidth: one is sent only when the earlier ones have nothing to send.
-    pub fn send_photo(&mut self, session: &mut Connection, delivery: Name, photo: &Contents) {
-        let size = photo.size();
-        let mut unsent = Outbox::default();
-        unsent.push(wire::photo_header(&delivery, size));
-        match photo {
-            Contents::Bytes(bytes) => unsent.push(bytes.clone()),
-            Contents::Test(_) => unsent.push_test(Pattern::of_photo(&self.driver, &delivery), size),
-        }
-        self.photos.reserve_exact(1);
-        self.photos.push(Photo {
-            delivery,
-            size,
-            stream: None,
-            unsent,
-            receipt: Vec::new(),
-            outcome: None,
-        });
+    pub fn send_item(&mut self, session: &mut Connection, item: &Outgoing) {
+        self.items.push(&self.driver, item);
         self.flush(session);
     }
 
-    /// Abandons the delivery's photo, if this session carries it.
-    pub fn cancel_photo(&mut self, session: &mut Connection, delivery: &Name) {
-        let cancelled = self.photos.extract_if(.., |it| it.delivery == *delivery);
-        for stream in cancelled.filter_map(|photo| photo.stream) {
-            Refusal::Malformed.end_stream(session, stream);
-        }
-        self.photos.shrink_to_fit();
-    }
-
-    /// The outcome of the oldest photo, if it has come. Ask after [`Self::cancel_photo`].
-    pub fn next_outcome(&mut self) -> Option<Event> {
-        let outcome = self.photos.first()?.outcome?;
-        let Photo { delivery, .. } = self.photos.remove(0);
-        self.photos.shrink_to_fit();
-        Some(match outcome {
-            Ok(()) => Event::Confirmed(delivery),
-            Err(refusal) => Event::Refused(delivery, refusal),
-        })
-    }
-
-    /// The bytes of photos that have never left. An event follows when some are acknowledged.
-    pub fn unsent_photo_bytes(&mut self, session: &mut Connection) -> u64 {
-        let unsent = |photo: &Photo| match photo.stream {
-            _ if photo.outcome.is_some() => 0,
-            Some(stream) => (session.watch_delivery(stream))
-                .map_or(0, |outstanding| photo.unsent.end() - outstanding.end),
-            None => photo.unsent.end(),
-        };
-        self.photos.iter().map(unsent).sum()
-    }
-
-    /// The delivery and size of each photo that has neither a receipt nor a refusal.
-    pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = (&Name, u64)> {
-        self.photos
-            .iter()
-            .map(|photo| (&photo.delivery, photo.size))
+    /// The items that have neither a receipt nor a refusal.
+    pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &ItemId> {
+        self.items.ids()
     }
 
     /// Whether the control stream has taken all that was written to it.
@@ -270,19 +228,8 @@ impl PhoneSession {
 
     /// Opens streams, and writes what is queued.
     pub fn flush(&mut self, session: &mut Connection) {
-        if !self.flush_messages(session) {
-            return;
-        }
-        for (rank, photo) in self.photos.iter_mut().enumerate() {
-            let is_new = photo.stream.is_none();
-            photo.stream = photo.stream.or_else(|| session.open(Dir::Bidi));
-            let Some(stream) = photo.stream else { break };
-            let rank = i8::try_from(rank).unwrap_or(i8::MAX);
-            session.set_priority(stream, priority::PHOTO - rank);
-            if is_new {
-                session.mark_upload(stream);
-                photo.flush(session);
-            }
+        if self.flush_messages(session) {
+            self.items.open_streams(session);
         }
     }
 
@@ -296,15 +243,12 @@ impl PhoneSession {
             Transport::Connected | Transport::Openable(Dir::Bidi) => self.flush(session),
             Transport::Readable(CONTROL_STREAM) => self.read_control(session, &mut emit)?,
             Transport::Readable(PROBE_STREAM) => self.probes.read_echoes(session, &mut emit),
-            Transport::Readable(stream) => self.read_receipt(session, stream, &mut emit),
-            Transport::Writable(stream) => match self
-                .photos
-                .iter_mut()
-                .find(|photo| photo.stream == Some(stream))
-            {
-                Some(photo) => photo.flush(session),
-                None => _ = self.flush_messages(session),
-            },
+            Transport::Readable(stream) => {
+                self.items.read(session, stream, &self.driver, &mut emit)
+            }
+            Transport::Writable(stream) if !self.items.write(session, stream) => {
+                _ = self.flush_messages(session)
+            }
             _ => {}
         }
         Ok(())
@@ -354,6 +298,11 @@ impl PhoneSession {
                         emit(Event::PingsSettled(below, PingOutcome::decode(bytes)))
                     }
                     kind::PINGS_WANTED => emit(Event::PingsWanted),
+                    kind::SAVED => {
+                        let id = self.items.id_on(StreamId(bytes.try_get_u64()?));
+                        let saved = Saved::decode(&mut bytes).ok_or(Fault::Malformed)?;
+                        id.into_iter().for_each(|id| emit(Event::Saved(id, saved)));
+                    }
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {
@@ -382,36 +331,6 @@ impl PhoneSession {
             },
         )
     }
-
-    fn read_receipt(
-        &mut self,
-        session: &mut Connection,
-        stream: StreamId,
-        emit: &mut impl FnMut(Event),
-    ) {
-        let awaits = |photo: &&mut Photo| photo.stream == Some(stream) && photo.outcome.is_none();
-        let Some(photo) = self.photos.iter_mut().find(awaits) else {
-            return;
-        };
-        let mut report_wrong = |flow| emit(Event::WrongByte { flow, offset: 0 });
-        photo.outcome = match photo.read_outcome(session, stream, &self.driver) {
-            None => None,
-            Some(Ok(())) => Some(Ok(())),
-            Some(Err(Failure::Refused(refusal))) => {
-                refusal.end_stream(session, stream);
-                if refusal == Refusal::WrongByte {
-                    report_wrong(Flow::Photo);
-                }
-                Some(Err(refusal))
-            }
-            Some(Err(Failure::WrongReceipt)) => {
-                Refusal::Malformed.end_stream(session, stream);
-                report_wrong(Flow::Receipt);
-                Some(Err(Refusal::StoreFailed))
-            }
-        };
-        std::iter::from_fn(|| self.next_outcome()).for_each(emit);
-    }
 }
 
 impl Probes {
@@ -437,44 +356,5 @@ impl Probes {
             self.echoed = self.echoed.wrapping_add(1);
             self.echo_read = 0;
         }
-    }
-}
-
-enum Failure {
-    Refused(Refusal),
-    WrongReceipt,
-}
-
-impl Photo {
-    fn flush(&mut self, session: &mut Connection) {
-        if let Some(stream) = self.stream
-            && !self.unsent.is_empty()
-            && self.unsent.flush(session, stream)
-        {
-            _ = session.finish(stream);
-        }
-    }
-
-    fn read_outcome(
-        &mut self,
-        session: &mut Connection,
-        stream: StreamId,
-        driver: &Name,
-    ) -> Option<Result<(), Failure>> {
-        let mut buffer = [0; RECEIPT_BYTES];
-        while self.receipt.len() <= RECEIPT_BYTES {
-            match session.read(stream, &mut buffer) {
-                Ok(length @ 1..) => self.receipt.extend_from_slice(&buffer[..length]),
-                Err(ReadError::Blocked | ReadError::Closed | ReadError::UnknownStream) => {
-                    return None;
-                }
-                Err(ReadError::Reset(code)) => {
-                    return Some(Err(Failure::Refused(Refusal::from_code(code))));
-                }
-                Ok(0) => break,
-            }
-        }
-        let right = self.receipt == wire::receipt(driver, &self.delivery, self.size);
-        Some(right.then_some(()).ok_or(Failure::WrongReceipt))
     }
 }

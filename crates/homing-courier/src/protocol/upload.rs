@@ -1,11 +1,13 @@
-//! The backend's side of one photo's stream.
+//! The backend's side of one item's stream.
 
 use homing::quic::{Connection, ReadError, StreamId};
 
 use super::backend::{Config, Desk};
+use super::heading::Heading;
 use super::outbox::Outbox;
+use super::pace::Pace;
 use super::pattern::Pattern;
-use super::wire::{self, RECEIPT_BYTES, Refusal};
+use super::wire::{CANCELLED, Refusal};
 use crate::Name;
 
 #[derive(Debug)]
@@ -16,9 +18,9 @@ pub(super) struct Upload {
 
 #[derive(Debug)]
 enum Stage {
-    Header(Vec<u8>),
-    Body(Body),
-    Storing(Label),
+    Heading(Vec<u8>),
+    Body(Box<Body>),
+    Storing(Box<Heading>),
     Confirming(Outbox),
     Done,
 }
@@ -26,31 +28,25 @@ enum Stage {
 #[derive(Debug)]
 struct Body {
     missing_bytes: u64,
-    label: Label,
+    heading: Heading,
+    pace: Pace,
     expected: Option<Pattern>,
     kept: bool,
 }
 
-/// What the header said of a photo, and the receipt that follows from it.
-#[derive(Clone, Debug)]
-struct Label {
-    delivery: Name,
-    size: u64,
-    receipt: [u8; RECEIPT_BYTES],
-}
-
-/// Whose photos these are, and what to do with them.
+/// Whose items these are, and what to do with them.
 pub(super) struct Sender<'a> {
     pub config: &'a Config,
     pub driver: &'a Name,
     pub under_test: bool,
+    pub resumes: bool,
 }
 
 impl Upload {
     pub fn new(stream: StreamId) -> Self {
         Self {
             stream,
-            stage: Stage::Header(Vec::new()),
+            stage: Stage::Heading(Vec::new()),
         }
     }
 
@@ -62,29 +58,42 @@ impl Upload {
         matches!(self.stage, Stage::Confirming(_) | Stage::Done)
     }
 
-    pub fn receive(&mut self, session: &mut Connection, desk: &mut impl Desk, sender: &Sender<'_>) {
+    /// Whether this item's receipt may come before the outcome of an `earlier` one.
+    pub fn passes(&self, earlier: StreamId) -> bool {
+        matches!(&self.stage, Stage::Storing(heading) if heading.passes.contains(&earlier))
+    }
+
+    pub fn receive(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        sender: &Sender<'_>,
+        now_us: u64,
+    ) {
+        let is_cancelled = session.peek(self.stream) == Err(ReadError::Reset(CANCELLED));
         if let Err(refusal) = self
-            .read_header(session, desk, sender)
-            .and_then(|()| self.read_body(session, desk))
+            .read_heading(session, desk, sender)
+            .and_then(|()| self.read_body(session, desk, sender, now_us))
         {
-            if matches!(self.stage, Stage::Body(Body { kept: true, .. })) {
-                desk.abandon_photo(self.stream);
+            if matches!(&self.stage, Stage::Body(body) if body.kept) {
+                desk.abandon_item(self.stream, is_cancelled);
             }
-            self.conclude(session, Err(refusal));
+            self.conclude(session, sender.driver, Err(refusal));
         }
     }
 
-    /// Returns the delivery and the size of a photo that gets its receipt.
+    /// Returns the heading of an item that gets its receipt.
     pub fn conclude(
         &mut self,
         session: &mut Connection,
+        driver: &Name,
         outcome: Result<(), Refusal>,
-    ) -> Option<(Name, u64)> {
+    ) -> Option<Box<Heading>> {
         match (outcome, &self.stage) {
-            (Ok(()), Stage::Storing(label)) => {
-                let stored = (label.delivery.clone(), label.size);
+            (Ok(()), Stage::Storing(heading)) => {
+                let stored = heading.clone();
                 let mut outbox = Outbox::default();
-                outbox.push(label.receipt.to_vec());
+                outbox.push(heading.receipt(driver).to_vec());
                 self.stage = Stage::Confirming(outbox);
                 self.flush(session);
                 return Some(stored);
@@ -107,26 +116,22 @@ impl Upload {
         }
     }
 
-    fn read_header(
+    fn read_heading(
         &mut self,
         session: &mut Connection,
         desk: &mut impl Desk,
         sender: &Sender<'_>,
     ) -> Result<(), Refusal> {
-        while let Stage::Header(header) = &mut self.stage {
-            let wanted = header
-                .first()
-                .map_or(1, |&length| 1 + usize::from(length) + 8);
-            if header.len() == wanted {
-                let (delivery, size) = header[1..].split_last_chunk().ok_or(Refusal::Malformed)?;
-                let delivery = Name::from_bytes(delivery).map_err(|_| Refusal::Malformed)?;
-                let size = u64::from_be_bytes(*size);
-                self.stage = Stage::Body(self.begin(desk, sender, &delivery, size)?);
+        while let Stage::Heading(bytes) = &mut self.stage {
+            let missing = Heading::length(bytes).ok_or(Refusal::Malformed)? - bytes.len();
+            if missing == 0 {
+                let heading = Heading::decode(bytes).ok_or(Refusal::Malformed)?;
+                self.stage = Stage::Body(self.begin(desk, sender, heading)?.into());
                 break;
             }
-            let mut buffer = [0; u8::MAX as usize + 8];
-            match session.read(self.stream, &mut buffer[..wanted - header.len()]) {
-                Ok(length @ 1..) => header.extend_from_slice(&buffer[..length]),
+            let mut buffer = [0; 256];
+            match session.read(self.stream, &mut buffer[..missing.min(256)]) {
+                Ok(length @ 1..) => bytes.extend_from_slice(&buffer[..length]),
                 Err(ReadError::Blocked) => break,
                 Ok(0) | Err(_) => return Err(Refusal::Malformed),
             }
@@ -138,40 +143,45 @@ impl Upload {
         &self,
         desk: &mut impl Desk,
         sender: &Sender<'_>,
-        delivery: &Name,
-        size: u64,
+        heading: Heading,
     ) -> Result<Body, Refusal> {
         let Sender {
             config,
             driver,
             under_test,
+            ..
         } = *sender;
-        if size > config.max_photo_bytes {
+        if heading.size > config.max_photo_bytes {
             return Err(Refusal::TooLarge);
         }
         // Only a phone that asked for a load test can get a receipt for a photo that is not stored.
         let kept = !(under_test && config.load.is_some_and(|load| load.discard_photos));
         if kept {
-            desk.begin_photo(self.stream, driver, delivery)?;
+            desk.begin_item(self.stream, driver, &heading)?;
         }
+        let mut expected = Pattern::of_photo(driver, &heading.id.delivery);
+        expected.skip(heading.offset());
         Ok(Body {
-            missing_bytes: size,
-            label: Label {
-                delivery: delivery.clone(),
-                size,
-                receipt: wire::receipt(driver, delivery, size),
-            },
-            expected: under_test.then(|| Pattern::of_photo(driver, delivery)),
+            missing_bytes: heading.size - heading.offset(),
+            heading,
+            pace: Pace::default(),
+            expected: under_test.then_some(expected),
             kept,
         })
     }
 
-    fn read_body(&mut self, session: &mut Connection, desk: &mut impl Desk) -> Result<(), Refusal> {
+    fn read_body(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        sender: &Sender<'_>,
+        now_us: u64,
+    ) -> Result<(), Refusal> {
         while let Stage::Body(body) = &mut self.stage {
             match session.peek(self.stream) {
                 Ok(mut bytes @ [_, ..]) => {
                     if body.kept {
-                        bytes = &bytes[..bytes.len().min(desk.photo_room(self.stream))];
+                        bytes = &bytes[..bytes.len().min(desk.item_room(self.stream))];
                     }
                     let length @ 1.. = bytes.len() else {
                         break;
@@ -184,7 +194,11 @@ impl Upload {
                         expected.check(bytes).map_err(|_| Refusal::WrongByte)?;
                     }
                     if body.kept {
-                        desk.photo_bytes(self.stream, bytes);
+                        desk.item_bytes(self.stream, bytes);
+                        let is_due = body.pace.count(length as u64, body.heading.size, now_us);
+                        if is_due && sender.resumes && body.missing_bytes > 0 {
+                            desk.save_piece(self.stream);
+                        }
                     }
                     session.consume(self.stream, length);
                 }
@@ -193,11 +207,11 @@ impl Upload {
                     // Reading the end frees the stream's receiving half.
                     _ = session.read(self.stream, &mut [0]);
                     let kept = body.kept;
-                    self.stage = Stage::Storing(body.label.clone());
+                    self.stage = Stage::Storing(body.heading.clone().into());
                     if kept {
-                        desk.end_photo(self.stream);
+                        desk.end_item(self.stream);
                     } else {
-                        self.conclude(session, Ok(()));
+                        self.conclude(session, sender.driver, Ok(()));
                     }
                 }
                 Ok([]) | Err(_) => return Err(Refusal::Malformed),

@@ -1,13 +1,11 @@
 //! Stream roles, error codes and the framing of the control stream.
 
-use aws_lc_rs::digest;
 use bytes::{Buf, BufMut};
 
 use homing::quic::{Connection, StreamId};
 use thin_vec::ThinVec;
 
 use super::LoadPlan;
-use crate::Name;
 
 pub const ALPN: &[u8] = b"homing/courier";
 
@@ -16,7 +14,7 @@ pub const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 
 const VERSION: u8 = 1;
 
-/// The phone's first two bidirectional streams. Each later one carries a photo.
+/// The phone's first two bidirectional streams. Each later one carries an item.
 pub const CONTROL_STREAM: StreamId = StreamId(0);
 pub const PROBE_STREAM: StreamId = StreamId(4);
 
@@ -28,10 +26,14 @@ pub(super) mod priority {
 }
 
 pub const PROBE_BYTES: usize = 32;
-pub(super) const RECEIPT_BYTES: usize = 32;
 
 /// Follows an origin if the phone keeps its pings until it is told their outcomes.
 pub(super) const KEEPS_PINGS: u8 = 1;
+/// Follows that if the phone can resume its uploads.
+pub(super) const RESUMES: u8 = 1;
+
+/// A phone resets an item's stream with this code if it will not resume it.
+pub(super) const CANCELLED: u64 = 0x17;
 
 /// The kinds of message on the control stream.
 pub(super) mod kind {
@@ -48,6 +50,7 @@ pub(super) mod kind {
     pub const PINGS_SETTLED: u8 = 0x0b;
     pub const PINGS_WANTED: u8 = 0x0c;
     pub const PINGS_AWAITED: u8 = 0x0d;
+    pub const SAVED: u8 = 0x0e;
     pub const NETWORK: u8 = 0x0f;
     pub const TEST_PING: u8 = 0x10;
     pub const TEST_UPDATE: u8 = 0x11;
@@ -96,7 +99,7 @@ impl Fault {
     }
 }
 
-/// Why a photo got no receipt. It travels as the error code of the photo's stream.
+/// Why an item got no receipt. It travels as the error code of the item's stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("the upload was cut off, or did not have the size that it announced")]
@@ -111,6 +114,9 @@ pub enum Refusal {
     StoreFailed = 0x14,
     #[error("a test photo held a wrong byte")]
     WrongByte = 0x15,
+    /// The phone then sends the item from its start, so no application sees this.
+    #[error("the start of a resumed upload is lost")]
+    PiecesLost = 0x16,
 }
 
 impl Refusal {
@@ -125,10 +131,12 @@ impl Refusal {
 
     pub(crate) fn from_code(code: u64) -> Self {
         use Refusal::*;
-        [Malformed, TooLarge, Conflict, DiskFull, WrongByte]
-            .into_iter()
-            .find(|refusal| refusal.code() == code)
-            .unwrap_or(StoreFailed)
+        [
+            Malformed, TooLarge, Conflict, DiskFull, WrongByte, PiecesLost,
+        ]
+        .into_iter()
+        .find(|refusal| refusal.code() == code)
+        .unwrap_or(StoreFailed)
     }
 }
 
@@ -185,22 +193,6 @@ pub(super) fn decode_hello(mut body: &[u8]) -> Result<(&str, Option<LoadPlan>), 
     let token = str::from_utf8(token).map_err(|_| Fault::InvalidToken)?;
     let plan = (!plan.is_empty()).then(|| LoadPlan::decode(plan));
     Ok((token, plan.transpose()?))
-}
-
-pub(super) fn photo_header(delivery: &Name, size: u64) -> Vec<u8> {
-    let length = [delivery.as_bytes().len() as u8];
-    [&length, delivery.as_bytes(), &size.to_be_bytes()].concat()
-}
-
-/// Names the driver, the delivery and the size, so that it cannot pass for another photo's.
-pub(super) fn receipt(driver: &Name, delivery: &Name, size: u64) -> [u8; RECEIPT_BYTES] {
-    let mut hash = digest::Context::new(&digest::SHA256);
-    hash.update(&[driver.as_bytes().len() as u8]);
-    hash.update(driver.as_bytes());
-    hash.update(&photo_header(delivery, size));
-    let mut receipt = [0; RECEIPT_BYTES];
-    receipt.copy_from_slice(hash.finish().as_ref());
-    receipt
 }
 
 const HEADER_BYTES: usize = 5;
@@ -285,7 +277,7 @@ impl Deframer {
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
             let streamed =
-                !matches!(kind, kind::HELLO..=kind::PINGS_AWAITED | kind::STAMP..=kind::WRONG_BYTE);
+                !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::WRONG_BYTE);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use homing::{CloseReason, ConnectionId};
 
-use crate::{Fault, Mark, Name, Origin};
+use crate::{Fault, ItemId, Mark, Name, Origin};
 
 /// Something that happened on one session. See [`Courier::set_observer`](super::Courier::set_observer).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +55,11 @@ pub enum ActivityKind {
         delivery: Name,
         bytes: u64,
     },
+    /// The same, for an item that has a name.
+    Item {
+        id: ItemId,
+        bytes: u64,
+    },
 }
 
 /// Why a session ended.
@@ -92,7 +97,7 @@ impl Activity {
             ActivityKind::Arrived => Some(Notice::Connected { driver }),
             ActivityKind::Ping { ping, .. } => Some(Notice::Ping { driver, ping }),
             ActivityKind::Photo { delivery, .. } => Some(Notice::Photo { driver, delivery }),
-            ActivityKind::Departed { .. } => None,
+            ActivityKind::Item { .. } | ActivityKind::Departed { .. } => None,
         }
     }
 }

@@ -1,32 +1,29 @@
-//! Turns a revoked driver away, and hands one session's photos to the store.
+//! Turns a revoked driver away, and hands one session's items to the store.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use homing::{ConnectionId, StreamId};
-use homing_store::{Sender, StoreError, Upload};
+use homing_store::drafts::Resumption;
+use homing_store::{Item, ItemId, Sender, StoreError, Upload};
 
 use super::Shared;
-use crate::protocol::Desk;
+use crate::protocol::{Desk, Heading, Saved};
 use crate::{Fault, Name, Refusal};
 
 pub(super) struct Clerk {
     shared: Arc<Shared>,
     session: ConnectionId,
     pub token_expiry_s: u64,
-    photos: Vec<Photo>,
+    uploads: Vec<(StreamId, Upload)>,
     pub met_revocation: bool,
 }
 
 pub(super) enum Progress {
     /// The stream may be read again.
     Room,
+    Saved(Saved),
     Done(Result<(), Refusal>),
-}
-
-struct Photo {
-    stream: StreamId,
-    upload: Upload,
 }
 
 impl Clerk {
@@ -35,45 +32,55 @@ impl Clerk {
             shared,
             session,
             token_expiry_s: 0,
-            photos: Vec::new(),
+            uploads: Vec::new(),
             met_revocation: false,
         }
     }
 
-    /// A session's photos are committed in the order of their streams, and `oldest` says whose turn it is.
     pub fn poll(
         &mut self,
         cx: &mut Context<'_>,
-        oldest: impl FnOnce() -> Option<StreamId>,
+        may_commit: impl Fn(StreamId) -> bool,
     ) -> Poll<(StreamId, Progress)> {
-        let first = self.photos.first().and_then(|_| oldest());
-        for Photo { stream, upload } in &mut self.photos {
-            upload.allow_commit(Some(*stream) == first);
+        for (stream, upload) in &mut self.uploads {
+            upload.allow_commit(may_commit(*stream));
             let (stream, Poll::Ready(progress)) = (*stream, upload.poll(cx)) else {
                 continue;
             };
-            let homing_store::Progress::Done(outcome) = progress else {
-                return Poll::Ready((stream, Progress::Room));
+            let progress = match progress {
+                homing_store::Progress::Room => Progress::Room,
+                homing_store::Progress::Saved { draft, bytes } => {
+                    Progress::Saved(Saved { draft, bytes })
+                }
+                homing_store::Progress::Done(outcome) => {
+                    let outcome = outcome.map_err(|error| refuse(upload, &error));
+                    self.abandon_item(stream, false);
+                    Progress::Done(outcome)
+                }
             };
-            let outcome = outcome.map_err(|error| refuse(upload, &error));
-            self.abandon_photo(stream);
-            return Poll::Ready((stream, Progress::Done(outcome)));
+            return Poll::Ready((stream, progress));
         }
         Poll::Pending
     }
 
-    fn upload(&mut self, stream: StreamId) -> Option<&mut Upload> {
-        let photo = self.photos.iter_mut().find(|photo| photo.stream == stream);
-        photo.map(|photo| &mut photo.upload)
+    fn with_upload<T: Default>(
+        &mut self,
+        stream: StreamId,
+        act: impl FnOnce(&mut Upload) -> T,
+    ) -> T {
+        let found = self.uploads.iter_mut().find(|(it, _)| *it == stream);
+        found.map(|(_, upload)| act(upload)).unwrap_or_default()
     }
 }
 
 fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
-    let (driver, delivery) = upload.names();
-    let (driver, delivery) = (driver.escape_debug(), delivery.delivery.escape_debug());
-    tracing::warn!(%driver, %delivery, %error, "refused a photo");
+    let (driver, ItemId { delivery, name }) = upload.names();
+    let (driver, delivery) = (driver.escape_debug(), delivery.escape_debug());
+    let name = (!name.is_empty()).then_some(name);
+    tracing::warn!(%driver, %delivery, name, %error, "refused a photo");
     match error {
         StoreError::Conflict => Refusal::Conflict,
+        StoreError::PiecesLost => Refusal::PiecesLost,
         StoreError::OverQuota => Refusal::DiskFull,
         _ if error.is_full() => Refusal::DiskFull,
         _ => Refusal::StoreFailed,
@@ -93,11 +100,11 @@ impl Desk for Clerk {
         }
     }
 
-    fn begin_photo(
+    fn begin_item(
         &mut self,
         stream: StreamId,
         driver: &Name,
-        delivery: &Name,
+        heading: &Heading,
     ) -> Result<(), Refusal> {
         let store = self.shared.store.as_ref().ok_or(Refusal::StoreFailed)?;
         let sender = Sender {
@@ -105,29 +112,42 @@ impl Desk for Clerk {
             token_expiry_s: self.token_expiry_s,
             session: format!("{:?}", self.session),
         };
-        let upload = store.upload_from(sender, delivery.as_str());
-        self.photos.push(Photo { stream, upload });
+        let item = Item {
+            id: ItemId {
+                delivery: heading.id.delivery.as_str().into(),
+                name: heading.id.name.as_ref().map_or("", Name::as_str).into(),
+            },
+            headers: heading.headers.as_map().clone(),
+            is_small: heading.is_small(),
+            resumption: heading.resumption.map(|it| Resumption {
+                draft: it.saved.draft,
+                offset: it.saved.bytes,
+                digest: it.digest,
+            }),
+        };
+        self.uploads.push((stream, store.upload_from(sender, item)));
         Ok(())
     }
 
-    fn photo_room(&mut self, stream: StreamId) -> usize {
-        self.upload(stream).map_or(0, Upload::room)
+    fn item_room(&mut self, stream: StreamId) -> usize {
+        self.with_upload(stream, Upload::room)
     }
 
-    fn photo_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
-        if let Some(upload) = self.upload(stream) {
-            upload.push(bytes);
-        }
+    fn item_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
+        self.with_upload(stream, |upload| upload.push(bytes));
     }
 
-    fn end_photo(&mut self, stream: StreamId) {
-        if let Some(upload) = self.upload(stream) {
-            upload.finish();
-        }
+    fn save_piece(&mut self, stream: StreamId) {
+        self.with_upload(stream, Upload::save);
     }
 
-    fn abandon_photo(&mut self, stream: StreamId) {
-        self.photos.retain(|photo| photo.stream != stream);
-        self.photos.shrink_to_fit();
+    fn end_item(&mut self, stream: StreamId) {
+        self.with_upload(stream, Upload::finish);
+    }
+
+    fn abandon_item(&mut self, stream: StreamId, is_cancelled: bool) {
+        let abandoned = self.uploads.extract_if(.., |(it, _)| *it == stream);
+        (abandoned.filter(|_| is_cancelled)).for_each(|(_, upload)| upload.cancel());
+        self.uploads.shrink_to_fit();
     }
 }

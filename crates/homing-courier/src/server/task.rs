@@ -13,7 +13,7 @@ use super::line::Line;
 use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
-use crate::{Fault, Mark, Name, PingOutcome};
+use crate::{Fault, ItemId, Mark, Name, PingOutcome};
 
 /// A token may last longer than a timer can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
@@ -98,12 +98,15 @@ impl SessionTask {
                     }
                     _ => self.handle(event)?,
                 }
-            } else if let Poll::Ready((stream, progress)) = self.poll_photos(cx) {
+            } else if let Poll::Ready((stream, progress)) = self.poll_items(cx) {
                 match progress {
                     Progress::Room => self.handle(Event::Readable(stream))?,
+                    Progress::Saved(saved) => self
+                        .line
+                        .act(|it, session, now_us| it.piece_saved(session, stream, saved, now_us)),
                     Progress::Done(outcome) => {
                         let reports = self.line.act(|protocol, session, _| {
-                            protocol.photo_stored(session, stream, outcome);
+                            protocol.item_stored(session, stream, outcome);
                             protocol.take_reports()
                         });
                         self.pass_on(reports);
@@ -116,8 +119,8 @@ impl SessionTask {
         }
     }
 
-    fn poll_photos(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
-        (self.clerk).poll(cx, || self.line.state.lock().protocol.oldest_photo())
+    fn poll_items(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
+        (self.clerk).poll(cx, |it| self.line.state.lock().protocol.may_commit(it))
     }
 
     fn handle(&mut self, mut event: Event) -> Result<(), Fault> {
@@ -170,9 +173,14 @@ impl SessionTask {
             match report {
                 Report::Answer(answer) => self.line.answer(answer),
                 Report::Ping(ping, mark) => self.take_ping(ping, mark),
-                Report::Photo(delivery, bytes) => {
-                    self.announce(ActivityKind::Photo { delivery, bytes })
-                }
+                Report::Item(
+                    ItemId {
+                        delivery,
+                        name: None,
+                    },
+                    bytes,
+                ) => self.announce(ActivityKind::Photo { delivery, bytes }),
+                Report::Item(id, bytes) => self.announce(ActivityKind::Item { id, bytes }),
             }
         }
     }

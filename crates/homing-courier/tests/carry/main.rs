@@ -1,5 +1,7 @@
 //! The phone's work across drains, deaths and second sessions, on a virtual clock.
 
+mod items;
+mod shelf;
 mod world;
 
 use std::collections::BTreeSet;
@@ -31,7 +33,7 @@ fn connected(seed: u64) -> World {
 }
 
 fn is_start(event: &PhoneEvent) -> bool {
-    matches!(event, PhoneEvent::PhotoBegan { .. })
+    matches!(event, PhoneEvent::ItemBegan { .. })
 }
 
 /// Makes one random fault, or ends one.
@@ -133,7 +135,7 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
         let welcomes = world.count(|it| matches!(it, PhoneEvent::Session(_, Event::Welcomed(_))));
         assert!(welcomes <= sessions, "an old session was never closed");
 
-        copies += world.count(|it| matches!(it, PhoneEvent::PhotoBegan { is_copy: true, .. }));
+        copies += world.count(|it| matches!(it, PhoneEvent::ItemBegan { is_copy: true, .. }));
         overtaken += updates as usize - seen.read_updates.len();
         repeated_pings += seen.pings.len() - pings as usize;
     }
@@ -231,6 +233,7 @@ fn receipts_come_in_the_order_of_their_photos_through_loss_and_a_drain() {
         let mut stored = BTreeSet::new();
         let commits = world
             .seen
+            .shelf
             .commits
             .iter()
             .map(|it| it.as_str().parse::<u64>().unwrap());

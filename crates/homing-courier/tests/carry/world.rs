@@ -7,17 +7,19 @@ use std::time::Duration;
 
 use homing::quic::dialer::{DialerEvent, SessionNumber};
 use homing::quic::{
-    Connection, Dialer, Ecn, Event as Transport, Listener, LocalIssuer, MAX_DATAGRAM, Route,
-    ServerConfig, SessionId, StreamId, Time,
+    ClientConfig, Connection, Dialer, Ecn, Event as Transport, Listener, LocalIssuer, MAX_DATAGRAM,
+    Route, ServerConfig, SessionId, Time,
 };
 use homing::rustls::pki_types::PrivateKeyDer;
 use homing_courier::protocol::{
-    BackendSession, Contents, Desk, Persistence, Phone, PhoneEvent, Photo, Report, test_photo,
+    BackendSession, Contents, Outgoing, Persistence, Phone, PhoneEvent, Report, test_photo,
 };
 use homing_courier::{
     ALPN, Config, Fault, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
     UpdateOutcome,
 };
+
+use crate::shelf::{Shelf, Tray};
 
 pub const BACKENDS: usize = 3;
 pub const ONE_WAY: Duration = Duration::from_millis(30);
@@ -41,6 +43,7 @@ pub struct World {
     pub seen: Seen,
     pub pings_settled: u64,
     server: ServerConfig,
+    client: Arc<ClientConfig>,
     uplink_free_at: Time,
     /// Each datagram with its time of arrival and the phone's port.
     up: VecDeque<(Time, u32, Vec<u8>)>,
@@ -56,11 +59,11 @@ pub struct Seen {
     pub pings: Vec<(Mark, Arc<[u8]>)>,
     /// What any backend has said of each ping.
     pub ping_outcomes: Vec<(u64, PingOutcome)>,
-    pub stored: BTreeMap<Name, Vec<u8>>,
-    pub commits: Vec<Name>,
+    pub shelf: Shelf,
     pub faults: Vec<Fault>,
     /// How many the phone has sent.
     pub datagrams: u64,
+    pub bytes: usize,
     /// The most that a session has made at once.
     pub most_reports: usize,
 }
@@ -81,15 +84,9 @@ pub struct Backend {
 
 struct Served {
     protocol: BackendSession,
-    photos: Photos,
+    photos: Tray,
     unanswered: VecDeque<UpdateId>,
     held_pings: Vec<(Mark, Arc<[u8]>)>,
-}
-
-#[derive(Default)]
-struct Photos {
-    partial: BTreeMap<StreamId, (Name, Vec<u8>)>,
-    whole: Vec<StreamId>,
 }
 
 pub struct Dice(pub u64);
@@ -113,6 +110,13 @@ pub fn photo(delivery: u64, size: usize) -> Vec<u8> {
     test_photo(&Name::from(0), &delivery.into(), size)
 }
 
+fn dial(now: Time, client: &Arc<ClientConfig>, seed: [u8; 8]) -> Dialer {
+    let mut dialer = Dialer::new(client.clone(), std::array::from_fn(|it| seed[it % 8]));
+    dialer.migrate(now, 0);
+    dialer.dial(now);
+    dialer
+}
+
 impl World {
     pub fn new(seed: u64) -> Self {
         // Its signatures have one length, so a seed always gives the same run.
@@ -123,9 +127,8 @@ impl World {
         let server = homing::tls::server_config(chain.clone(), key, ALPN).unwrap();
         let server = ServerConfig::new(server.tls);
         let client = homing::tls::client_config(FLEET, "localhost", chain, ALPN).unwrap();
-        let mut dialer = Dialer::new(Arc::new(client), [seed as u8; 32]);
-        dialer.migrate(Time::ZERO, 0);
-        dialer.dial(Time::ZERO);
+        let client = Arc::new(client);
+        let dialer = dial(Time::ZERO, &client, [seed as u8; 8]);
         let mut dice = Dice(seed);
         Self {
             now: Time::ZERO,
@@ -142,6 +145,7 @@ impl World {
             seen: Seen::default(),
             pings_settled: 0,
             server,
+            client,
             dice,
             uplink_free_at: Time::ZERO,
             up: VecDeque::new(),
@@ -154,18 +158,30 @@ impl World {
     }
 
     pub fn send_photo(&mut self, delivery: u64, size: usize, persistence: Persistence) {
-        self.phone.send_photo(Photo {
-            ticket: delivery,
-            delivery: delivery.into(),
-            contents: Contents::Bytes(photo(delivery, size).into()),
+        let item = Outgoing::new(
+            delivery,
+            Name::from(delivery),
+            Contents::Bytes(photo(delivery, size).into()),
+        );
+        self.phone.send_item(Outgoing {
             persistence,
+            ..item
         });
+    }
+
+    /// Ends the application without a word, and starts it again with nothing in its memory.
+    pub fn kill_app(&mut self) {
+        let seed = self.dice.below(u64::MAX);
+        (self.phone, self.dialer) = (
+            Phone::new(seed),
+            dial(self.now, &self.client, seed.to_be_bytes()),
+        );
     }
 
     /// The photos that have an outcome, by ticket, with its time.
     pub fn outcomes(&self) -> Vec<(u64, Result<(), Refusal>, Time)> {
         let outcome = |(at, event): &(Time, PhoneEvent)| match event {
-            PhoneEvent::PhotoDone(photo, outcome) => Some((photo.ticket, *outcome, *at)),
+            PhoneEvent::ItemDone(photo, outcome) => Some((photo.ticket, *outcome, *at)),
             _ => None,
         };
         self.seen.events.iter().filter_map(outcome).collect()
@@ -298,8 +314,9 @@ impl World {
                         assert!(said.contains(&(number, outcome)), "ping {number}");
                     }
                 }
-                PhoneEvent::PhotoDone(ref photo, Ok(())) => {
-                    let stored = self.seen.stored[&photo.delivery].clone();
+                PhoneEvent::ItemDone(ref photo, Ok(())) => {
+                    let (headers, stored) = self.seen.shelf.stored[&photo.id].clone();
+                    assert_eq!(headers, photo.headers);
                     assert!(photo.contents == Contents::Bytes(stored.into()));
                 }
                 PhoneEvent::Broken(_, fault) => panic!("{fault}"),
@@ -310,6 +327,7 @@ impl World {
         let mut buffer = [0; MAX_DATAGRAM];
         while let Some((_, sent)) = dialer.poll_transmit(now, &mut buffer) {
             self.seen.datagrams += 1;
+            self.seen.bytes += sent.len;
             let takes = Duration::from_micros(sent.len as u64 * 8_000_000 / self.uplink_bits_per_s);
             let leaves_at = self.uplink_free_at.max(now) + takes;
             if leaves_at <= now + QUEUE && self.dice.below(100) >= self.loss_percent {
@@ -349,7 +367,7 @@ impl Backend {
         while let Some((id, event)) = self.listener.poll_event() {
             self.sessions.entry(id.0).or_insert_with(|| Served {
                 protocol: BackendSession::new(now_us),
-                photos: Photos::default(),
+                photos: Tray::default(),
                 unanswered: VecDeque::new(),
                 held_pings: Vec::new(),
             });
@@ -382,7 +400,7 @@ impl Backend {
         key: u32,
         now: Time,
         seen: &mut Seen,
-        act: impl FnOnce(&mut BackendSession, &mut Connection, &mut Photos) -> Result<(), Fault>,
+        act: impl FnOnce(&mut BackendSession, &mut Connection, &mut Tray) -> Result<(), Fault>,
     ) {
         let served = self.sessions.get_mut(&key).unwrap();
         let connection = self.listener.session_mut(SessionId(key)).unwrap();
@@ -392,22 +410,16 @@ impl Backend {
             connection.close(now, fault.code(), "");
             seen.faults.push(fault);
         }
-        while let Some(stream) = served.protocol.oldest_photo()
-            && !self.store_hangs
-            && served
-                .photos
-                .whole
-                .extract_if(.., |it| *it == stream)
-                .count()
-                > 0
-        {
-            let (delivery, photo) = served.photos.partial.remove(&stream).unwrap();
-            let fails = self.store_fails || self.unstorable.contains(&delivery);
-            let outcome = (!fails).then(|| _ = seen.stored.insert(delivery.clone(), photo));
-            seen.commits.extend(outcome.map(|()| delivery));
-            (served.protocol).photo_stored(connection, stream, outcome.ok_or(Refusal::StoreFailed));
-        }
         let now_us = now.as_micros();
+        if !self.store_hangs {
+            let fails = |delivery: &Name| self.store_fails || self.unstorable.contains(delivery);
+            (served.photos).store(
+                (&mut served.protocol, connection),
+                &mut seen.shelf,
+                fails,
+                now_us,
+            );
+        }
         for (count, report) in (1..).zip(served.protocol.take_reports()) {
             seen.most_reports = seen.most_reports.max(count);
             match report {
@@ -424,7 +436,7 @@ impl Backend {
                     let id = served.unanswered.pop_front().unwrap();
                     seen.outcomes.push((id, answer));
                 }
-                Report::Photo(..) => {}
+                Report::Item(..) => {}
             }
         }
         let Some(outcome) = self.ping_outcome else {
@@ -435,25 +447,5 @@ impl Backend {
             seen.ping_outcomes.push((mark.sequence, outcome));
             seen.pings.push((mark, ping));
         }
-    }
-}
-
-impl Desk for Photos {
-    fn admit(&mut self, driver: &Name, _: u64) -> Result<(), Fault> {
-        let is_welcome = driver.as_str() != "revoked";
-        is_welcome.then_some(()).ok_or(Fault::InvalidToken)
-    }
-
-    fn begin_photo(&mut self, stream: StreamId, _: &Name, delivery: &Name) -> Result<(), Refusal> {
-        self.partial.insert(stream, (delivery.clone(), Vec::new()));
-        Ok(())
-    }
-
-    fn photo_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
-        self.partial.get_mut(&stream).unwrap().1.extend(bytes);
-    }
-
-    fn end_photo(&mut self, stream: StreamId) {
-        self.whole.push(stream);
     }
 }

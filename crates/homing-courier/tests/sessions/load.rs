@@ -3,9 +3,9 @@ use std::future::poll_fn;
 use homing::quic::Event as Transport;
 use homing::{CloseReason, Session};
 use homing_courier::protocol::{
-    Contents, Event, Flow, LoadPlan, PhoneSession, PlannedUpdate, Schedule, UpdateFlow,
+    Contents, Event, Flow, LoadPlan, Outgoing, PhoneSession, PlannedUpdate, Schedule, UpdateFlow,
 };
-use homing_courier::{Config, Fault, Load, Refusal};
+use homing_courier::{Config, Fault, Load, Name, Refusal};
 
 use crate::depot::{Depot, config, soon, token};
 
@@ -94,7 +94,10 @@ async fn a_phone_under_load_gets_its_owner_its_updates_its_echo_and_its_receipt(
     };
     let (session, mut phone) = (depot.client().session().await.unwrap(), phone(&plan));
     session.with_connection(|session| {
-        phone.send_photo(session, 1.into(), &Contents::Test(300_000));
+        phone.send_item(
+            session,
+            &Outgoing::new(0, Name::from(1), Contents::Test(300_000)),
+        );
         phone.send_ping(session, 0, &Contents::Test(200_000));
         phone.send_probe(session);
     });
@@ -124,7 +127,7 @@ async fn a_phone_under_load_gets_its_owner_its_updates_its_echo_and_its_receipt(
     assert!(
         matches!(others[0], Event::Echo { number: 0, arrived_us } if arrived_us >= owner.clock_us)
     );
-    assert_eq!(others[1], Event::Confirmed(1.into()));
+    assert_eq!(others[1], Event::Confirmed(Name::from(1).into()));
     assert_eq!(depot.stored(1), None);
 }
 
@@ -141,7 +144,10 @@ async fn the_backend_reports_wrong_bytes() {
         session
             .write(homing_courier::protocol::CONTROL_STREAM, &planted)
             .unwrap();
-        phone.send_photo(session, 1.into(), &Contents::Bytes(vec![0; 100].into()));
+        phone.send_item(
+            session,
+            &Outgoing::new(0, Name::from(1), Contents::Bytes(vec![0; 100].into())),
+        );
     });
     let events = collect(&session, &mut phone, |events| events.len() == 5).await;
     assert!(events.contains(&Event::WrongByte {
@@ -152,7 +158,7 @@ async fn the_backend_reports_wrong_bytes() {
         flow: Flow::Photo,
         offset: 0
     }));
-    assert!(events.contains(&Event::Refused(1.into(), Refusal::WrongByte)));
+    assert!(events.contains(&Event::Refused(Name::from(1).into(), Refusal::WrongByte)));
 }
 
 #[tokio::test]

@@ -130,7 +130,9 @@ impl Events {
             ActivityKind::Departed { cause, .. } => {
                 (Kind::Departed, json!({"cause": cause.to_string()}))
             }
-            ActivityKind::Photo { .. } => return self.receipted.notify_waiters(),
+            ActivityKind::Photo { .. } | ActivityKind::Item { .. } => {
+                return self.receipted.notify_waiters();
+            }
             _ => return,
         };
         let state = &mut self.state.lock();

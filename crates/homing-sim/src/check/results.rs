@@ -177,6 +177,8 @@ pub struct Photos {
     pub taken: u64,
     pub confirmed: u64,
     pub restarted: u64,
+    /// Of those, the ones that went on from a saved piece.
+    pub resumed: u64,
     /// Of those, the ones that a planned stop cut short on a phone that could be told of it in time.
     pub restarted_in_reach: u64,
     /// Of the restarted photos, those that could have finished within a stop's grace period.
@@ -454,6 +456,7 @@ impl Photos {
     fn merge(&mut self, other: &Self) {
         self.taken += other.taken;
         self.confirmed += other.confirmed;
+        self.resumed += other.resumed;
         self.restarted += other.restarted;
         self.restarted_in_reach += other.restarted_in_reach;
         self.restarted_with_time += other.restarted_with_time;

@@ -1,62 +1,93 @@
 //! The fleet's photo store on the virtual clock. It is outside every node, and takes no time.
-//! It keeps only each photo's length, since the backend has checked a test photo's every byte.
+//! It keeps only lengths, since the backend has checked a test photo's every byte.
 
 use std::collections::HashMap;
 
 use homing_courier::Name;
-use homing_courier::protocol::{Desk, Refusal};
-use homing_quic::StreamId;
+use homing_courier::protocol::{BackendSession, Desk, Heading, Refusal, Resumption, Saved};
+use homing_quic::{Connection, StreamId};
+
+use super::pieces::Pieces;
 
 /// The length of each stored photo, by driver and delivery.
 pub type Depot = HashMap<(Name, Name), u64>;
 
 /// One session's photos on their way to the store. They die with the process.
 #[derive(Default)]
-pub(super) struct Tray {
-    arriving: Vec<Photo>,
-    pub whole: Vec<Photo>,
-}
+pub(super) struct Tray(Vec<Photo>);
 
 pub(super) struct Photo {
-    pub stream: StreamId,
+    stream: StreamId,
     pub key: (Name, Name),
     pub len: u64,
+    pub resumption: Option<Resumption>,
+    pub saved: Option<Saved>,
+    wants_piece: bool,
+    is_whole: bool,
 }
 
 impl Tray {
-    fn take(&mut self, stream: StreamId) -> Option<Photo> {
-        (self.arriving.extract_if(.., |photo| photo.stream == stream)).next()
+    /// Saves the pieces that are due, and gives the photos that get their receipts.
+    pub fn store(
+        &mut self,
+        session: &mut BackendSession,
+        connection: &mut Connection,
+        pieces: &Pieces,
+        now_us: u64,
+    ) -> Vec<Photo> {
+        for photo in &mut self.0 {
+            if std::mem::take(&mut photo.wants_piece)
+                && let Some(saved) = pieces.save(photo)
+            {
+                photo.saved = Some(saved);
+                session.piece_saved(connection, photo.stream, saved, now_us);
+            }
+        }
+        let stored = self.0.extract_if(.., |it| it.is_whole).filter(|photo| {
+            let outcome = pieces.complete(photo);
+            session.item_stored(connection, photo.stream, outcome);
+            outcome.is_ok()
+        });
+        stored.collect()
+    }
+
+    fn change(&mut self, stream: StreamId, change: impl FnOnce(&mut Photo)) {
+        self.0.iter_mut().find(|it| it.stream == stream).map(change);
     }
 }
 
 impl Desk for Tray {
-    fn begin_photo(
+    fn begin_item(
         &mut self,
         stream: StreamId,
         driver: &Name,
-        delivery: &Name,
+        heading: &Heading,
     ) -> Result<(), Refusal> {
-        let key = (driver.clone(), delivery.clone());
-        self.arriving.push(Photo {
+        self.0.push(Photo {
             stream,
-            key,
-            len: 0,
+            key: (driver.clone(), heading.id.delivery.clone()),
+            len: heading.offset(),
+            resumption: heading.resumption,
+            saved: heading.resumption.map(|it| it.saved),
+            wants_piece: false,
+            is_whole: false,
         });
         Ok(())
     }
 
-    fn photo_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
-        if let Some(photo) = self.arriving.iter_mut().find(|it| it.stream == stream) {
-            photo.len += bytes.len() as u64;
-        }
+    fn item_bytes(&mut self, stream: StreamId, bytes: &[u8]) {
+        self.change(stream, |photo| photo.len += bytes.len() as u64);
     }
 
-    fn end_photo(&mut self, stream: StreamId) {
-        let photo = self.take(stream);
-        self.whole.extend(photo);
+    fn save_piece(&mut self, stream: StreamId) {
+        self.change(stream, |photo| photo.wants_piece = true);
     }
 
-    fn abandon_photo(&mut self, stream: StreamId) {
-        self.take(stream);
+    fn end_item(&mut self, stream: StreamId) {
+        self.change(stream, |photo| photo.is_whole = true);
+    }
+
+    fn abandon_item(&mut self, stream: StreamId, _: bool) {
+        self.0.retain(|photo| photo.stream != stream);
     }
 }

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use super::depot::Depot;
 use super::machine::{Arrival, Installation, Machine, address, is_message, node_at};
 use super::network::Network;
+use super::pieces::Pieces;
 use super::process::{Output, Process, carry_out};
 use crate::check::Node;
 use crate::router;
@@ -51,6 +52,7 @@ pub(super) struct Fleet {
     pub traffic: Traffic,
     pub network: Network,
     pub depot: Depot,
+    pieces: std::sync::Arc<Pieces>,
     pub installed: Installation,
     pub random: SmallRng,
     balancers: Vec<Machine>,
@@ -81,6 +83,7 @@ impl Fleet {
             traffic: Traffic::default(),
             network: Network::new(installed.fleet.links),
             depot: Depot::default(),
+            pieces: Default::default(),
             installed,
             random,
             balancers: Vec::new(),
@@ -236,7 +239,7 @@ impl Fleet {
         let is_mid_batch = matches!(node, Node::Backend(_))
             && arrival.is_some()
             && self.network.has_more_for(node, clock);
-        let sieve = self.network.sieve(node);
+        let (sieve, pieces) = (self.network.sieve(node), self.pieces.clone());
         let Some(machine) = self.machine(node) else {
             return;
         };
@@ -287,7 +290,7 @@ impl Fleet {
         if is_mid_batch {
             return;
         }
-        let wake = process.run(now, &mut outputs);
+        let wake = process.run(now, &pieces, &mut outputs);
         let wake = machine.clock(wake).max(clock);
         if wake < machine.wake {
             machine.wake = wake;

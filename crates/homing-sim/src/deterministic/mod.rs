@@ -6,6 +6,7 @@ mod fleet;
 mod machine;
 mod network;
 mod operator;
+mod pieces;
 mod process;
 mod random;
 mod replacement;

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::bridge::BridgeProcess;
 use super::depot::{Photo, Tray};
+use super::pieces::Pieces;
 use crate::world::FromBridge;
 
 /// What a process does to the outside.
@@ -124,10 +125,10 @@ impl Process {
     }
 
     /// Does all that is due, and says when more will be.
-    pub fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
+    pub fn run(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) -> Time {
         match self {
             Self::Balancer(balancer) => balancer.run(now, out),
-            Self::Backend(backend) => backend.run(now, out),
+            Self::Backend(backend) => backend.run(now, pieces, out),
             Self::Bridge(bridge) => bridge.run(now, out),
         }
     }
@@ -194,7 +195,7 @@ impl BackendProcess {
         }
     }
 
-    fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
+    fn run(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) -> Time {
         let batch = self.inbox.iter_mut();
         (self.worker).receive_batch(now, batch.map(|(from, bytes)| (*from, &mut bytes[..])));
         self.inbox.clear();
@@ -211,7 +212,7 @@ impl BackendProcess {
         let mut buffer = [0; MAX_DATAGRAM];
         loop {
             while let Some((id, event)) = self.worker.listener_mut().poll_event() {
-                self.handle_event(now, id, event, out);
+                self.handle_event(now, id, event, pieces, out);
             }
             let Some(transmit) = self.worker.poll_transmit(now, &mut buffer) else {
                 break;
@@ -232,6 +233,7 @@ impl BackendProcess {
         now: Time,
         id: SessionId,
         event: homing_quic::Event,
+        pieces: &Pieces,
         out: &mut Vec<Output>,
     ) {
         use homing_quic::Event::{Closed, Connected, Path};
@@ -257,10 +259,8 @@ impl BackendProcess {
             |Courier { session, tray, .. }, connection, config| {
                 let outcome =
                     session.handle_event(connection, tray, config, event, now.as_micros());
-                for photo in tray.whole.drain(..) {
-                    session.photo_stored(connection, photo.stream, Ok(()));
-                    out.push(Output::Photo(photo));
-                }
+                let stored = tray.store(session, connection, pieces, now.as_micros());
+                out.extend(stored.into_iter().map(Output::Photo));
                 outcome
             },
         );

@@ -143,6 +143,7 @@ pub struct SessionFigures {
 pub struct PhotoFigures {
     pub confirmed: u64,
     pub restarted: u64,
+    pub resumed: u64,
     pub restarted_in_reach: u64,
     pub restarted_with_time: u64,
     pub unfinished: u64,
@@ -280,6 +281,7 @@ impl Report {
             photos: PhotoFigures {
                 confirmed: results.photos.confirmed,
                 restarted: results.photos.restarted,
+                resumed: results.photos.resumed,
                 restarted_in_reach: results.photos.restarted_in_reach,
                 restarted_with_time: results.photos.restarted_with_time,
                 unfinished: results.photos.unfinished(),

@@ -105,9 +105,10 @@ impl Report {
             (
                 "Photos",
                 format!(
-                    "{} confirmed; {} restarted; {} unfinished",
+                    "{} confirmed; {} restarted, {} of them from a saved piece; {} unfinished",
                     grouped(photos.confirmed),
                     grouped(photos.restarted),
+                    grouped(photos.resumed),
                     grouped(photos.unfinished)
                 ),
             ),

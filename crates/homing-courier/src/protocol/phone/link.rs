@@ -3,7 +3,7 @@
 use homing::quic::Connection;
 
 use super::Sessions;
-use crate::Name;
+use crate::ItemId;
 use crate::protocol::{PhoneSession, UpdateOutcome};
 
 /// Without a balancer's doubt, the transport reports a silence only once it has lasted this long.
@@ -69,17 +69,17 @@ impl Link {
         self.silent_since_us.is_some()
     }
 
-    pub fn carries(&self, delivery: &Name) -> bool {
-        (self.protocol.unconfirmed()).any(|(carried, _)| carried == delivery)
+    pub fn carries(&self, id: &ItemId) -> bool {
+        (self.protocol.unconfirmed()).any(|carried| carried == id)
     }
 
-    pub fn has_photos(&self) -> bool {
+    pub fn has_items(&self) -> bool {
         self.protocol.unconfirmed().len() > 0
     }
 
     /// Has the transport watch the backend for as long as a receipt or an awaited outcome is owed.
     pub fn watch_backend(&mut self, sessions: &mut impl Sessions, awaits_pings: bool) {
-        let awaits = awaits_pings || self.has_photos();
+        let awaits = awaits_pings || self.has_items();
         if std::mem::replace(&mut self.awaits_answer, awaits) != awaits {
             sessions.with(self.session, |it| it.set_awaiting_answer(awaits));
         }
@@ -87,7 +87,7 @@ impl Link {
 
     /// Whether closing it would lose nothing that a newer session cannot do as well.
     pub fn is_spent(&mut self, sessions: &mut impl Sessions) -> bool {
-        !self.has_photos()
+        !self.has_items()
             && self.probe.is_none()
             && (self.is_silent()
                 || self.act(sessions, PhoneSession::acknowledged) >= self.answers_end)

@@ -1,27 +1,27 @@
-//! The phone's application above its sessions: it carries pings, probes and photos from one to the
+//! The phone's application above its sessions: it carries pings, probes and items from one to the
 //! next, until each has its outcome.
 
 mod inbox;
+mod items;
 mod link;
 mod memory;
-mod photos;
 mod pings;
 
 use homing::quic::{Connection, Dialer, Event as Transport, ReadError, dialer::SessionNumber};
 use smallvec::SmallVec;
 
 use self::inbox::Inbox;
+use self::items::Items;
+pub use self::items::{Outgoing, Persistence, Progress};
 use self::link::Link;
 pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
-use self::photos::Photos;
-pub use self::photos::{Persistence, Photo};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
 use super::{
     CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome, Refusal,
-    UpdateId,
+    Saved, UpdateId,
 };
-use crate::Name;
+use crate::ItemId;
 
 /// Lends a [`Phone`] the connections of the sessions that it holds.
 pub trait Sessions {
@@ -46,15 +46,19 @@ pub enum PhoneEvent {
     PingsSettled(u64, PingOutcome),
     /// The latest probe has had no echo, and was sent again under a new session and number.
     ProbeResent(u32, u32),
-    PhotoBegan {
-        delivery: Name,
+    ItemBegan {
+        id: ItemId,
         /// A silent session is still carrying it too.
         is_copy: bool,
+        /// The part of its body that is sent. It starts at 0, unless the item resumes.
+        part: std::ops::Range<u64>,
     },
-    /// The only session that carried this photo has closed.
-    PhotoCutOff(Name),
-    /// The photo has its receipt, or will not be sent again.
-    PhotoDone(Photo, Result<(), Refusal>),
+    /// The item with this ticket can resume here, even in a later run of the application.
+    ItemSaved(u64, Saved),
+    /// The only session that carried this item has closed.
+    ItemCutOff(ItemId),
+    /// The item has its receipt, or will not be sent again.
+    ItemDone(Outgoing, Result<(), Refusal>),
     /// This session's backend broke the protocol. Close it with the fault's code.
     Broken(u32, Fault),
     /// The phone has let go of this session. Release it, which closes it if it is open.
@@ -77,7 +81,7 @@ pub enum End {
 /// After any calls, and at [`deadline_us`](Self::deadline_us), call [`advance`](Self::advance) and
 /// act on what it returns.
 ///
-/// New work goes on the newest session. An older one keeps the photos that it has begun, and they
+/// New work goes on the newest session. An older one keeps the items that it has begun, and they
 /// are sent on the newest as well only if it stays silent.
 #[derive(Debug)]
 pub struct Phone {
@@ -87,7 +91,7 @@ pub struct Phone {
     /// The oldest is first.
     links: SmallVec<[Link; 1]>,
     pings: Pings,
-    photos: Photos,
+    items: Items,
     awaits_echo: bool,
     /// A phone under a load test never needs one.
     inbox: Option<Box<Inbox>>,
@@ -103,7 +107,7 @@ impl Phone {
             network: Box::default(),
             links: SmallVec::new(),
             pings: Pings::default(),
-            photos: Photos::default(),
+            items: Items::default(),
             awaits_echo: false,
             inbox: None,
             events: Vec::new(),
@@ -134,7 +138,7 @@ impl Phone {
         }
         self.sessions_opened = self.sessions_opened.wrapping_add(1);
         self.links.push(Link::new(session, protocol));
-        self.photos.resume();
+        self.items.resume();
         Ok(())
     }
 
@@ -178,7 +182,7 @@ impl Phone {
             self.pings.advance(sessions, newest, &mut self.events);
             self.repeat_probe(sessions);
         }
-        (self.photos).advance(sessions, &mut self.links, now_us, &mut self.events);
+        (self.items).advance(sessions, &mut self.links, now_us, &mut self.events);
         self.let_go_of_spent(sessions);
         for (age, link) in self.links.iter_mut().rev().enumerate() {
             link.watch_backend(sessions, age == 0 && self.pings.is_awaited());
@@ -188,7 +192,7 @@ impl Phone {
 
     /// When to call [`Self::advance`], if nothing else happens first.
     pub fn deadline_us(&self) -> Option<u64> {
-        self.photos.deadline_us()
+        self.items.deadline_us()
     }
 
     /// Queues a ping, and returns its number. Numbers count from 0. Its outcome may take 45 s, since
@@ -202,14 +206,14 @@ impl Phone {
         self.pings.push(ping, true)
     }
 
-    /// Queues a photo behind those that are waiting.
-    pub fn send_photo(&mut self, photo: Photo) {
-        self.photos.push(photo);
+    /// Queues an item behind those of its rank or a higher one.
+    pub fn send_item(&mut self, item: Outgoing) {
+        self.items.push(item);
     }
 
-    /// Stops sending the photo with this ticket. It may have been stored already.
-    pub fn cancel_photo(&mut self, sessions: &mut impl Sessions, ticket: u64) {
-        self.photos.cancel(sessions, &mut self.links, ticket);
+    /// Stops sending the item with this ticket. It may have been stored already.
+    pub fn cancel_item(&mut self, sessions: &mut impl Sessions, ticket: u64) {
+        self.items.cancel(sessions, &mut self.links, ticket);
     }
 
     /// Sends a probe on the newest session that has been welcomed, if there is one. Returns that
@@ -263,19 +267,24 @@ impl Phone {
         self.inbox.get_or_insert_default().doubted.push(id);
     }
 
-    /// Whether a probe waits for its echo, or a photo for its receipt.
+    /// Whether a probe waits for its echo, or an item for its receipt.
     pub fn awaits_answer(&self) -> bool {
-        self.awaits_echo || !self.photos.is_empty()
+        self.awaits_echo || !self.items.is_empty()
     }
 
-    /// Whether some session is carrying a photo.
+    /// How far each item has come that has begun.
+    pub fn progress(&mut self, sessions: &mut impl Sessions) -> Vec<Progress> {
+        self.items.progress(sessions, &mut self.links)
+    }
+
+    /// Whether some session is carrying an item.
     pub fn is_uploading(&self) -> bool {
-        self.links.iter().any(Link::has_photos)
+        self.links.iter().any(Link::has_items)
     }
 
-    /// Whether some session is carrying the photo with this ticket.
+    /// Whether some session is carrying the item with this ticket.
     pub fn is_sending(&self, ticket: u64) -> bool {
-        self.photos.is_carried(&self.links, ticket)
+        self.items.is_carried(&self.links, ticket)
     }
 
     fn feed(
@@ -298,9 +307,13 @@ impl Phone {
     fn take(&mut self, sessions: &mut impl Sessions, index: usize, event: Event, now_us: u64) {
         let link = &mut self.links[index];
         let session = link.session;
-        let (delivery, outcome) = match event {
-            Event::Confirmed(delivery) => (delivery, Ok(())),
-            Event::Refused(delivery, refusal) => (delivery, Err(refusal)),
+        let (id, outcome) = match event {
+            Event::Confirmed(id) => (id, Ok(())),
+            Event::Refused(id, refusal) => (id, Err(refusal)),
+            Event::Saved(id, saved) => {
+                let ticket = self.items.note_saved(&id, saved);
+                return (self.events).extend(ticket.map(|it| PhoneEvent::ItemSaved(it, saved)));
+            }
             Event::Update(None, _) => {
                 return self
                     .events
@@ -323,9 +336,8 @@ impl Phone {
             }
         };
         let (links, luck) = (&mut self.links, self.instance ^ now_us);
-        if let Some(photo) = (self.photos).answer(sessions, links, &delivery, outcome, now_us, luck)
-        {
-            self.events.push(PhoneEvent::PhotoDone(photo, outcome));
+        if let Some(item) = (self.items).answer(sessions, links, &id, outcome, now_us, luck) {
+            self.events.push(PhoneEvent::ItemDone(item, outcome));
         }
     }
 
@@ -336,9 +348,9 @@ impl Phone {
             inbox.orphan(link.session);
         }
         self.events.push(PhoneEvent::Ended(link.session, end));
-        for (delivery, _) in link.protocol.unconfirmed() {
-            if !self.links.iter().any(|other| other.carries(delivery)) {
-                self.events.push(PhoneEvent::PhotoCutOff(delivery.clone()));
+        for id in link.protocol.unconfirmed() {
+            if !self.links.iter().any(|other| other.carries(id)) {
+                self.events.push(PhoneEvent::ItemCutOff(id.clone()));
             }
         }
     }
@@ -354,10 +366,10 @@ impl Phone {
         }
     }
 
-    /// Takes the outcomes that waited behind a photo which has since been cancelled.
+    /// Takes the outcomes that waited behind an item which has since been cancelled.
     fn take_held_outcomes(&mut self, sessions: &mut impl Sessions, now_us: u64) {
         while let Some((index, event)) = (self.links.iter_mut().enumerate())
-            .find_map(|(index, link)| Some((index, link.protocol.next_outcome()?)))
+            .find_map(|(index, link)| Some((index, link.protocol.items.next_outcome()?)))
         {
             self.take(sessions, index, event, now_us);
         }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use homing_courier::Name;
 use homing_courier::protocol::{
-    Contents, End, Event, LoadPlan, Owner, Persistence, PhoneEvent, Photo, PlannedUpdate,
-    UpdateFlow,
+    Contents, End, Event, LoadPlan, Outgoing, Owner, PhoneEvent, PlannedUpdate, UpdateFlow,
 };
 use homing_quic::dialer::{DialerEvent, SessionNumber};
 use homing_quic::{CloseReason, Connection, ErrorCode, Event as Transport};
@@ -47,12 +46,12 @@ impl Phone {
     pub fn take_photo(&mut self, size: u64, stage: &mut Stage) {
         stage.judge.photo_taken();
         self.last_photo_micros = stage.now.as_micros().max(self.last_photo_micros + 1);
-        self.courier.send_photo(Photo {
-            ticket: self.last_photo_micros,
-            delivery: Name::from(self.last_photo_micros),
-            contents: Contents::Test(size),
-            persistence: Persistence::UntilStored,
-        });
+        let ticket = self.last_photo_micros;
+        self.courier.send_item(Outgoing::new(
+            ticket,
+            Name::from(ticket),
+            Contents::Test(size),
+        ));
         self.drive(stage);
     }
 
@@ -185,25 +184,29 @@ impl Phone {
             PhoneEvent::ProbeResent(serial, probe) => {
                 (stage.judge).probe_resent(id(serial), probe_name(id(serial), probe))
             }
-            PhoneEvent::PhotoBegan { delivery, is_copy } => {
+            PhoneEvent::ItemBegan { id, is_copy, part } => {
                 if is_copy {
                     stage.judge.photo_copied();
                 }
-                stage.judge.photo_began(at, phone, &delivery);
+                stage.judge.photo_began(at, phone, &id.delivery);
+                if part.start > 0 {
+                    stage.judge.photo_resumed(phone, &id.delivery, part);
+                }
             }
-            PhoneEvent::PhotoCutOff(delivery) => stage.judge.photo_restarted(phone, &delivery),
-            PhoneEvent::PhotoDone(photo, Ok(())) => {
-                stage.judge.photo_confirmed(at, phone, &photo.delivery);
+            PhoneEvent::ItemCutOff(id) => stage.judge.photo_restarted(phone, &id.delivery),
+            PhoneEvent::ItemDone(photo, Ok(())) => {
+                stage.judge.photo_confirmed(at, phone, &photo.id.delivery);
                 let taken = Duration::from_micros(photo.ticket);
                 stage
                     .judge
                     .photo_took(self.group(), at.saturating_sub(taken));
                 if let Some(receipts) = &mut stage.receipts {
-                    receipts.push((phone, photo.delivery, photo.contents.size()));
+                    receipts.push((phone, photo.id.delivery, photo.contents.size()));
                 }
             }
             // The report counts it as unfinished.
-            PhoneEvent::PhotoDone(_, Err(_)) => {}
+            PhoneEvent::ItemDone(_, Err(_)) => {}
+            PhoneEvent::ItemSaved(..) => {}
             PhoneEvent::Broken(serial, fault) => {
                 let detail = format!("unreadable message: {fault}");
                 stage.judge.wrong_data(at, id(serial), detail);

@@ -1,0 +1,152 @@
+//! What an item's stream says before the item's body.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::{Buf, BufMut};
+use homing::quic::StreamId;
+
+use crate::{Headers, ItemId, Name};
+
+pub(super) const RECEIPT_BYTES: usize = 32;
+/// A short heading starts with the length of its delivery's ID, which is never this.
+const LONG: u8 = 0;
+const MAX_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heading {
+    pub id: ItemId,
+    /// Of the whole body.
+    pub size: u64,
+    pub headers: Headers,
+    /// Earlier streams, at most 255, whose outcomes this one need not wait for.
+    pub passes: Vec<StreamId>,
+    pub resumption: Option<Resumption>,
+}
+
+/// A backend's word that the start of an item is in the fleet's store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    pub draft: u64,
+    pub bytes: u64,
+}
+
+/// The stream carries only what follows the saved start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resumption {
+    pub saved: Saved,
+    /// The SHA-256 of the whole body.
+    pub digest: [u8; 32],
+}
+
+impl Saved {
+    pub(crate) fn encode(self) -> Vec<u8> {
+        [self.draft, self.bytes].map(u64::to_be_bytes).concat()
+    }
+
+    pub(crate) fn decode(input: &mut &[u8]) -> Option<Self> {
+        let (draft, bytes) = (input.try_get_u64().ok()?, input.try_get_u64().ok()?);
+        Some(Self { draft, bytes })
+    }
+}
+
+impl Heading {
+    pub fn is_small(&self) -> bool {
+        self.id.is_small(self.size)
+    }
+
+    /// Where in the body the stream begins.
+    pub fn offset(&self) -> u64 {
+        self.resumption.map_or(0, |it| it.saved.bytes)
+    }
+
+    /// Whether the delivery and the size say it all.
+    pub(super) fn is_short(&self) -> bool {
+        self.id.name.is_none()
+            && self.headers.as_map().is_empty()
+            && self.passes.is_empty()
+            && self.resumption.is_none()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = self.short();
+        if self.is_short() {
+            return out;
+        }
+        put_name(&mut out, self.id.name.as_ref());
+        self.headers.encode(&mut out);
+        out.put_u8(self.passes.len() as u8);
+        self.passes.iter().for_each(|stream| out.put_u64(stream.0));
+        out.put_u8(self.resumption.is_some().into());
+        if let Some(Resumption { saved, digest }) = self.resumption {
+            out.extend([&saved.encode(), &digest[..]].concat());
+        }
+        let [high, low] = (out.len() as u16).to_be_bytes();
+        [&[LONG, high, low], &out[..]].concat()
+    }
+
+    /// How long a heading that starts so is, as far as that tells, unless it is too long.
+    pub(super) fn length(start: &[u8]) -> Option<usize> {
+        let length = match *start {
+            [] => 1,
+            [LONG, high, low, ..] => 3 + usize::from(u16::from_be_bytes([high, low])),
+            [LONG, ..] => 3,
+            [delivery, ..] => 1 + usize::from(delivery) + 8,
+        };
+        (length <= MAX_BYTES).then_some(length)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (is_long, mut input) = match bytes {
+            [LONG, _, _, rest @ ..] => (true, rest),
+            _ => (false, bytes),
+        };
+        let input = &mut input;
+        let mut heading = Self {
+            id: take_name(input)??.into(),
+            size: input.try_get_u64().ok()?,
+            headers: Headers::default(),
+            passes: Vec::new(),
+            resumption: None,
+        };
+        if is_long {
+            heading.id.name = take_name(input)?;
+            heading.headers = Headers::decode(input)?;
+            for _ in 0..input.try_get_u8().ok()? {
+                heading.passes.push(StreamId(input.try_get_u64().ok()?));
+            }
+            if input.try_get_u8().ok()? != 0 {
+                let (saved, digest) = (Saved::decode(input)?, *input.first_chunk()?);
+                heading.resumption = Some(Resumption { saved, digest });
+            }
+        }
+        (heading.offset() <= heading.size).then_some(heading)
+    }
+
+    /// Names the driver, the item and its size, so that it cannot pass for another's.
+    pub(super) fn receipt(&self, driver: &Name) -> [u8; RECEIPT_BYTES] {
+        let mut text = Vec::new();
+        put_name(&mut text, Some(driver));
+        text.extend(self.short());
+        text.extend(self.id.name.iter().flat_map(Name::as_bytes));
+        (digest(&SHA256, &text).as_ref().try_into()).expect("SHA-256 gives 32 bytes")
+    }
+
+    fn short(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_name(&mut out, Some(&self.id.delivery));
+        out.put_u64(self.size);
+        out
+    }
+}
+
+fn put_name(out: &mut Vec<u8>, name: Option<&Name>) {
+    let bytes = name.map_or(&[][..], Name::as_bytes);
+    out.put_u8(bytes.len() as u8);
+    out.put_slice(bytes);
+}
+
+fn take_name(input: &mut &[u8]) -> Option<Option<Name>> {
+    match input.try_get_u8().ok()?.into() {
+        0 => Some(None),
+        length => Name::from_bytes(input.split_off(..length)?).ok().map(Some),
+    }
+}
