@@ -55,6 +55,7 @@ They are kept in `faults/scenarios`, and `faults/run seeds-that-broke-the-census
 | Dense 2890567918, `last-backend-dies-unwitnessed` | The last backend died while the other balancer was cut off. The verdict waited 1.3 s, until a new balancer answered. | The same. |
 
 So two are mended, and two show a limit that the promise had left out. Without a witness, a dead process looks like a firewall that refuses all.
+[Later rules](what-a-balancer-can-know.md) mended those two as well, and the cost below.
 
 ## At scale
 

@@ -22,22 +22,15 @@ def phones_of_two_balancers(fleet: Fleet) -> list[Stock]:
     return phones
 
 
-def expect_closes(
-    lost: list[Node], rest: list[Node], phones: list[Stock], late: int = 0
-) -> None:
-    """Nodes are lost in silence, and their phones must be closed within 25 s.
-
-    That is twice the silence, since a stock client doubles its waits. A count that begins `late` adds as much again.
-    """
+def expect_closes(lost: list[Node], rest: list[Node], phones: list[Stock]) -> None:
+    """Nodes are lost in silence, and their phones must be closed within 25 s."""
     cut(addresses(lost), addresses(rest))
     began = time.monotonic()
     time.sleep(35)
     orphans = [it for it in phones if it.last_echo < began + 1]
     need(orphans, "no phone was on a lost backend")
-    left = sum(not it.ended or it.ended > began + 25 + late for it in orphans)
-    expect(
-        not left, f"{left} of {len(orphans)} phones have no close within {25 + late} s"
-    )
+    left = sum(not it.ended or it.ended > began + 25 for it in orphans)
+    expect(not left, f"{left} of {len(orphans)} phones have no close within 25 s")
 
 
 def state_quorum(balancers: list[Node], quorum: int, reloads: bool = False) -> None:
@@ -163,15 +156,12 @@ def half_the_fleet_vanishes(control: bool) -> None:
         expect(all(it.grade() == "degraded" for it in kept), "it claims a quorum")
         expect(sum(it.metric("homing_doubts") for it in kept), "no doubt is sent")
         state_quorum(kept, 2, reloads=True)
-    expect_closes(lost, rest, phones, late=0 if control else 5)
+    expect_closes(lost, rest, phones)
 
 
 @case(tries=3)
 def lone_balancer_trusts_no_closed_port(control: bool) -> None:
-    """The only backend is killed while two of three balancers are paused. In the control they run.
-
-    A closed port is proof only once another node answers, as a new backend does.
-    """
+    """The only backend is killed while two of three balancers are paused. In the control they run."""
     fleet = Fleet(seeds=3).start(3, 1)
     phones = dial(fleet, 1, 4)
     wait_served(phones)
@@ -180,8 +170,6 @@ def lone_balancer_trusts_no_closed_port(control: bool) -> None:
     time.sleep(5)
     need_served(phones)
     fleet.backends[0].process.kill()
-    if not control:
-        fleet.backend().start()
     expect_resets(phones, 6)
 
 

@@ -15,7 +15,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A paused backend holds up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A few uploads stall for about 5 s after a worker has been busy](upload-stalls-after-a-busy-moment.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
@@ -32,11 +31,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [The HTTP/3 gateway refused some requests and responses that its manual did not list](http3-resets-ordinary-urls.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
+- [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 
 ## Proven impossible to fix
@@ -44,7 +45,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
-- [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)

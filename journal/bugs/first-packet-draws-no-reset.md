@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Since the redesign.** A balancer now waits 240 ms from the last heartbeat, or 750 ms if the worker has spoken behind its closed port. The case still fails. What follows describes the design before it.
+**Since the redesign.** The longer wait for a worker that speaks behind its closed port now counts from when its heartbeat was sent, and the case passes ([the reasons](../what-a-balancer-can-know.md)). Heartbeats that are over 0.7 s late still make the reset late. What follows describes the design before it.
 
 The independent reading of the checks found it, in dense seed 700001501. A backend died just after a slow spell. Its phone was reset 2.3 s after its first unanswered packet, where P2 allows a round trip and 1 s.
 

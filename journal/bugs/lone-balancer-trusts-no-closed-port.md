@@ -1,8 +1,8 @@
 # A balancer that no other node answers gives no close for a dead process
 
-Status: proven impossible
+Status: partly fixed
 
-**Since the redesign.** A closed port is now proof if the quorum is 1, or as soon as any other node answers. P2 says so, and the case checks that. What follows describes the design before it.
+**Since the redesign.** The proof below overlooked that the backend knows which of the two runs it is in. Its heartbeat now says whether another balancer answers it, and the case passes as first written ([the reasons](../what-a-balancer-can-know.md)). The proof holds only while another balancer did answer it in its last 2 s. What follows describes the design before it.
 
 The manual listed it as a limit, though it breaks a promise. Variations of a dense seed found it. P2 asks only for a serving balancer, but with the
 other balancers paused a killed backend's phones get no reset. Old dense seeds with late resets (3329325, 5212927) have no recorded fix, and no longer

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Since the redesign.** A balancer no longer guesses which routes phones need. It is unfit exactly while it has no route to an address in `balancer.routes_to` ([why](../quorum.md)). What is left is a firewall that refuses its replies. What follows describes the design before it.
+**Since the redesign.** A balancer is unfit while it has no route to an address in `balancer.routes_to`, or its firewall refuses both its replies and a test to that address. What is left is loss beyond its machine, which it cannot see ([the reasons](../what-a-balancer-can-know.md)). What follows describes the design before it.
 
 The independent test of the core found it. A link was down for 0.2 s, so Linux dropped its static default route. The fleet had its own subnet, and heartbeats went on.
 The balancer stayed ready and served none of 24 phones. A backend with direct return went on getting its share of new sessions. Release 0.2 has it too.

@@ -1,23 +1,23 @@
 //! The control thread: heartbeats, timers, and publishing what the packet threads route by.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use homing_fleet::{Event, Secrets, Shed, Sightings, Time};
-use homing_udp::{Class, Envelope, SendBatch, Socket, lacks_route};
+use homing_udp::{Class, Envelope, SendBatch, Socket};
 
 use crate::Grading;
 use crate::pinning::{self, Pinning};
 use crate::shared::Shared;
 use crate::state_file::StateFile;
+use crate::uplink::Uplink;
 
 /// Inputs to take before the timers get a turn.
 const INPUTS_PER_TURN: usize = 1024;
-const LOOK_AT_ROUTES: Duration = Duration::from_millis(250);
 /// A message that has waited this long shows that the balancer is behind with its work.
 const BACKLOG: Duration = Duration::from_millis(100);
 /// The handle's owner ends a drain, by dropping the handle.
@@ -47,10 +47,7 @@ pub(crate) struct Control {
     tunnel: Arc<Socket>,
     outgoing: SendBatch,
     pinning: Option<Pinning>,
-    routes_to: Vec<IpAddr>,
-    /// The first of those that had no route at the last look.
-    unrouted: Option<IpAddr>,
-    next_look_at_routes: Time,
+    uplink: Uplink,
 }
 
 impl Control {
@@ -63,10 +60,10 @@ impl Control {
     ) -> Self {
         let tunnel = shared.sockets.lock().tunnel.sockets[0].clone();
         core.set_quorum(grading.quorum);
+        let mut uplink = Uplink::default();
+        uplink.routes_to = grading.routes_to;
         Self {
-            routes_to: grading.routes_to,
-            unrouted: None,
-            next_look_at_routes: Time::ZERO,
+            uplink,
             core,
             shared,
             state_file,
@@ -100,7 +97,7 @@ impl Control {
                     }
                     Input::Grading(grading) => {
                         self.core.set_quorum(grading.quorum);
-                        self.routes_to = grading.routes_to;
+                        self.uplink.routes_to = grading.routes_to;
                     }
                     Input::PortClosed(address) => self.core.port_closed(now, address),
                     Input::Sightings(sightings) => self.core.absorb(now, *sightings),
@@ -115,42 +112,12 @@ impl Control {
                     }
                 }
             }
-            self.review_routes();
-
+            self.core.set_lacks_route(self.uplink.is_lost(&self.shared));
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
             self.flush();
             self.review_pinning();
-        }
-    }
-
-    fn review_routes(&mut self) {
-        let now = self.shared.now();
-        if now < self.next_look_at_routes {
-            return;
-        }
-        self.next_look_at_routes = now + LOOK_AT_ROUTES;
-        let public = self.shared.sockets.lock().public_addr().ip();
-        // Rules may choose a route by its source, and a wildcard socket has many.
-        let sources = || {
-            homing_host::public_ips(public)
-                .unwrap_or_default()
-                .into_iter()
-        };
-        let is_unrouted = |to: &IpAddr| {
-            lacks_route(public, *to)
-                && (sources().filter(|it| it.to_canonical().is_ipv4() == to.is_ipv4()))
-                    .all(|it| lacks_route(it, *to))
-        };
-        let unrouted = self.routes_to.iter().copied().find(is_unrouted);
-        self.core.set_lacks_route(unrouted.is_some());
-        match (std::mem::replace(&mut self.unrouted, unrouted), unrouted) {
-            (None, Some(to)) => {
-                tracing::error!(%to, "phones cannot be reached: this machine has no route to an address in `balancer.routes_to`")
-            }
-            (Some(_), None) => tracing::info!("the routes to phones are back"),
-            _ => {}
         }
     }
 
@@ -188,7 +155,7 @@ impl Control {
             self.shared.announce_change();
             self.shared.wake_all();
         }
-        *self.shared.report.lock() = self.core.report();
+        *self.shared.report.lock() = (self.core.report(), self.core.announced());
         Ok(())
     }
 

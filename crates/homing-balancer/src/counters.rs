@@ -139,6 +139,14 @@ impl Tally {
         self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
     }
 
+    /// How many datagrams have left for phones, and how many the kernel has refused.
+    pub fn replies(&self) -> (u64, u64) {
+        let Direction {
+            packets, failed, ..
+        } = &self.to_phone;
+        (packets.0.load(Relaxed), failed.0.load(Relaxed))
+    }
+
     pub fn set_shedding(&self, shedding: &Shedding) {
         (self.floods_shed).store((1.0 - shedding.floods_share()).to_bits(), Relaxed);
         let shares = shedding.sieve().map_or([1.0; 3], |it| {

@@ -2,6 +2,7 @@
 //!
 //! Waking a thread costs several times what forwarding a datagram does, so a thread that a crowd
 //! keeps waking lets datagrams gather instead. With few phones that would only slow their round trips.
+//! The heartbeats of a few hundred backends make a crowd too.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;

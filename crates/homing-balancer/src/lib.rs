@@ -17,6 +17,7 @@ mod sockets;
 mod state_file;
 mod steering;
 mod stride;
+mod uplink;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -222,7 +223,12 @@ impl Balancer {
 
     /// Its state and epoch, as its heartbeats give them.
     pub fn report(&self) -> Report {
-        *self.shared.report.lock()
+        self.shared.report.lock().0
+    }
+
+    /// The grade to tell the router, which may fall later than its state.
+    pub fn announced(&self) -> homing_fleet::State {
+        self.shared.report.lock().1
     }
 
     pub fn counters(&self) -> Counters {

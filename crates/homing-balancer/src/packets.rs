@@ -371,6 +371,7 @@ impl PacketThread {
                         self.probes.push(Envelope::to(to), &[datagram.bytes]);
                     }
                     Action::Control => {
+                        self.crowd.note(datagram.from);
                         let input = Input::Datagram {
                             from: datagram.from,
                             bytes: datagram.bytes.to_vec(),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use homing_fleet::{Report, Time, View};
+use homing_fleet::{Report, State, Time, View};
 use homing_xdp::Xdp;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
@@ -21,7 +21,8 @@ pub(crate) struct Shared {
     pub view: Mutex<Arc<View>>,
     pub sockets: Mutex<Sockets>,
     pub xdp: Option<Mutex<Xdp>>,
-    pub report: Mutex<Report>,
+    /// With the grade that is announced.
+    pub report: Mutex<(Report, State)>,
     pub drain_requested: AtomicBool,
     pub failure: OnceLock<String>,
     /// One for each packet thread.
@@ -61,7 +62,7 @@ impl Shared {
             narrowing: (sockets.may_narrow).then(|| Mutex::new(Narrowing::new(threads))),
             sockets: Mutex::new(sockets),
             xdp: xdp.map(Mutex::new),
-            report: Mutex::new(core.report()),
+            report: Mutex::new((core.report(), core.announced())),
             drain_requested: AtomicBool::new(false),
             failure: OnceLock::new(),
             lanes: (0..threads).map(lane).collect::<io::Result<_>>()?,

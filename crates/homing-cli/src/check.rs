@@ -37,6 +37,10 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         format!("secret        {}", secrets.join(" and ")),
         format!("balancers     {}", seeds.join(", ")),
         format!("backends      {range}"),
+        match config.fleet.quorum {
+            Some(quorum) => format!("quorum        {quorum}"),
+            None => "quorum        not set: no key is rotated, and stock clients of a silent backend get no reset. Set `fleet.quorum` to over half of the balancers.".into(),
+        },
     ];
     for (key, tunnel) in [
         ("balancer.tunnel", config.balancer.tunnel),

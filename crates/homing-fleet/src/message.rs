@@ -76,6 +76,8 @@ pub(crate) struct BackendBeat {
     pub named: Ipv4Addr,
     pub worker_count: u16,
     pub workers: Vec<WorkerNews>,
+    /// No balancer but this one answers the backend.
+    pub has_no_other: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,8 +141,8 @@ pub(crate) enum Finding {
         reached: Option<u32>,
         /// How long its process has left to be heard again, before a closed port proves anything.
         may_speak: u32,
-        /// The witness has counted a whole silence.
-        is_silent: bool,
+        /// How much silence the witness has counted.
+        counted: u32,
     },
 }
 

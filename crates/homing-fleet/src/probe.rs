@@ -13,9 +13,12 @@ use crate::Shed;
 use crate::keys::Keys;
 use crate::message::Stamp;
 
+/// Spare bytes in a relayed probe, for eight more relays' addresses.
+const ROOM: usize = 8 * 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Probe {
-    /// How many nodes have passed it on. One byte, so that it changes in place.
+    /// How many nodes have passed it on.
     passed: u8,
     /// Its sender's clock. A probe that returns shows that the worker has run since then.
     pub stamp: Stamp,
@@ -41,8 +44,10 @@ impl Probe {
     }
 
     pub fn seal(&self, keys: &Keys) -> Vec<u8> {
-        let mut datagram = postcard::to_extend(&(self, Shed::Nothing), vec![0; HEADER_LEN])
-            .expect("plain data always encodes");
+        let mut datagram =
+            postcard::to_extend(self, vec![0; HEADER_LEN]).expect("plain data always encodes");
+        datagram.resize(datagram.len() + ROOM * usize::from(self.path.len() > 2), 0);
+        datagram.push(Shed::Nothing as u8);
         seal_in_place(keys, &mut datagram);
         datagram
     }
@@ -65,13 +70,16 @@ impl Probe {
 
     /// Takes an authentic probe. Only the node that it names turns it round, so a copy sent to another
     /// vouches for nobody. A balancer then writes what it is shedding in the last byte.
+    ///
+    /// A balancer that has a relay for the probe's node adds that to the path, so no path has a loop.
     pub fn pass_on(
         keys: &Keys,
         own: SocketAddr,
         shed: Option<Shed>,
+        relay_for: impl Fn(SocketAddr) -> Option<SocketAddr>,
         datagram: &mut [u8],
     ) -> Option<Hop> {
-        let probe = Self::parse(&datagram[HEADER_LEN..])?;
+        let mut probe = Self::parse(&datagram[HEADER_LEN..])?;
         if probe.is_home() {
             return Some(Hop::Home);
         }
@@ -88,7 +96,13 @@ impl Probe {
             }
         }
         let next = turn.checked_sub(turn.abs_diff(reached + 1))?;
-        datagram[HEADER_LEN] = probe.passed.checked_add(1)?;
+        if reached + 1 == turn
+            && let Some(relay) = relay_for(probe.path[turn]).filter(|it| !probe.path.contains(it))
+        {
+            probe.path.insert(turn, relay);
+        }
+        probe.passed = probe.passed.checked_add(1)?;
+        postcard::to_slice(&probe, datagram[HEADER_LEN..].split_last_mut()?.1).ok()?;
         seal_in_place(keys, datagram);
         Some(Hop::To(probe.path[next]))
     }

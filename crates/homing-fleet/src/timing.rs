@@ -26,11 +26,14 @@ pub const NO_BACKEND: Duration = Duration::from_secs(1);
 pub const UNHEARD: Duration = Duration::from_secs(2);
 /// A message counts only if it echoes a reading of its receiver's clock that is at most this old.
 pub const FRESH: Duration = Duration::from_secs(3);
-/// The silence that draws resets. It is well over the 8 s pause that sessions survive, and leaves a
-/// phone 3 s to be told within 15 s.
-pub const SILENCE: Duration = Duration::from_secs(12);
+/// A slow router has dropped a balancer that has been unheard for this long. It is less than any
+/// silence that ends a session.
+pub const SLOW_ROUTER: Duration = Duration::from_millis(10_300);
+/// The silence that draws resets. It is well over the 8 s pause that sessions survive. With its ballot
+/// it is over in 12 s, which leaves a phone 3 s to be told within 15 s.
+pub const SILENCE: Duration = Duration::from_millis(11_500);
 /// A worker that has had no answer for this long may have had its phones reset meanwhile.
-pub const MAYBE_RESET: Duration = Duration::from_secs(11);
+pub const MAYBE_RESET: Duration = Duration::from_millis(10_500);
 /// How long the phones of a lost worker may go on using its IDs: over their idle timeout.
 pub const PHONE_MEMORY: Duration = Duration::from_secs(200);
 /// How long a silent balancer's address is still tried, and a death is remembered at the least.

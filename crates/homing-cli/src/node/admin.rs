@@ -28,6 +28,7 @@ pub type Verdict = Result<&'static str, &'static str>;
 pub trait Observed: Send + Sync + 'static {
     fn liveness(&self) -> Verdict;
     fn readiness(&self) -> Verdict;
+    fn grade(&self) -> Verdict;
     fn metrics(&self) -> Metrics;
 }
 
@@ -73,11 +74,12 @@ fn answer(request: &Request<Incoming>, node: &impl Observed) -> Response<Full<By
         }
         "/live" => plainly(node.liveness()),
         "/ready" => plainly(node.readiness()),
+        "/grade" => plainly(node.grade()),
         "/metrics" => (StatusCode::OK, OPEN_METRICS, node.metrics().into_text()),
         _ => (
             StatusCode::NOT_FOUND,
             TEXT,
-            "try /live, /ready or /metrics\n".into(),
+            "try /live, /ready, /grade or /metrics\n".into(),
         ),
     };
     let response = Response::builder()

@@ -65,6 +65,10 @@ impl Service for Balancer {
         Balancer::is_ready(self)
     }
 
+    fn announced(&self) -> Option<homing_fleet::State> {
+        Some(Balancer::announced(self))
+    }
+
     fn is_alive(&self) -> bool {
         Balancer::is_alive(self)
     }

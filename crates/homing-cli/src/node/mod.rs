@@ -105,6 +105,10 @@ pub trait Service: Sized + Send + Sync + 'static {
     /// What it tells the fleet: one report, or one for each of a backend's workers.
     fn reports(&self) -> Vec<Report>;
     fn is_ready(&self) -> bool;
+    /// What a router is told of a node that has grades.
+    fn announced(&self) -> Option<State> {
+        None
+    }
     fn is_alive(&self) -> bool;
     fn metrics(&self, metrics: &mut Metrics);
     /// Takes the settings that are particular to this role: all of them or, on an error, none.
@@ -239,10 +243,14 @@ impl<S: Service> admin::Observed for Node<S> {
         }
     }
 
+    fn grade(&self) -> Verdict {
+        let state = self.readiness()?;
+        Ok(self.service.announced().map_or(state, State::name))
+    }
+
     fn readiness(&self) -> Verdict {
         let reports = self.service.reports();
         if self.service.is_ready() {
-            // A router reads a balancer's grade from this word.
             let degraded = reports
                 .iter()
                 .map(|it| it.state)

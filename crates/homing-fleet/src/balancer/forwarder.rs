@@ -115,7 +115,7 @@ impl Sightings {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
     Phone,
-    Relay,
+    Relay(SocketAddr),
     Held,
 }
 
@@ -250,6 +250,7 @@ impl Forwarder {
                 &self.view.keys,
                 self.view.address,
                 Some(self.view.shedding.get()),
+                |worker| self.view.relay_for(worker),
                 buffer,
             ) {
                 Some(Hop::To(to)) => Action::Probe { to },
@@ -258,7 +259,7 @@ impl Forwarder {
             },
             Kind::Relayed | Kind::FromBridge => {
                 let source = match header.kind {
-                    Kind::Relayed => Source::Relay,
+                    Kind::Relayed => Source::Relay(from),
                     _ => Source::Phone,
                 };
                 if !header.bridged && self.sightings.publics.len() < MAX_RELAYED {
@@ -285,8 +286,11 @@ impl Forwarder {
             Kind::ToPhone if len > 0 => {
                 match self.view.elsewhere.get(&header.public) {
                     // Out-of-date views must not pass a reply round for ever.
-                    Some(&to) if !self.view.elsewhere.values().any(|it| *it == from) => {
-                        Action::ToFleet { to }
+                    Some(way)
+                        if way.is_fresh && way.by != from
+                            || self.view.elsewhere.values().all(|it| it.by != from) =>
+                    {
+                        Action::ToFleet { to: way.by }
                     }
                     _ => to_phone(&header, header.ecn, len),
                 }
@@ -332,7 +336,7 @@ impl Forwarder {
         source: Source,
         buffer: &mut [u8],
     ) -> Action {
-        let relayed = source == Source::Relay;
+        let relayed = matches!(source, Source::Relay(_));
         let packet = buffer.get(HEADER_LEN..).unwrap_or_default();
         let (mut routed, mut may_be_junk) = (self.view.route(packet), false);
         if matches!(routed, Decision::Drop(Unroutable::InvalidId)) {
@@ -386,7 +390,8 @@ impl Forwarder {
             } => {
                 let worker = decoded.id.owner.worker;
                 match view.reach.get(&worker) {
-                    Some(Reach::Relay(peer)) if !relayed => {
+                    // Stale views can make a longer loop for a moment, which the guard takes for a flood.
+                    Some(Reach::Relay(peer)) if source != Source::Relay(*peer) => {
                         header.kind = Kind::Relayed;
                         *peer
                     }

@@ -1,17 +1,22 @@
 //! A balancer grades itself from what it sees, and never by comparison with another. The router
 //! uses the best grade that is present.
 
+use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use homing_quic::Time;
 
 use super::Balancer;
-use crate::timing::{CATCH_UP, NO_BACKEND, UNHEARD};
+use crate::timing::{CATCH_UP, NEXT_BEAT, NO_BACKEND, PROBE_WAIT, UNHEARD};
 use crate::{Event, State};
 
 impl Balancer {
     /// Call when `fleet.quorum` may have changed.
     pub fn set_quorum(&mut self, quorum: Option<NonZeroU16>) {
+        if quorum < self.config.quorum {
+            // It has heard the same balancers since then. The next tick asks whether they are a quorum.
+            self.counting_since.get_or_insert(self.reopened);
+        }
         if std::mem::replace(&mut self.config.quorum, quorum) != quorum {
             self.warn_of_low_quorum();
         }
@@ -57,7 +62,10 @@ impl Balancer {
             self.reopen_ballots(now);
             self.hurry();
         }
-        self.reached_a_backend = Some(now);
+        let last = self.reached_a_backend.replace(now);
+        if last.is_none_or(|at| now - at >= NEXT_BEAT + PROBE_WAIT) {
+            self.reaching_since = now;
+        }
     }
 
     pub(super) fn reaches_a_backend(&self, now: Time) -> bool {
@@ -67,14 +75,59 @@ impl Balancer {
 
     /// Runs every tick.
     pub(super) fn count_peers(&mut self, now: Time) {
-        if (self.peers).tick(now, self.woke, &self.config.seeds, |it| self.node.emit(it)) {
+        let may_forget = self.reaches_a_backend(now);
+        let is_kept = |it: &_| !may_forget || self.config.seeds.contains(it);
+        if (self.peers).tick(now, self.woke, is_kept, |it| self.node.emit(it)) {
             self.reopen_ballots(now);
             self.warn_of_low_quorum();
         }
-        let hears_a_node = !self.peers.heard.is_empty()
-            || self.reached_a_backend.is_some_and(|at| now - at < UNHEARD);
+        let is_in_touch = self.hears_a_backend(now) || self.has_outlived_the_backends(now);
         self.counting_since =
-            (self.has_quorum() && hears_a_node).then(|| self.counting_since.unwrap_or(now));
+            (self.has_quorum() && is_in_touch).then(|| self.counting_since.unwrap_or(now));
+    }
+
+    fn hears_a_backend(&self, now: Time) -> bool {
+        self.reached_a_backend.is_some_and(|at| now - at < UNHEARD)
+    }
+
+    /// The balancers that may be running beyond a cut. One whose port it has only ever found closed,
+    /// though it was not cut off, stopped before this one started.
+    pub(super) fn missed(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let has_reached = self.reached_a_backend.is_some();
+        self.peers.iter().filter_map(move |(address, it)| {
+            let has_stopped =
+                it.has_drained(now) || has_reached && it.is_closed && it.report.is_none();
+            (!it.is_heard(now) && !has_stopped).then_some(address)
+        })
+    }
+
+    /// Balancers that hear no backend may be the ones that are cut off, while another serves every
+    /// session. They blame the backends only if they miss no balancer, or outnumber all that they miss.
+    /// One that started meanwhile cannot know how many backends that is.
+    pub(super) fn has_outlived_the_backends(&self, now: Time) -> bool {
+        let (heard, missed) = (self.balancers_heard().into(), self.missed(now).count());
+        !self.hears_a_backend(now)
+            && heard > 1
+            && (missed == 0
+                || self.reached_a_backend.is_some()
+                    && heard > missed + self.members.backends(heard).max(1))
+    }
+
+    /// The grade to tell the router. That may still take dead balancers for ready, and would send them
+    /// everything. So one that has just lost its quorum is announced as before, unless it has lost a
+    /// worker and those that it misses could be a quorum.
+    pub fn announced(&self) -> State {
+        let has_lost_one = || {
+            let mut members = self.members.by_address.values();
+            members.any(|it| it.search.as_ref().is_some_and(|it| it.is_lost))
+        };
+        let is_outdone = |it: NonZeroU16| {
+            self.missed(self.last_tick).count() >= it.get().into() && has_lost_one()
+        };
+        let waits = self.state == State::Degraded
+            && self.last_tick < self.router_knows
+            && !self.config.quorum.is_some_and(is_outdone);
+        if waits { State::Ready } else { self.state }
     }
 
     pub(super) fn grade(&self, now: Time) -> State {

@@ -86,6 +86,7 @@ impl Balancer {
             return;
         }
         process.spoke = (message.serial, now);
+        let sent = process.date(now, message.stamp.micros);
         let is_fresh = self.node.admit(now, sender, message, &mut process.contact);
         let (contact, takers) = (process.contact, process.takers);
         if is_fresh {
@@ -111,12 +112,15 @@ impl Balancer {
                 incarnation: news.incarnation,
             };
             if is_fresh && !self.members.deaths.contains_key(&owner) {
-                self.hear_worker(now, worker, contact, beat, news);
+                self.hear_worker(now, sent, worker, contact, beat, news);
                 continue;
             }
             answer.dead.extend(is_fresh.then_some(news.incarnation));
+            if !self.members.deaths.contains_key(&owner) {
+                self.members.by_address.entry(worker).or_default().asked = now;
+            }
             if let Some(member) = self.members.by_address.get_mut(&worker) {
-                member.note_voice(now, run, news);
+                member.note_voice(now, sent, run, news);
             }
         }
         if !is_fresh {
@@ -133,6 +137,7 @@ impl Balancer {
     fn hear_worker(
         &mut self,
         now: Time,
+        sent: Time,
         worker: SocketAddrV4,
         contact: Contact,
         beat: &BackendBeat,
@@ -173,7 +178,7 @@ impl Balancer {
         };
         member.life(now, incarnation).0.is_reported = true;
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
-        member.is_impaired = news.is_impaired;
+        (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
         let before = member.report.replace(report);
         let routing = |it: Report| {
             (
@@ -199,7 +204,7 @@ impl Balancer {
             member.speaks_by = now;
             self.changed |= member.reach_directly(at);
         }
-        member.note_voice(now, run, news);
+        member.note_voice(now, sent, run, news);
         if reached.is_some() {
             self.note_reach(now);
         }
@@ -339,7 +344,11 @@ impl Balancer {
             peer.contact.stamp,
             peer.report.is_none_or(|it| it.state == State::Starting),
         );
-        let balancers = self.gossip(is_newcomer);
+        let mut balancers = self.gossip(is_newcomer);
+        if !self.reaches_a_backend(now) {
+            // They may be cut off together, so one that has lost its disk must know whom it misses.
+            balancers.extend(self.missed(now).next());
+        }
         self.node
             .send(now, address, echo, self.beat(now, balancers, None));
     }

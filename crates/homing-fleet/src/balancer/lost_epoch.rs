@@ -23,8 +23,9 @@ use crate::timing::FRESH;
 /// Eleven years of daily rotations. A search tries one key in seven.
 const EPOCHS_SEARCHED: u32 = 4096;
 
-/// Junk must not keep a balancer busy.
+/// Junk may take 2% of a core from a balancer that is short of time, and 20% from one that is not.
 const SEARCHES_PER_RATION: u32 = 200;
+const SPARE_SEARCHES_PER_RATION: u32 = 2000;
 const RATION_GAP: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// These are left for IDs that come again after they were turned away, as a phone's does.
@@ -138,7 +139,11 @@ impl Balancer {
             self.changed = true;
         }
         if let Some(search) = &self.search {
-            search.left.store(SEARCHES_PER_RATION, Relaxed);
+            let ration = match self.keeps_up(now) {
+                true => SPARE_SEARCHES_PER_RATION,
+                false => SEARCHES_PER_RATION,
+            };
+            search.left.store(ration, Relaxed);
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::Owner;
 use indexmap::IndexMap;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::search::Search;
 use super::verdict::Ballot;
@@ -44,8 +44,22 @@ pub(super) struct Process {
     pub speaker: Option<SocketAddr>,
     /// The serial of its latest message, fresh or not, and when that came.
     pub spoke: (u64, Time),
+    /// Its clock's reading in that message, and the latest time at which that can have been sent.
+    clock: (u64, Time),
     /// As of the last count.
     pub takers: Takers,
+}
+
+impl Process {
+    /// The latest time at which a message with this reading can have been sent. That is before `now` if
+    /// it was slower than earlier ones. The clocks' rates may differ by 1%.
+    pub fn date(&mut self, now: Time, micros: u64) -> Time {
+        let (reading, sent) = self.clock;
+        let since = Duration::from_micros(micros.saturating_sub(reading));
+        let bound = (sent > Time::ZERO).then(|| sent + since + since / 100);
+        self.clock = (micros, bound.map_or(now, |it| it.min(now)));
+        self.clock.1
+    }
 }
 
 pub(super) struct Alias {
@@ -61,6 +75,8 @@ pub(super) struct Member {
     pub run: Option<u64>,
     pub report: Option<Report>,
     pub is_impaired: bool,
+    /// By that report, no other balancer answers it.
+    pub has_no_other: bool,
     /// When that report came.
     pub reported: Time,
     /// The incarnations that phones may hold IDs of, the latest last.
@@ -73,7 +89,7 @@ pub(super) struct Member {
     pub speaks_by: Time,
     /// When a heartbeat or a phone last named it.
     pub wanted: Option<Time>,
-    /// When another balancer last asked about it.
+    /// When another balancer last asked about it, or a heartbeat that was not fresh named it.
     pub asked: Time,
     /// `None` while it is reached directly.
     pub search: Option<Box<Search>>,
@@ -137,14 +153,14 @@ impl Member {
     }
 
     /// Its process still names it. A firewall that rejects packets looks like a dead process, but it
-    /// may let heartbeats out.
-    pub fn note_voice(&mut self, now: Time, run: u64, news: &WorkerNews) {
+    /// may let heartbeats out. This one had been `sent` by then.
+    pub fn note_voice(&mut self, now: Time, sent: Time, run: u64, news: &WorkerNews) {
         let runs = news.progress != Progress::Stuck && news.state != State::Stopped;
         if runs && self.run.is_none_or(|it| it == run) {
             // A dead process's last heartbeats may come late.
             let has_outlived = self.port_closed().is_some_and(|at| now - at >= NEXT_BEAT);
-            let wait = if has_outlived { THREE_BEATS } else { NEXT_BEAT };
-            self.speaks_by = self.speaks_by.max(now + wait);
+            let grace = sent + THREE_BEATS * u32::from(has_outlived);
+            self.speaks_by = self.speaks_by.max(grace).max(now + NEXT_BEAT);
         }
     }
 
@@ -181,14 +197,7 @@ impl Members {
         if is_full || self.deaths.contains_key(&owner) {
             return None;
         }
-        // Heartbeats that name it may have come unheeded until now.
-        let member = self
-            .by_address
-            .entry(owner.worker)
-            .or_insert_with(|| Member {
-                speaks_by: now + NEXT_BEAT,
-                ..Member::default()
-            });
+        let member = self.by_address.entry(owner.worker).or_default();
         let is_news = !member.is_direct() && member.life(now, owner.incarnation).1;
         if is_news {
             member
@@ -220,6 +229,13 @@ impl Members {
             .filter(|(other, member)| **other != worker && member.run == Some(run))
             .map(|(other, _)| *other)
             .collect()
+    }
+
+    /// How many backends it knows of, up to `most`. Workers that only IDs name count as one.
+    pub fn backends(&self, most: usize) -> usize {
+        let mut runs = FxHashSet::default();
+        let firsts = self.by_address.values().filter(|it| runs.insert(it.run));
+        firsts.take(most).count()
     }
 
     /// Those from `first` on, in the order of their addresses.

@@ -30,7 +30,7 @@ pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::view::View;
 use self::{members::Members, peers::Peers};
 use crate::node::Node;
-use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PAUSE, PHONE_MEMORY};
+use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PAUSE, PHONE_MEMORY, SLOW_ROUTER, UNHEARD};
 use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, Shed, State};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -91,11 +91,15 @@ pub struct Balancer {
     woke: Time,
     /// When it was last behind with its own work, so that a heartbeat may have waited unread.
     behind: Time,
-    /// Since when it has heard a quorum and some other node, with no pause. Only then does silence count.
+    /// When even a slow router has dropped the balancers whose loss ended its quorum.
+    router_knows: Time,
+    /// Since when it has heard a quorum and been in touch, with no pause. Only then does silence count.
     counting_since: Option<Time>,
     /// When the ballots last began afresh.
     reopened: Time,
     reached_a_backend: Option<Time>,
+    /// Since when it has done so with no gap in which every worker would seem lost.
+    reaching_since: Time,
     /// When it last heard a worker whose IDs it cannot route.
     heard_outsider: Option<Time>,
     lacks_route: bool,
@@ -152,9 +156,11 @@ impl Balancer {
             started: now,
             woke: now,
             behind: now,
+            router_knows: now,
             counting_since: None,
             reopened: now,
             reached_a_backend: None,
+            reaching_since: now,
             heard_outsider: None,
             lacks_route: false,
             knows_epoch: false,
@@ -261,7 +267,9 @@ impl Balancer {
 
         self.update_state(now);
         if now >= self.next_beat {
-            self.changed |= self.members.forget(now, self.config.phone_memory);
+            if self.reaches_a_backend(now) {
+                self.changed |= self.members.forget(now, self.config.phone_memory);
+            }
             self.changed |= self.loads_changed && now - self.published >= CATCH_UP;
             self.changed |= self.stranded_epoch(now) != self.view.stranded_epoch();
             self.find_ways_out(now);
@@ -273,7 +281,13 @@ impl Balancer {
 
     /// Brings the next tick forward.
     fn hurry(&mut self) {
-        self.next_tick = self.next_tick.min(self.last_tick + self.least_gap());
+        self.tick_by(Time::ZERO);
+    }
+
+    fn tick_by(&mut self, at: Time) {
+        self.next_tick = self
+            .next_tick
+            .min(at.max(self.last_tick + self.least_gap()));
     }
 
     fn least_gap(&self) -> Duration {
@@ -287,6 +301,10 @@ impl Balancer {
 
     fn is_behind(&self, now: Time) -> bool {
         self.behind > self.started && now - self.behind < CATCH_UP
+    }
+
+    fn keeps_up(&self, now: Time) -> bool {
+        !self.is_behind(now) && self.shedding() == Shed::Nothing
     }
 
     /// Call with the secret file's contents whenever they may have changed.
@@ -343,6 +361,9 @@ impl Balancer {
             return;
         }
         self.node.emit(Event::State(state));
+        if before == State::Ready {
+            self.router_knows = now + (SLOW_ROUTER - UNHEARD);
+        }
         if before == State::Starting {
             // Another may catch up from the heartbeat below, and must get the hold with it.
             self.hold_unknown_keys();

@@ -1,5 +1,4 @@
-//! The other balancers. Their addresses are only places to try: nothing is concluded from how many
-//! there are, or from one that is not heard.
+//! The other balancers. Their addresses are places to try, and never make or stand for a quorum.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -109,11 +108,12 @@ impl Peers {
     }
 
     /// Gives whether `heard` has changed. One is not missed until this balancer has been awake for a while.
+    /// A silent one is forgotten unless it `is_kept`.
     pub fn tick(
         &mut self,
         now: Time,
         woke: Time,
-        seeds: &[SocketAddr],
+        is_kept: impl Fn(&SocketAddr) -> bool,
         mut emit: impl FnMut(Event),
     ) -> bool {
         let before = std::mem::take(&mut self.heard);
@@ -134,7 +134,7 @@ impl Peers {
                 emit(Event::BalancerMissing(address));
             }
             let stays =
-                now - peer.contact.heard.unwrap_or(peer.added) < MEMORY || seeds.contains(&address);
+                now - peer.contact.heard.unwrap_or(peer.added) < MEMORY || is_kept(&address);
             self.unheard
                 .extend((stays && !(peer.is_closed && peer.has_drained(now))).then_some(address));
             stays

@@ -1,7 +1,7 @@
 //! Looking for a way to a worker whose heartbeat is late, or that only IDs name.
 //!
 //! Probes go straight to it, and through other balancers. One that comes back through a balancer
-//! makes that the relay. A fixed number leave at each tick, however many workers are late.
+//! makes that the relay, which may have a relay of its own. A fixed number leave at each tick, however many workers are late.
 
 use std::hash::BuildHasher;
 use std::net::{SocketAddr, SocketAddrV4};
@@ -18,7 +18,7 @@ use super::verdict::Ballot;
 use super::{Balancer, TICK};
 use crate::Shed;
 use crate::probe::Probe;
-use crate::timing::{BEAT, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
+use crate::timing::{BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
 
 /// Each takes a few probes, so this bounds the work that lateness makes.
 const WORKERS_A_TICK: usize = 64;
@@ -41,7 +41,7 @@ pub(super) struct Search {
     pub vouched: Option<Time>,
     pub witness: Option<SocketAddr>,
     pub port_closed: Option<Time>,
-    /// When another node was first found to have answered since then.
+    /// When it has had its last chance to answer, once the report is known not to be this balancer's fault.
     pub witnessed: Option<Time>,
     /// The balancers that do not hear it either, since its port was reported closed.
     pub closed_ballot: Ballot,
@@ -131,8 +131,11 @@ impl Balancer {
     pub(super) fn search(&mut self, now: Time) -> Vec<SocketAddrV4> {
         let is_behind = self.is_behind(now);
         // Lateness says something only to a balancer that keeps up, and has since reached another worker.
-        let keeps_up = !is_behind && self.shedding() == Shed::Nothing;
-        let reached_another = (self.reached_a_backend).filter(|at| keeps_up && now - *at < UNHEARD);
+        let keeps_up = self.keeps_up(now);
+        let reached_another = (self.reached_a_backend)
+            .filter(|at| keeps_up && now - *at < UNHEARD && now - self.reaching_since >= CATCH_UP);
+        let is_survivor =
+            keeps_up && now - self.woke >= UNHEARD && self.has_outlived_the_backends(now);
         // A worker in doubt is routed outside the kernel, which under overload would lose more heartbeats.
         let late = if self.shedding() == Shed::Nothing {
             NEXT_BEAT
@@ -156,7 +159,8 @@ impl Balancer {
                 self.changed |= search.tick(now);
                 due.extend((now >= search.next_probe).then_some((search.next_probe, worker)));
             }
-            let is_doubted = search.is_lost && reached_another > Some(reached + BEAT);
+            let is_doubted =
+                search.is_lost && (is_survivor || reached_another > Some(reached + BEAT));
             self.changed |= std::mem::replace(&mut search.is_doubted, is_doubted) != is_doubted;
         }
         let salt = self.node.stamp(now).run;
@@ -264,8 +268,8 @@ impl Balancer {
                 self.changed |= member.reach_directly(now);
             }
             ([], _) | (_, None) => return,
-            // Phones' packets are relayed through one balancer, and never through a worker.
-            ([relay], Some(search)) => {
+            // Phones' packets are never relayed through a worker.
+            ([relay, ..], Some(search)) if self.peers.get(*relay).is_some() => {
                 self.changed |= search.vouch(sent) | search.take_relay(now, *relay, sent)
             }
             (_, Some(search)) => return self.changed |= search.vouch(sent),

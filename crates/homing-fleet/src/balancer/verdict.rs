@@ -23,6 +23,8 @@ const INQUIRIES_A_TICK: usize = 128;
 const CLOSED_WAIT: Duration = Duration::from_millis(300);
 /// The same for a silence that a quorum has counted.
 const SILENT_WAIT: Duration = Duration::from_millis(300);
+/// A balancer has looked for a worker for this long before its word counts for a silence.
+const LOOK: Duration = Duration::from_secs(1);
 /// Between the inquiries about a worker whose phones are being reset.
 const REVIEW: Duration = Duration::from_secs(1);
 
@@ -31,6 +33,8 @@ const REVIEW: Duration = Duration::from_secs(1);
 pub(super) struct Ballot {
     /// Places in `Peers::heard`, in order.
     ayes: Vec<u16>,
+    /// One of those that has counted a whole silence. The others may have started since it began.
+    counter: Option<u16>,
     /// Since when only an objection could have stopped it.
     since: Option<Time>,
     pub is_carried: bool,
@@ -99,6 +103,8 @@ impl Balancer {
         let (mut proved, mut due) = (Vec::new(), Vec::new());
         let quorum = self.config.quorum.map_or(usize::MAX, |it| it.get().into());
         let (heard, may_reach) = (self.peers.heard.len(), self.peers.unheard.len());
+        let is_alone = quorum == 1 || self.peers.iter().all(|(_, it)| it.has_drained(now));
+        let mut next_step = Time::NEVER;
         for worker in sought {
             let Some(member) = self.members.by_address.get_mut(&worker) else {
                 continue;
@@ -116,19 +122,23 @@ impl Balancer {
                 let ballot = &mut search.closed_ballot;
                 if now < ripe {
                     (*ballot, next_inquiry) = (Ballot::default(), Time::NEVER);
+                    next_step = next_step.min(ripe);
+                } else if now < closed + CLOSED_WAIT {
+                    next_step = next_step.min(closed + CLOSED_WAIT);
                 }
                 let is_agreed = ballot.since.is_some_and(|since| {
+                    let has_asked = ballot.ayes.len() == heard || now - since >= PROBE_WAIT;
                     ballot.ayes.len() == heard + may_reach
-                        || now - closed >= CLOSED_WAIT && now - since >= PROBE_WAIT
+                        || now - closed >= CLOSED_WAIT && has_asked
                 });
-                // An answer from another node tells a dead process from a firewall that refuses all. If it
-                // is late, that firewall may just have gone, so the worker gets one more probe.
-                if search.witnessed.is_none() && (quorum == 1 || self.node.reached >= Some(closed))
-                {
-                    (search.witnessed, search.next_probe) = (Some(now), now);
+                // Firewalls may be refusing just this balancer, while another serves the worker. An answer from
+                // any node rules that out. If it is late they may just have gone, so the worker is probed again.
+                let is_sure = is_alone || member.has_no_other || self.node.reached >= Some(closed);
+                if search.witnessed.is_none() && is_sure {
+                    search.witnessed = Some(now + (now - closed).min(2 * PROBE_WAIT));
+                    search.next_probe = now;
                 }
-                let has_waited = |at: Time| now - at >= (at - closed).min(2 * PROBE_WAIT);
-                if is_agreed && search.witnessed.is_some_and(has_waited) {
+                if is_agreed && search.witnessed.is_some_and(|at| now >= at) {
                     proved.extend(member.lives.iter().map(|it| Owner {
                         worker,
                         incarnation: it.incarnation,
@@ -137,10 +147,11 @@ impl Balancer {
             }
             let is_out_of_reach = search.is_lost && reached.is_none_or(|at| now - at >= SILENCE);
             for life in &mut member.lives {
-                let is_own_aye = has_counted(now, self.counting_since, life.known, reached);
+                let own = counted(now, self.counting_since, life.known, reached);
                 let ballot = &mut life.ballot;
-                let has_quorum =
-                    is_out_of_reach && ballot.ayes.len() + usize::from(is_own_aye) >= quorum;
+                let has_quorum = is_out_of_reach
+                    && (own >= SILENCE || ballot.counter.is_some())
+                    && ballot.ayes.len() + usize::from(own >= LOOK) >= quorum;
                 ballot.since = has_quorum.then(|| ballot.since.unwrap_or(now));
                 let is_carried = ballot
                     .since
@@ -156,6 +167,7 @@ impl Balancer {
                 search.port_closed.is_some() || is_wanted && (search.is_lost || reached.is_none());
             due.extend((is_open && now >= next_inquiry).then_some((next_inquiry, worker)));
         }
+        self.tick_by(next_step);
         self.announce(now, &proved);
         self.inquire(now, due);
     }
@@ -233,7 +245,9 @@ impl Balancer {
         Some(Finding::Unproved {
             reached: reached.map(|at| whole_millis(now - at)),
             may_speak: whole_millis(member.speaks_by - now),
-            is_silent: known.is_some_and(|it| has_counted(now, counting_since, it.known, reached)),
+            counted: known.map_or(0, |it| {
+                whole_millis(counted(now, counting_since, it.known, reached))
+            }),
         })
     }
 
@@ -259,7 +273,7 @@ impl Balancer {
             let Finding::Unproved {
                 reached,
                 may_speak,
-                is_silent,
+                counted,
             } = finding
             else {
                 self.declare_dead(now, owner, Cause::Reported);
@@ -296,9 +310,14 @@ impl Balancer {
                 .iter_mut()
                 .find(|it| it.incarnation == owner.incarnation)
             {
-                life.ballot.vote(voter, is_silent);
+                let ballot = &mut life.ballot;
+                ballot.vote(voter, millis(counted) >= LOOK);
+                ballot.counter = (millis(counted) >= SILENCE)
+                    .then_some(voter)
+                    .or(ballot.counter.filter(|it| *it != voter));
             }
-            if is_current && search.closed_ballot.ayes.len() == self.peers.heard.len() {
+            let is_agreed = search.closed_ballot.ayes.len() == self.peers.heard.len();
+            if is_current && (is_agreed || may_speak > 0) {
                 self.hurry();
             }
         }
@@ -379,13 +398,15 @@ impl Balancer {
     }
 }
 
-/// Whether a balancer has counted a whole silence of an incarnation that it has `known` since then.
-fn has_counted(
+/// How much silence a balancer has counted, of an incarnation that it has `known` since then.
+fn counted(
     now: Time,
     counting_since: Option<Time>,
     known: Time,
     reached: Option<Time>,
-) -> bool {
-    counting_since
-        .is_some_and(|since| now - since.max(known).max(reached.unwrap_or_default()) >= SILENCE)
+) -> Duration {
+    now - counting_since
+        .unwrap_or(now)
+        .max(known)
+        .max(reached.unwrap_or_default())
 }

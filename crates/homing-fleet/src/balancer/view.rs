@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::lost_epoch::Search;
 use super::members::Member;
 use super::placement::Placement;
+use super::way_out::WayOut;
 use super::{Balancer, BalancerConfig};
 use crate::keys::Keys;
 use crate::shed::SharedShed;
@@ -38,7 +39,7 @@ pub struct View {
     /// The workers that IDs name by another range than this balancer's, if it can reach them at all.
     aliases: FxHashMap<Owner, Option<SocketAddrV4>>,
     /// The public addresses that this balancer lacks, and another balancer that has each.
-    pub(super) elsewhere: FxHashMap<SocketAddr, SocketAddr>,
+    pub(super) elsewhere: FxHashMap<SocketAddr, WayOut>,
     pub(super) placement: Placement,
     /// A relay that places new sessions for it, while it hears no worker that takes any.
     pub(super) placer: Option<SocketAddr>,
@@ -177,6 +178,13 @@ impl View {
             decoded.id.owner.worker = *worker;
         }
         routed
+    }
+
+    pub(super) fn relay_for(&self, worker: SocketAddr) -> Option<SocketAddr> {
+        match self.reach.get(&self.range.compress(worker)?)? {
+            Reach::Relay(relay) => Some(*relay),
+            Reach::Direct => None,
+        }
     }
 
     pub fn id_keys(&self) -> &KeyTable {

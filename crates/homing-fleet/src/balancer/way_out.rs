@@ -10,7 +10,7 @@ use homing_quic::Time;
 use rustc_hash::FxHashMap;
 
 use super::Balancer;
-use crate::timing::MEMORY;
+use crate::timing::{MEMORY, UNHEARD};
 
 /// Anyone inside the network can replay a relayed packet, so few are believed.
 pub(super) const MAX_RELAYED: usize = 256;
@@ -24,10 +24,18 @@ pub(super) enum Public {
     Relayed { public: SocketAddr, by: SocketAddr },
 }
 
+/// The balancer that has a public address, or is one relay nearer to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct WayOut {
+    pub by: SocketAddr,
+    /// It has lately said so, or sent a packet for that address.
+    pub is_fresh: bool,
+}
+
 #[derive(Default)]
 pub(super) struct WaysOut {
     /// The public addresses that only other balancers have, and one balancer for each.
-    pub elsewhere: FxHashMap<SocketAddr, SocketAddr>,
+    pub elsewhere: FxHashMap<SocketAddr, WayOut>,
     /// Other balancers' addresses that phones have reached this one at too, as when an address moves.
     gained: BTreeSet<SocketAddr>,
     /// For whom it has relayed packets to each address, and at which tick it last did. A balancer
@@ -44,7 +52,10 @@ impl WaysOut {
                 self.elsewhere.remove(&public).is_some() && self.gained.insert(public)
             }
             Public::Relayed { public, by } => {
-                if self.relayed.len() < MAX_RELAYED || self.relayed.contains_key(&public) {
+                // The first to relay is nearest to the address, so following each one's first leads there.
+                let gives_way =
+                    |&(first, at): &(_, Time)| first == by || self.last_tick - at >= UNHEARD;
+                if (self.relayed.get(&public)).map_or(self.relayed.len() < MAX_RELAYED, gives_way) {
                     self.relayed.insert(public, (by, self.last_tick));
                 }
                 false
@@ -64,13 +75,19 @@ impl Balancer {
             return;
         }
         // The last of several wins. One that is not heard may still forward.
-        let mut peers: Vec<_> = self.peers.iter().collect();
-        peers.sort_by_key(|(_, peer)| (peer.is_heard(now), !peer.has_drained(now)));
-        let declared = (peers.into_iter())
-            .flat_map(|(address, peer)| peer.publics.iter().map(move |it| (*it, address)));
-        let relayed = ways.relayed.iter().map(|(public, (by, _))| (*public, *by));
-        let mut elsewhere: FxHashMap<_, _> = (relayed.chain(declared))
-            .filter(|(public, _)| !own.contains(public))
+        let relayed = (ways.relayed.iter())
+            .map(|(public, &(by, at))| (now - at < UNHEARD, false, *public, by));
+        let declared = self.peers.iter().flat_map(|(by, peer)| {
+            (peer.publics.iter())
+                .map(move |it| (peer.is_heard(now), !peer.has_drained(now), *it, by))
+        });
+        let mut all: Vec<_> = relayed
+            .chain(declared)
+            .filter(|it| !own.contains(&it.2))
+            .collect();
+        all.sort_by_key(|&(is_fresh, is_owner, ..)| (is_fresh, is_owner));
+        let mut elsewhere: FxHashMap<_, _> = (all.into_iter())
+            .map(|(is_fresh, _, public, by)| (public, WayOut { by, is_fresh }))
             .collect();
         ways.gained.retain(|it| elsewhere.remove(it).is_some());
         self.changed |= elsewhere != ways.elsewhere;

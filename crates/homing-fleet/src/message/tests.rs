@@ -52,7 +52,7 @@ fn largest() -> Vec<Message> {
     let finding = Finding::Unproved {
         reached: Some(u32::MAX),
         may_speak: 2000,
-        is_silent: true,
+        counted: u32::MAX,
     };
     let node = NodeStatus {
         address,
@@ -71,6 +71,7 @@ fn largest() -> Vec<Message> {
             named: Ipv4Addr::BROADCAST,
             worker_count: u16::MAX,
             workers: vec![worker; PAGE],
+            has_no_other: true,
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),

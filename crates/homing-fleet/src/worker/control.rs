@@ -207,7 +207,7 @@ impl Worker {
 
     fn receive_probe(&mut self, now: Time, datagram: &[u8]) {
         let mut passed = datagram.to_vec();
-        match Probe::pass_on(&self.keys, self.config.address, None, &mut passed) {
+        match Probe::pass_on(&self.keys, self.config.address, None, |_| None, &mut passed) {
             Some(Hop::To(to)) => self.queue(to, passed),
             Some(Hop::Home) => {
                 if let Some(Probe { stamp, path, .. }) = Probe::parse(&datagram[HEADER_LEN..])

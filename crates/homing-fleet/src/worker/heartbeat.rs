@@ -14,7 +14,7 @@ use rand_chacha::rand_core::RngCore;
 use crate::message::{BackendBeat, BalancerBeat, Body, Message, PAGE, Progress, WorkerNews};
 use crate::node::{Contact, Node};
 use crate::timing::{BEAT, FRESH, MEMORY, UNANSWERED};
-use crate::{Event, Fingerprint, SecretUse, State, Takers};
+use crate::{Event, Fingerprint, Role, SecretUse, State, Takers};
 
 pub(super) const MAX_BALANCERS: usize = 1024;
 /// Anyone inside the network can replay a tunnel packet from another address.
@@ -59,6 +59,8 @@ pub(super) struct Known {
     contact: Contact,
     /// Its state by its last answer, and whether it can route this backend's IDs.
     answer: Option<(State, bool)>,
+    /// How many balancers it heard then, if they were a quorum.
+    quorum_heard: Option<usize>,
     /// When the first heartbeat that is still unanswered was sent.
     asked: Option<Time>,
     added: Time,
@@ -167,16 +169,13 @@ impl Heartbeat {
             .balancers
             .values()
             .filter(|it| !it.is_quiet(now) && !it.is_hearsay);
-        let mut answers = heard.map(|it| it.answer);
-        answers
-            .clone()
-            .flatten()
-            .any(|(state, can_route)| can_route && state.has_caught_up())
-            && answers.all(|it| {
-                it.is_some_and(|(state, can_route)| {
-                    can_route || state == State::Unfit || state.is_leaving()
-                })
-            })
+        let answers = heard.clone().filter_map(|it| it.answer);
+        // Those that a quorum does not hear have a lower grade, so their first answers are not awaited.
+        let in_quorum = heard.clone().filter_map(|it| it.quorum_heard).max();
+        answers.clone().count() >= heard.count().min(in_quorum.unwrap_or(usize::MAX))
+            && (answers.clone()).any(|(state, can_route)| can_route && state.has_caught_up())
+            && (answers.clone())
+                .all(|(state, can_route)| can_route || state == State::Unfit || state.is_leaving())
     }
 
     pub fn set_seeds(&mut self, now: Time, seeds: Vec<SocketAddr>) {
@@ -269,7 +268,11 @@ impl Heartbeat {
         if !answer.can_route && before.is_none_or(|(_, could)| could) {
             self.node.emit(Event::Unroutable(sender));
         }
-        if beat.report.has_quorum() {
+        known.quorum_heard = None;
+        if let (Role::Balancer { balancers, .. }, true) =
+            (beat.report.role, beat.report.has_quorum())
+        {
+            known.quorum_heard = Some(balancers.into());
             self.vouched = self.vouched.max(asked);
         }
         let is_present = |dead: &u32| self.posts.iter().any(|it| it.news.incarnation == *dead);
@@ -332,6 +335,8 @@ impl Heartbeat {
 
     fn beat(&mut self, now: Time, balancers: &[SocketAddr], expects: bool) {
         let pages = self.pages(now);
+        let heard = self.balancers().filter(|(_, it)| it.contact.is_heard(now));
+        let heard: Vec<_> = heard.map(|(address, _)| address).take(2).collect();
         for &address in balancers {
             let Some(known) = self.balancers.get_mut(&address) else {
                 continue;
@@ -341,12 +346,11 @@ impl Heartbeat {
                 self.next_quiet = self.next_quiet.min(now + UNANSWERED);
             }
             for page in &pages {
-                self.node.send(
-                    now,
-                    address,
-                    known.contact.stamp,
-                    Body::Backend(page.clone()),
-                );
+                let body = Body::Backend(BackendBeat {
+                    has_no_other: heard == [address],
+                    ..page.clone()
+                });
+                self.node.send(now, address, known.contact.stamp, body);
             }
         }
     }
@@ -381,6 +385,7 @@ impl Heartbeat {
             named: self.named,
             worker_count: self.worker_count(),
             workers: posts.iter().map(as_it_stands).collect(),
+            has_no_other: false,
         };
         self.posts.chunks(PAGE).map(page).collect()
     }

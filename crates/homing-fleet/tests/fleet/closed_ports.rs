@@ -173,17 +173,6 @@ fn a_packet_that_was_held_for_a_false_report_reaches_its_worker() {
 
 #[test]
 fn a_worker_that_was_declared_dead_and_has_woken_is_witness_enough() {
-    judge_by_a_late_witness(650);
-}
-
-/// A known issue: a late witness costs one more probe.
-#[test]
-#[should_panic(expected = "not within 350ms: the verdict")]
-fn a_late_witness_does_not_delay_the_verdict() {
-    judge_by_a_late_witness(350);
-}
-
-fn judge_by_a_late_witness(limit_ms: u64) {
     let mut rig = Rig::new(2, 2);
     rig.cut_off([worker(1)]);
     rig.run(secs(2));
@@ -195,7 +184,7 @@ fn judge_by_a_late_witness(limit_ms: u64) {
     rig.heal();
     rig.workers[0].life = Life::Killed;
     rig.balancers[2].core.port_closed(rig.now, worker(0));
-    rig.until(ms(limit_ms), "the verdict", |rig| {
+    rig.until(ms(350), "the verdict", |rig| {
         rig.deaths().contains(&worker(0))
     });
 }
@@ -301,4 +290,37 @@ fn a_firewall_that_has_gone_does_not_slow_the_verdict() {
     rig.workers[0].life = Life::Killed;
     rig.balancers[0].core.port_closed(rig.now, worker(0));
     rig.until(ms(700), "the verdict", |rig| !rig.deaths().is_empty());
+}
+
+#[test]
+fn the_last_backends_death_needs_no_witness_if_no_other_balancer_was_serving_it() {
+    for other in [None, Some(Life::Killed), Some(Life::Paused)] {
+        let mut rig = Rig::busy(2, 1, 4);
+        match other {
+            Some(life) => rig.balancers[1].life = life,
+            None => rig.balancers[1].core.drain(rig.now, ms(0)),
+        }
+        rig.run(other.map_or(ms(100), |_| secs(3)));
+        rig.balancers[1].life = other.unwrap_or(Life::Vanished);
+        rig.workers[0].life = Life::Killed;
+        rig.until(RTT + secs(1), "the resets", |rig| {
+            all_reset(rig, &[0, 1, 2, 3])
+        });
+    }
+}
+
+#[test]
+fn a_closed_port_waits_for_a_witness_while_another_balancer_may_be_serving_the_worker() {
+    let mut rig = Rig::busy(2, 1, 4);
+    rig.cut_between(balancer(0), balancer(1));
+    rig.run(secs(5));
+    rig.cut_off([balancer(0)]);
+    rig.refuse = Box::new(|sent| (sent.from, sent.to) == (balancer(0), worker(0)));
+    rig.run(secs(20));
+    rig.assert_flowing();
+    assert!(rig.deaths().is_empty());
+    (rig.workers[0].life, rig.balancers[1].life) = (Life::Killed, Life::Paused);
+    rig.heal();
+    rig.start_worker(1, Disk::Empty);
+    rig.until(ms(350), "the verdict", |rig| !rig.deaths().is_empty());
 }

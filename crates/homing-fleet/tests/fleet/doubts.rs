@@ -135,3 +135,27 @@ fn doubts_need_no_quorum_and_no_memory() {
     }
     assert!(rig.deaths().is_empty());
 }
+
+#[test]
+fn balancers_that_are_left_by_a_drain_doubt_their_only_backend() {
+    let mut rig = Rig::busy(4, 1, 4);
+    (2..4).for_each(|index| rig.balancers[index].core.drain(rig.now, ms(0)));
+    rig.run(secs(1));
+    rig.workers[0].life = Life::Vanished;
+    rig.run(ms(2200));
+    assert!(is_doubted(&mut rig, 0));
+}
+
+#[test]
+fn a_balancer_that_is_reconnected_does_not_doubt_the_backends_that_it_hears_last() {
+    for phase in 0..10 {
+        let mut rig = Rig::busy(1, 4, 12);
+        rig.cut_off([balancer(0)]);
+        rig.run(ms(4000 + 70 * phase));
+        rig.heal();
+        for _ in 0..50 {
+            rig.run(ms(10));
+            assert!(!(0..12).any(|phone| is_doubted(&mut rig, phone)));
+        }
+    }
+}

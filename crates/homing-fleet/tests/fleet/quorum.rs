@@ -240,3 +240,50 @@ fn a_survivors_grade_does_not_fall_before_the_router_can_have_dropped_the_dead()
     rig.run(secs(1));
     assert_eq!(rig.balancers[1].core.state(), State::Degraded);
 }
+
+#[test]
+fn a_slow_router_hears_of_a_lost_quorum_late_unless_another_may_serve_better() {
+    for (count, lost_workers, waits) in [(2, 1, true), (3, 0, true), (3, 1, false)] {
+        let mut rig = Rig::new(count, 2);
+        rig.cut_off(
+            (1..count)
+                .map(balancer)
+                .chain((0..lost_workers).map(worker)),
+        );
+        let took = rig.until(secs(11), "it is announced", |rig| {
+            rig.balancers[0].core.announced() == State::Degraded
+        });
+        assert!(
+            if waits {
+                took > secs(10)
+            } else {
+                took < secs(3)
+            },
+            "{took:?}"
+        );
+    }
+}
+
+#[test]
+fn a_quorum_that_is_cut_from_every_other_node_answers_no_phone_however_long_that_lasts() {
+    let mut rig = Rig::busy(3, 1, 3);
+    rig.cut_off([balancer(0), balancer(1)]);
+    offer_ids(&mut rig, 0, &[0], 700);
+    for index in 0..2 {
+        rig.start_balancer(index, Disk::Empty);
+        offer_ids(&mut rig, 0, &[0], 20);
+    }
+    assert_eq!((rig.deaths().len(), rig.doubts), (0, 0));
+    rig.assert_flowing();
+}
+
+#[test]
+fn a_silence_is_counted_while_the_quorums_other_members_restart_in_turn() {
+    let mut rig = Rig::busy(3, 2, 8);
+    rig.workers[0].life = Life::Vanished;
+    for index in [1, 2, 1] {
+        rig.start_balancer(index, Disk::Empty);
+        rig.run(ms(4500));
+    }
+    assert_eq!(rig.deaths(), [worker(0)].into());
+}

@@ -185,26 +185,3 @@ fn a_majority_of_balancers_stays_through_a_pause_of_the_only_backend() {
     rig.run(secs(7));
     assert_eq!(ready(&rig), [true, false, true]);
 }
-
-/// A known issue: a relay has one hop.
-#[test]
-#[should_panic(expected = "a ready balancer cannot route")]
-fn a_balancer_that_is_cut_from_a_worker_and_from_its_only_relay_routes_or_stands_aside() {
-    let mut rig = Rig::busy(3, 2, 8);
-    let phone = rig.phones_of(0)[0];
-    let cuts = [
-        (balancer(0), balancer(2)),
-        (balancer(0), worker(0)),
-        (balancer(1), worker(0)),
-    ];
-    let is_cut = move |sent: &_| cuts.iter().any(|&(a, b)| is_between(sent, a, b));
-    rig.lose = Box::new(is_cut);
-    rig.run(secs(8));
-    let phone = &rig.phones[phone];
-    let (from, packet) = (phone.address(0), phone.last_sent.clone());
-    let is_relayed = rig.arrive(0, from, &packet) == Action::ToFleet { to: balancer(1) };
-    assert!(
-        is_relayed || rig.states()[0] != State::Ready,
-        "a ready balancer cannot route"
-    );
-}

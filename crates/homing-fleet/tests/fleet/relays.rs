@@ -203,3 +203,63 @@ fn signs_of_life_keep_no_balancer_ready_whose_packets_reach_no_worker() {
     assert!(rig.deaths().is_empty());
     rig.assert_flowing();
 }
+
+/// The balancers form a line, and only the last reaches worker 0.
+fn line_of(count: usize) -> Rig {
+    let mut rig = Rig::busy(count, 2, 6 * count);
+    rig.lose = Box::new(move |sent| {
+        let place = |it| {
+            (0..count)
+                .map(balancer)
+                .chain([worker(0)])
+                .position(|node| node == it)
+        };
+        (place(sent.from).zip(place(sent.to))).is_some_and(|(from, to)| from.abs_diff(to) > 1)
+    });
+    rig.run(secs(8));
+    rig
+}
+
+#[test]
+fn a_balancer_that_is_cut_from_a_worker_and_from_all_that_reach_it_routes_both_ways() {
+    for count in 3..=6 {
+        let mut rig = line_of(count);
+        let phone = &rig.phones[rig.phones_of(0)[0]];
+        let mut buffer = [&[0; HEADER_LEN], &phone.last_sent[..]].concat();
+        let forwarder = &mut rig.balancers[0].forwarder;
+        let action =
+            forwarder.phone_packet(rig.now, phone.address(0), own_public(0), 0, &mut buffer);
+        assert_eq!(action, Action::ToFleet { to: balancer(1) });
+        rig.tape = Some(Vec::new());
+        rig.send(balancer(0), balancer(1), buffer);
+        rig.settle();
+        let hops = Vec::from_iter(rig.tape.take().unwrap().iter().map(|it| it.to));
+        assert_eq!(
+            hops,
+            Vec::from_iter((1..count).map(balancer).chain([worker(0)]))
+        );
+        rig.run(ms(500));
+        for (index, &from) in hops.iter().enumerate().skip(1) {
+            let way = way_of_reply(&mut rig, index, from, own_public(0));
+            assert_eq!(
+                way,
+                Action::ToFleet {
+                    to: balancer(index - 1)
+                }
+            );
+        }
+        rig.run(secs(20));
+        rig.assert_flowing();
+        assert!(rig.deaths().is_empty());
+    }
+}
+
+#[test]
+fn relays_do_not_keep_each_other_believing_in_a_lost_worker() {
+    for count in 3..=6 {
+        let mut rig = line_of(count);
+        rig.workers[0].life = Life::Vanished;
+        rig.heal();
+        rig.until(secs(13), "the verdict", |rig| !rig.deaths().is_empty());
+    }
+}

@@ -391,7 +391,7 @@ fn a_life_known_only_from_a_phones_packet_is_reset_by_its_successor() {
     let phone = rig.phones_of(0)[0];
     rig.phones.iter_mut().for_each(|phone| phone.dark = true);
     rig.run(ms(100));
-    rig.workers[0].life = Life::Vanished;
+    rig.workers[0].life = Life::Killed;
     rig.start_balancer(0, Disk::Empty);
     rig.run(secs(1));
     let (from, packet) = (
@@ -406,7 +406,6 @@ fn a_life_known_only_from_a_phones_packet_is_reset_by_its_successor() {
     rig.phones[phone].dark = false;
     rig.arrive(0, from, &packet);
     rig.until(RTT, "it is reset", |rig| all_reset(rig, &[phone]));
-    rig.run(ms(200));
     rig.connect(8);
     rig.run(secs(1));
     assert!(rig.phones[8..].iter().any(|phone| phone.owner == Some(0)));
@@ -460,7 +459,7 @@ fn one_lost_heartbeat_casts_no_doubt() {
 fn a_verdict_that_only_an_absent_balancer_remembers_ends_no_later_session() {
     let mut rig = Rig::new(2, 2);
     rig.cut_off([worker(0)]);
-    rig.run(secs(13));
+    rig.run(secs(12));
     assert_eq!(rig.deaths(), BTreeSet::from([worker(0)]));
     rig.balancers[0].life = Life::Paused;
     rig.start_balancer(1, Disk::Empty);

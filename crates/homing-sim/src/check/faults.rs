@@ -37,6 +37,14 @@ impl Span {
 pub(super) struct Present {
     pub balancers: usize,
     pub backends: usize,
+    /// The others, but for those that said goodbye.
+    pub missed: Vec<Node>,
+}
+
+impl Present {
+    pub fn misses_a_balancer(&self) -> bool {
+        self.missed.iter().any(|it| matches!(it, Node::Balancer(_)))
+    }
 }
 
 #[derive(Default)]
@@ -231,8 +239,8 @@ impl FaultLog {
             || self.outnumbered(from, until)
     }
 
-    /// Whether, for longer than P3 covers, several nodes were apart together, and they had a quorum
-    /// or every running balancer. Those outside are then the ones that are cut off.
+    /// Whether, for longer than P3 covers, several nodes were apart together, and they had every
+    /// running balancer, or a quorum with a backend or with most nodes. Those outside are then the ones that are cut off.
     fn outnumbered(&self, from: Duration, until: Duration) -> bool {
         let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
         let spans = balancers.flat_map(|node| self.during(node, from, until));
@@ -257,7 +265,8 @@ impl FaultLog {
                 .iter()
                 .filter(|it| matches!(it, Node::Balancer(_)))
                 .count();
-            apart.len() > 1 && (balancers >= self.quorum || !has_a_balancer)
+            let may_judge = apart.len() > balancers || apart.len() > outside.len();
+            apart.len() > 1 && (balancers >= self.quorum && may_judge || !has_a_balancer)
         })
     }
 
@@ -275,12 +284,31 @@ impl FaultLog {
                 .sum::<Duration>()
                 > brief
         };
-        let present = self.nodes().filter(|it| !is_absent(it));
-        let (balancers, backends): (Vec<_>, Vec<_>) =
-            present.partition(|it| matches!(it, Node::Balancer(_)));
+        let (mut missed, present): (Vec<_>, Vec<_>) = self.nodes().partition(is_absent);
+        missed.retain(|&it| !self.has_drained(it, from, until));
+        let (balancers, backends): (Vec<_>, Vec<_>) = present
+            .into_iter()
+            .partition(|it| matches!(it, Node::Balancer(_)));
         Some(Present {
             balancers: balancers.len(),
             backends: backends.len(),
+            missed,
+        })
+    }
+
+    /// Whether a node was away for all of this time, after a goodbye. One that stopped while it was
+    /// silent has said none, and is lost like any other.
+    fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
+        let deaths = self.during(node, from, from);
+        let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
+        deaths.any(|death| {
+            let at = death.from;
+            let stopped = |it: &Span| it.fault == Fault::Stopping && it.until == at;
+            let is_silence = |it: &Span| {
+                use Fault::*;
+                matches!(it.fault, Paused | Cut | Apart | CutFromConfig)
+            };
+            self.during(node, at, at).any(stopped) && !self.during(node, at, at).any(is_silence)
         })
     }
 

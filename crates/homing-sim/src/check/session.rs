@@ -410,18 +410,20 @@ impl Session {
         if dead && !hidden {
             // With no other node to answer it, a balancer cannot tell a closed port from a firewall.
             let present = faults.present(from, since + after_death, Duration::ZERO);
-            let in_touch =
-                present.is_none_or(|it| it.balancers + it.backends >= 2 || faults.quorum == 1);
+            let in_touch = present.is_none_or(|it| {
+                it.balancers + it.backends >= 2 || faults.quorum == 1 || !it.misses_a_balancer()
+            });
             return in_touch.then_some(after_death);
         }
         let mut now = faults.during(owner, since, since);
         let until = since + CLOSE_AFTER_SILENCE;
         let silent =
             now.any(|span| matches!(span.fault, Fault::Paused | Fault::Cut) && span.until >= until);
-        // Doubts need another backend that answers. Resets need a quorum, and another node.
-        let is_told = faults
-            .present(from, until, BRIEF)
-            .is_none_or(|it| it.backends > 0 || it.balancers >= faults.quorum.max(2));
+        // Balancers that hear no backend may be the ones that are cut off.
+        let is_told = faults.present(from, until, BRIEF).is_none_or(|it| {
+            it.backends > 0
+                || it.balancers >= 2 && (!it.misses_a_balancer() || it.balancers > it.missed.len())
+        });
         ((dead || silent) && is_told).then_some(CLOSE_AFTER_SILENCE)
     }
 }

@@ -174,7 +174,10 @@ impl Machine {
     }
 
     pub fn grade(&self) -> Option<u8> {
-        self.process.as_ref()?.state().grade()
+        match self.process.as_ref()? {
+            Process::Balancer(balancer) => balancer.control.announced().grade(),
+            other => other.state().grade(),
+        }
     }
 
     /// Whether the router, or an operator, gets an answer from it.

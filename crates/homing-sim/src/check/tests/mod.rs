@@ -722,7 +722,8 @@ fn p3_excuses_only_the_side_of_a_partition_that_faces_a_quorum() {
     let [balancer, other] = [0, 1].map(Node::Balancer);
     let [a, b, c, d] = [0, 1, 2, 4].map(Node::Backend);
     assert_eq!(broken(&[balancer, a, b, c, d]), [Promise::P3]);
-    assert_eq!(broken(&[balancer, other]), []);
+    assert_eq!(broken(&[balancer, other]), [Promise::P3]);
+    assert_eq!(broken(&[balancer, other, a]), []);
     assert_eq!(broken(&[balancer, OWNER]), []);
 }
 
@@ -807,10 +808,10 @@ fn p2_is_not_excused_after_a_scale_down_by_a_balancer_that_restarts() {
 }
 
 #[test]
-fn p2_binds_with_no_other_backend_only_while_a_quorum_runs() {
-    let unclosed = |lost: u32| {
+fn p2_binds_with_no_other_backend_unless_the_balancers_may_be_cut_off() {
+    let unclosed = |balancers: u32, lost: u32| {
         let mut run = Run::new();
-        run.judge.expect_fleet(4, 4);
+        run.judge.expect_fleet(balancers, 4);
         let nodes = (1..=lost)
             .map(Node::Balancer)
             .chain((0..3).map(Node::Backend));
@@ -818,8 +819,9 @@ fn p2_binds_with_no_other_backend_only_while_a_quorum_runs() {
         run.wait(20_000).begin(OWNER, Fault::Cut).send(PING);
         run.wait(16_000).broken()
     };
-    assert_eq!(unclosed(1), [Promise::P2]);
-    assert_eq!(unclosed(2), []);
+    assert_eq!(unclosed(4, 0), [Promise::P2]);
+    assert_eq!(unclosed(7, 1), [Promise::P2]);
+    assert_eq!(unclosed(6, 1), []);
 }
 
 #[test]
