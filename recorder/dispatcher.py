@@ -81,6 +81,10 @@ class Requests:
                 spawn(self.send_in_turn(driver, "routes"))
             if driver % 7 == 0:
                 spawn(self.send_hastily(driver))
+            # These include the drivers who are revoked for a while, and so are away.
+            if driver % 4 == 1 or driver >= 2000:
+                spawn(self.keep_in_turn(driver, "notes", {}))
+                spawn(self.keep_in_turn(driver, "plans", {"Homing-Key": "today"}))
         spawn(self.do_chores())
 
     async def ask(
@@ -134,6 +138,32 @@ class Requests:
                 is_read = answer["result"] == "read"
                 if self.is_quiet or (is_read and random.random() < 0.9):
                     break
+                await asyncio.sleep(random.random())
+
+    async def keep_in_turn(self, driver: int, sender: str, key: dict[str, str]) -> None:
+        """Retries each update until it is read or kept."""
+        sequence = 0
+        while await self.is_next_due(driver):
+            sequence += 1
+            headers = {
+                "Homing-Sender": sender,
+                "Homing-Sequence": str(sequence),
+                "Homing-Keep": "3600",
+            }
+            head, result = f"d{driver} {sender} {sequence} 0", ""
+            log("push", head=head, sha=hashlib.sha256(head.encode()).hexdigest()[:16])
+            while result not in ("read", "kept") and not self.is_quiet:
+                since, subject = now(), f"homing.update.d{driver}"
+                result = (await self.ask(subject, head.encode(), headers | key, 10))[
+                    "result"
+                ]
+                log(
+                    "asked_to_keep",
+                    head=head,
+                    since=since,
+                    result=result,
+                    has_key=bool(key),
+                )
                 await asyncio.sleep(random.random())
 
     async def send_hastily(self, driver: int) -> None:

@@ -26,6 +26,7 @@ CHECKS = [
     pings.stream,
     updates.showings,
     updates.answers,
+    updates.kept,
     updates.online,
     updates.revocations,
     events.numbering,

@@ -100,6 +100,9 @@ def of_requests(r: Record) -> Iterator[Plant]:
         "time_ms": (revoked["t"] + 0.5 - r.t0 + r.plan["unix"]) * 1000,
     }
     read, superseded = (pick(r, "pushed", result=it) for it in ("read", "superseded"))
+    note = pick(r, "asked_to_keep", result="read", has_key=False)
+    yield "K1", lambda: change(r["asked_to_keep"], result="offline")
+    yield "K2", lambda: remove(r["shown"], lambda it: it["head"] == note["head"])
     yield "B1/D1", lambda: pick(r, "shown").update(sha="0")
     yield "C10", lambda: r["shown"].append(pick(r, "shown"))
     yield "D1 read", lambda: superseded.update(result="read")

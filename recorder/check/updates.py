@@ -70,6 +70,22 @@ def answers(r: Record) -> None:
             r.holds(rule, it["result"] == "invalid", it["t"], it)
 
 
+def kept(r: Record) -> None:
+    shown = by(r["shown"], lambda it: identity(it)[:2])
+    for it in r["asked_to_keep"]:
+        (driver, sender, sequence), result, t = identity(it), it["result"], it["t"]
+        read = {identity(each)[2] for each in shown[driver, sender]}
+        if not r.during(it["since"] - 15, t):
+            rule = "K1 a healthy fleet keeps what is not read"
+            r.holds(rule, result in ("read", "kept"), t, it)
+        # One phone in nine may still be in a pause from reading.
+        is_back = int(driver[1:]) % 9 and any(r.held(driver, r.over - 5, r.over - 2))
+        if result == "read" or (result == "kept" and t < r.over - 5 and is_back):
+            is_replaced = it["has_key"] and max(read, default=0) > sequence
+            rule = "K2 an update that is read or kept is shown, unless it is replaced"
+            r.holds(rule, sequence in read or is_replaced, t, it)
+
+
 def online(r: Record) -> None:
     backends, started = r.plan["backends"], r["start"][0]["t"]
     for it in r["online"]:
