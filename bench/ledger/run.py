@@ -12,6 +12,7 @@ import contextlib
 import os
 import resource
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -48,6 +49,10 @@ INDEXES = """
     SET max_parallel_maintenance_workers = 4; DROP TABLE names;
     ALTER TABLE homing.photos ADD PRIMARY KEY (driver, delivery); CREATE INDEX photos_by_time ON homing.photos (at_us)
 """
+WAITS = """
+    SELECT coalesce(string_agg(coalesce(wait_event, 'CPU'), ' '), '') FROM pg_stat_activity
+    WHERE state = 'active' AND application_name LIKE 'homing %' \\watch 0.05
+"""
 
 
 def cpu_seconds(server: Postgres) -> float:
@@ -61,14 +66,29 @@ def cpu_seconds(server: Postgres) -> float:
 
 
 def usage(ledgers: list[Ledger]) -> list[float]:
-    """The time, the primaries' and standbys' CPU seconds, and the megabytes of log."""
+    """The time, the primaries' and standbys' CPU seconds, and the log's megabytes, whole pages and syncs."""
     log = "SELECT pg_current_wal_lsn() - '0/0'"
     return [
         time.monotonic(),
         sum(cpu_seconds(it.primary) for it in ledgers),
         sum(cpu_seconds(it.standby) for it in ledgers),
         sum(int(it.sql(log)) for it in ledgers) / 1e6,
+        sum(int(it.sql("SELECT wal_fpi FROM pg_stat_wal")) for it in ledgers),
+        sum(int(it.sql("SELECT wal_sync FROM pg_stat_wal")) for it in ledgers),
     ]
+
+
+def sample_waits(server: Postgres, output: Path) -> Process:
+    Path("waits.sql").write_text(WAITS)
+    output.unlink(missing_ok=True)
+    login = "-h", server.host, "-p", server.port, "-U", "homing"
+    return Process("waits", program("psql"), *login, "-XAtfwaits.sql", output=output)
+
+
+def commonest(samples: list[list[str]]) -> str:
+    """How many sessions wait for each thing, on average."""
+    counts = Counter(wait for sample in samples for wait in sample).most_common(5)
+    return ", ".join(f"{wait} {count / len(samples):.1f}" for wait, count in counts)
 
 
 def start(parts: int, rows: int) -> list[Ledger]:
@@ -109,15 +129,23 @@ def measure(ledgers: list[Ledger], backends: str, rate: str, seconds: int) -> No
     load = Process("load", LOAD, url, *sizes, "--warm-up=5")
     expect(load.line(300) == "started", "the load did not start")
     time.sleep(4)
+    sampler = sample_waits(ledgers[0].primary, Path("waits"))
     for ledger in ledgers:
         ledger.sql("CHECKPOINT")
     before = usage(ledgers)
     timings = load.line(seconds + 300)
     elapsed, *used = (now - then for now, then in zip(usage(ledgers), before))
-    primaries, standbys, log = (it / elapsed for it in used)
+    primaries, standbys, log, pages, syncs = (it / elapsed for it in used)
+    sampler.kill()
     verdict = load.line(600)
     print(f"{backends} backends: {timings}; ", end="")
-    print(f"cores {primaries:.1f} + {standbys:.1f}; log {log:.0f} MB/s; {verdict}")
+    print(f"cores {primaries:.1f} + {standbys:.1f}; log {log:.0f} MB/s, ", end="")
+    print(f"{pages:.0f} pages/s, {syncs:.0f} syncs/s; {verdict}")
+    samples = [it.split() for it in Path("waits").read_text().splitlines()]
+    worst = sorted(samples, key=len)[-len(samples) // 20 :]
+    print(f"  waits: {commonest(samples)}; in the worst 5%: {commonest(worst)}")
+    seconds = (samples[at : at + 20] for at in range(0, len(samples), 20))
+    print("  most at once, by second:", *(max(map(len, it)) for it in seconds))
     expect(load.child.wait() == 0, load.log())
 
 
@@ -126,7 +154,9 @@ parser.add_argument("loads", nargs="+", metavar="LOAD")
 parser.add_argument("--rows", type=int, default=20_000_000, help="in all parts")
 parser.add_argument("--parts", type=int, default=1, choices=[1, 2, 4, 8])
 parser.add_argument("--seconds", type=int, default=60)
+parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
 options = parser.parse_args()
+SETTINGS.update(it.split("=") for it in options.set)
 most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 started = start(options.parts, options.rows)
