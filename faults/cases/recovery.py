@@ -84,6 +84,30 @@ def bucket_and_ledger_are_restored(control: bool) -> None:
 
 
 @case()
+def ledger_is_restored_while_no_backend_runs(control: bool) -> None:
+    """The only backend is killed, and the ledger goes back by one receipt. In the control it stays."""
+    _, fleet = Service(), running_fleet()
+    [backend], ledger = fleet.backends, ledger_of(fleet)
+    rows = ledger.back_up()
+    need("is stored" in send(fleet, "ann", "parcel", "a porch"), "no receipt")
+    backend.kill()
+    if not control:
+        # The oldest write gets the receipt back, and a bucket's times have whole seconds.
+        time.sleep(1)
+        ledger.restore(rows)
+    backend.start()
+    rival = upload(fleet, "ann", "parcel", 5000)
+
+    def is_noticed() -> bool:
+        return "photos recover" in backend.process.log()
+
+    until(lambda: is_noticed() or rival.child.poll() is not None, 60)
+    expect(control != is_noticed(), "the restore is misjudged")
+    fleet.homing("photos", "recover")
+    expect(rival.child.wait(90) != 0, "one delivery has receipts for two photos")
+
+
+@case()
 def empty_ledger_meets_a_used_bucket(control: bool) -> None:
     """The only backend loses its state, and is given an empty database. In the control it keeps its ledger."""
     service, fleet = Service(), running_fleet()
@@ -282,6 +306,12 @@ def paused_backend_locks_a_folders_ledger(control: bool) -> None:
     other.start()
     app = upload(fleet, "ann", "parcel", 5000)
     expect(have_receipts([app], 20), "a paused backend holds every receipt")
+    if not control:
+        busy.resume()
+        other.kill()
+        rival = send(fleet, "ann", "parcel", "a gate")
+        expect("different photo" in rival, "one delivery has receipts for two photos")
+        fleet.homing("photos", "verify")
 
 
 @case()

@@ -1,13 +1,13 @@
 //! A handle to a real ledger.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-
-use parking_lot::Mutex;
 
 use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
-use crate::database::worker::Queue;
+use crate::database::worker::{Queue, Shared};
 use crate::script::{Operation, Script};
 use crate::{Error, Head, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
 
@@ -40,28 +40,37 @@ impl Location {
 #[derive(Clone, Debug)]
 pub struct Ledger {
     parts: Arc<[Queue]>,
-    id: Arc<Mutex<Option<LedgerId>>>,
+    shared: Arc<Shared>,
 }
 
 impl Ledger {
     /// Does no I/O, and never creates a ledger.
     pub fn new(location: Location) -> Self {
-        let id = Arc::new(Mutex::new(None));
+        let shared = Arc::default();
         let parts = match location {
-            Location::File(path) => Queue::start(vec![Sqlite::new(path)], &id),
+            Location::File(path) => Queue::start(vec![Sqlite::new(path)], &shared),
             Location::Postgres(urls) => {
-                Queue::start(urls.into_iter().map(Postgres::new).collect(), &id)
+                Queue::start(urls.into_iter().map(Postgres::new).collect(), &shared)
             }
         };
         Self {
             parts: parts.into(),
-            id,
+            shared,
         }
+    }
+
+    /// Keeps count of this process's commits in a file, so that its next run notices a restore that
+    /// came between the two. Call it before any request.
+    pub fn remember_in(&self, path: &Path) -> io::Result<()> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false);
+        _ = self.shared.memory_file.set(options.open(path)?);
+        Ok(())
     }
 
     /// Refuses any ledger but this one from now on, whichever was found first.
     pub fn expect(&self, id: LedgerId) {
-        *self.id.lock() = Some(id);
+        *self.shared.id.lock() = Some(id);
     }
 
     /// Makes whichever parts do not exist, in the state [`Importing`](crate::State::Importing), and
@@ -69,6 +78,7 @@ impl Ledger {
     /// one. It is safe to repeat.
     pub async fn create(&self) -> Result<Head, Error> {
         let id = self
+            .shared
             .id
             .lock()
             .unwrap_or_else(|| LedgerId(crate::database::random()));

@@ -9,7 +9,7 @@ use homing_store::Cause;
 
 use super::settings;
 use crate::config::Config;
-use crate::node::Metrics;
+use crate::node::{Metrics, Role};
 
 #[derive(Default)]
 pub struct Keeper {
@@ -31,6 +31,13 @@ impl Keeper {
             settings::expect_one_machine(config)?;
         }
         let named = PhotoStore::from(settings::store(config, self.backend_id())?);
+        if self.store.get().is_none() {
+            let memory = config.state_dir(Role::Backend)?.join("ledger-commits");
+            if let Err(error) = named.ledger().remember_in(&memory) {
+                let file = memory.display();
+                tracing::warn!(%file, %error, "the next run cannot notice a restore of the ledger");
+            }
+        }
         let store = self.store.get_or_init(|| named.clone());
         store.set_limits(settings::limits(config));
         if settings::ledger_places(store) != settings::ledger_places(&named) {

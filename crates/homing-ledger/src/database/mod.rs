@@ -1,7 +1,9 @@
 //! The databases, which know no rule, and the worker that feeds one of them.
 
+mod memory;
 pub(crate) mod postgres;
 pub(crate) mod sqlite;
+mod takeover;
 pub(crate) mod worker;
 
 use crate::script::{Rows, Script};

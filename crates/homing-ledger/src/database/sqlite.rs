@@ -1,7 +1,6 @@
 //! Runs scripts in SQLite, for one machine and for the model.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -9,21 +8,21 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 
 use super::Database;
+use super::takeover::{self, Current, Version};
 use crate::rules::{head, schema};
 use crate::script::{Rows, Script, Statement, Value};
 use crate::{Error, LedgerId, Part, Refusal};
 
-/// Waits about 4 s for another process's transaction. SQLite's own handler sleeps for up to 100 ms at a
+/// Waits about 3 s for another process's transaction. SQLite's own handler sleeps for up to 100 ms at a
 /// time, and a busy neighbour takes the lock again meanwhile.
 fn wait_for_lock(tries: i32) -> bool {
     std::thread::sleep(Duration::from_micros(500));
-    tries < 7000
+    tries < 5000
 }
 
 pub(crate) struct Sqlite {
     path: PathBuf,
-    /// With the device and inode that it was opened at.
-    open: Option<(Connection, (u64, u64))>,
+    open: Option<(Connection, Current)>,
 }
 
 impl Sqlite {
@@ -31,13 +30,37 @@ impl Sqlite {
         Self { path, open: None }
     }
 
-    fn connection(&self, flags: OpenFlags) -> rusqlite::Result<Connection> {
-        let mut connection =
-            Connection::open_with_flags(&self.path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-        connection.busy_handler(Some(wait_for_lock))?;
-        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
-        prepare(&connection);
-        Ok(connection)
+    /// Runs `work`, and takes the ledger over if it stays locked while nobody writes it. Gives `None` then.
+    fn unless_stuck<T>(
+        &mut self,
+        otherwise: fn(String) -> Error,
+        work: impl FnOnce(&mut Self) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>, Error> {
+        let before = Version::at(&self.path).map_err(|error| self.failed(error))?;
+        let error = match work(self) {
+            Ok(done) => return Ok(Some(done)),
+            Err(error) => error,
+        };
+        let is_locked = matches!(
+            error.sqlite_error_code(),
+            Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed)
+        );
+        self.open = None;
+        if !is_locked || !Version::at(&self.path).is_ok_and(|it| it == before) {
+            return Err(self.explain(error, otherwise));
+        }
+        takeover::take_over(&self.path, &before)
+            .map_err(|error| otherwise(format!("{} is locked: {error}", self.place())))?;
+        let ledger = self.place();
+        tracing::warn!(ledger, "took the ledger from a process that stands still");
+        Ok(None)
+    }
+
+    fn failed(&self, error: io::Error) -> Error {
+        match error.kind() {
+            io::ErrorKind::NotFound => Refusal::Missing(self.place()).into(),
+            _ => Error::Unavailable(format!("{}: {error}", self.place())),
+        }
     }
 
     fn explain(&self, error: rusqlite::Error, otherwise: fn(String) -> Error) -> Error {
@@ -66,20 +89,17 @@ impl Database for Sqlite {
     /// A file that was moved away or replaced is not the ledger any more.
     fn is_connected(&self) -> bool {
         (self.open.as_ref())
-            .is_some_and(|(_, opened)| inode(&self.path).is_ok_and(|now| now == *opened))
+            .is_some_and(|(_, opened)| Current::at(&self.path).is_ok_and(|now| now == *opened))
     }
 
     async fn connect(&mut self) -> Result<(), Error> {
         self.open = None;
-        let opened = inode(&self.path).map_err(|error| match error.kind() {
-            std::io::ErrorKind::NotFound => Refusal::Missing(self.place()).into(),
-            _ => Error::Unavailable(format!("{}: {error}", self.place())),
-        })?;
-        let connection = self.connection(OpenFlags::empty());
-        self.open = Some((
-            connection.map_err(|error| self.explain(error, Error::Unavailable))?,
-            opened,
-        ));
+        while self.open.is_none() {
+            let current = Current::at(&self.path).map_err(|error| self.failed(error))?;
+            takeover::sync_names(&self.path).map_err(|error| self.failed(error))?;
+            let connect = |_: &mut _| connection(&current.file, OpenFlags::empty());
+            self.open = (self.unless_stuck(Error::Unavailable, connect)?).zip(Some(current));
+        }
         Ok(())
     }
 
@@ -88,9 +108,8 @@ impl Database for Sqlite {
     }
 
     async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error> {
-        let made = self
-            .connection(OpenFlags::SQLITE_OPEN_CREATE)
-            .and_then(|mut connection| {
+        let made =
+            connection(&self.path, OpenFlags::SQLITE_OPEN_CREATE).and_then(|mut connection| {
                 connection.pragma_update(None, "journal_mode", "WAL")?;
                 found(&mut connection, id, part)
             });
@@ -98,19 +117,33 @@ impl Database for Sqlite {
     }
 
     async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
-        let (connection, _) = self.open.as_mut().expect("connected first");
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let rows = transact(connection, script, now.as_micros() as u64);
-        let rows = rows.map_err(|error| self.explain(error, Error::Unknown))?;
+        let commit = |this: &mut Self| {
+            let (connection, _) = this.open.as_mut().expect("connected first");
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            transact(connection, script, now.as_micros() as u64)
+        };
+        let rows = loop {
+            match self.unless_stuck(Error::Unknown, commit)? {
+                Some(rows) => break rows,
+                None => self.connect().await?,
+            }
+        };
+        let unknown = |cause| Error::Unknown(format!("{}: {cause}", self.place()));
+        takeover::withdraw_offers(&self.path).map_err(|error| unknown(error.to_string()))?;
         match self.is_connected() {
             true => Ok(rows),
-            false => Err(Error::Unknown(format!("{} was replaced", self.place()))),
+            false => Err(unknown("it was replaced".into())),
         }
     }
 }
 
-fn inode(path: &Path) -> std::io::Result<(u64, u64)> {
-    fs::metadata(path).map(|file| (file.dev(), file.ino()))
+fn connection(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    let mut connection =
+        Connection::open_with_flags(file, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.busy_handler(Some(wait_for_lock))?;
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+    prepare(&connection);
+    Ok(connection)
 }
 
 pub(crate) fn prepare(connection: &Connection) {

@@ -1,6 +1,7 @@
 //! Feeds one connection from a bounded queue, and checks the ledger whenever it connects.
 
-use std::sync::Arc;
+use std::fs::File;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,6 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Database;
+use super::memory::Memory;
 use crate::rules::FORMAT;
 use crate::rules::witness::{ReadTally, Tally, Witness};
 use crate::script::{Operation, Results, Rows, Script, sql};
@@ -41,6 +43,14 @@ impl Request {
     }
 }
 
+/// What a handle tells the workers of all its parts.
+#[derive(Debug, Default)]
+pub(crate) struct Shared {
+    /// Is set by the first part to connect, if nothing has set it.
+    pub id: Mutex<Option<LedgerId>>,
+    pub memory_file: OnceLock<File>,
+}
+
 /// The worker ends when the last of these is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Queue {
@@ -50,9 +60,9 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Starts one thread for all the parts. `id` is set by the first to connect, if nothing has set it.
-    pub(crate) fn start(parts: Vec<impl Database>, id: &Arc<Mutex<Option<LedgerId>>>) -> Vec<Self> {
-        let (of, process) = (parts.len(), u64::from_le_bytes(super::random()));
+    /// Starts one thread for all the parts.
+    pub(crate) fn start(parts: Vec<impl Database>, shared: &Arc<Shared>) -> Vec<Self> {
+        let of = parts.len();
         let (queues, workers): (Vec<_>, Vec<_>) = (parts.into_iter().enumerate())
             .map(|(index, database)| {
                 let (requests, queue) = mpsc::channel(QUEUE);
@@ -60,11 +70,9 @@ impl Queue {
                 let worker = Worker {
                     database,
                     part,
-                    id: id.clone(),
-                    found: None,
+                    shared: shared.clone(),
+                    memory: None,
                     failure: None,
-                    process,
-                    confirmed: Tally::default(),
                 };
                 (
                     Self {
@@ -132,12 +140,10 @@ impl Queue {
 struct Worker<D> {
     database: D,
     part: Part,
-    id: Arc<Mutex<Option<LedgerId>>>,
-    /// The ledger that the connection leads to.
-    found: Option<LedgerId>,
+    shared: Arc<Shared>,
+    /// Is of the ledger that the connection leads to.
+    memory: Option<Memory>,
     failure: Option<(Instant, Error)>,
-    process: u64,
-    confirmed: Tally,
 }
 
 impl<D: Database> Worker<D> {
@@ -199,7 +205,8 @@ impl<D: Database> Worker<D> {
     }
 
     async fn transact(&mut self, script: Script) -> Result<Vec<Rows>, Error> {
-        if !self.database.is_connected() || *self.id.lock() != self.found {
+        let found = self.memory.map(|it| it.ledger);
+        if !self.database.is_connected() || *self.shared.id.lock() != found {
             if let Some((when, error)) = &self.failure
                 && when.elapsed() < RETRY
             {
@@ -229,24 +236,21 @@ impl<D: Database> Worker<D> {
         if !script.must_last {
             return self.database.transact(&script).await;
         }
-        let (witness, asked) = (
-            Witness {
-                process: self.process,
-            },
-            script.statements.len(),
-        );
+        let memory = self.memory.expect("connected first");
+        let (process, asked) = (memory.process, script.statements.len());
+        let witness = Witness { process };
         witness.write(&mut script);
         let mut rows = self.database.transact(&script).await?;
         let [before, after] = witness.read(&mut Results::new(rows.split_off(asked)));
         // Tables can be restored under an open connection. The next connection then finds the loss.
-        if self.confirmed.is_lost_in(before) {
-            self.confirmed = self.confirmed.and_one_more();
+        if memory.confirmed.is_lost_in(before) {
+            self.remember(memory, memory.confirmed.and_one_more());
             return Err(Error::Unknown(format!(
                 "{} has lost commits",
                 self.database.place()
             )));
         }
-        self.confirmed = after;
+        self.remember(memory, after);
         Ok(rows)
     }
 
@@ -270,7 +274,7 @@ impl<D: Database> Worker<D> {
             }
             .into());
         }
-        let expected = *self.id.lock().get_or_insert(head.id);
+        let expected = *self.shared.id.lock().get_or_insert(head.id);
         if head.id != expected {
             return Err(Refusal::OtherLedger {
                 place,
@@ -279,23 +283,27 @@ impl<D: Database> Worker<D> {
             }
             .into());
         }
-        if self.found != Some(head.id) {
-            self.confirmed = Tally::default();
-        }
-        let tally = self
-            .run(&ReadTally {
-                process: self.process,
-            })
-            .await?;
-        if self.confirmed.is_lost_in(tally) {
+        let saved = || Memory::load(self.shared.memory_file.get()?, self.part.index);
+        let memory = (self.memory.or_else(saved)).filter(|it| it.ledger == head.id);
+        let memory @ Memory { process, .. } = memory.unwrap_or_else(|| Memory::new(head.id));
+        let tally = self.run(&ReadTally { process }).await?;
+        if memory.confirmed.is_lost_in(tally) {
             self.run(&SetState(State::Restored)).await?;
             tracing::error!(
                 ledger = place,
                 "the ledger has lost commits that it had confirmed, and gives no receipts until it is mended"
             );
         }
-        (self.found, self.confirmed) = (Some(head.id), tally);
+        self.remember(memory, tally);
         Ok(())
+    }
+
+    fn remember(&mut self, mut memory: Memory, confirmed: Tally) {
+        memory.confirmed = confirmed;
+        self.memory = Some(memory);
+        if let Some(file) = self.shared.memory_file.get() {
+            memory.save(file, self.part.index);
+        }
     }
 
     async fn run<T: Operation>(&mut self, operation: &T) -> Result<T::Output, Error> {

@@ -6,8 +6,8 @@ use crate::script::{Operation, Results, Script, sql, wide};
 /// A process's count, and the epoch that it was read in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Tally {
-    epoch: u64,
-    commits: u64,
+    pub epoch: u64,
+    pub commits: u64,
 }
 
 impl Tally {
