@@ -1,6 +1,7 @@
 """One backend's photos a second, CPU and memory with each kind of store, beside a bare client of that store.
 
 Photos are 100 to 400 kB. The bare client and the phones take turns, with as many writers as phones.
+Each writes one photo at a time, so it takes many to fill a store. The first second of each run is not counted.
 
     cargo build --release -p homing-cli -p homing-store --bins --examples
     HOMING=target/release/homing rig/run bench/store/run.py
@@ -15,9 +16,11 @@ import time
 from collections import defaultdict
 from contextlib import ExitStack, chdir
 from pathlib import Path
+from subprocess import PIPE
 from tempfile import TemporaryDirectory
 
 from rig import bucket, load
+from rig.case import need
 from rig.up import Up
 
 
@@ -38,23 +41,31 @@ def peak_megabytes(pid: int) -> float:
     )
 
 
-def measure(argv: list[str], pid: int | None) -> tuple[float, float]:
+def measure(argv: list[str], pid: int | None, seconds: int) -> tuple[float, float]:
     """Photos a second, and milliseconds of CPU for each."""
     os.sync()
     cpu, start = cpu_seconds(pid), time.monotonic()
-    photos = subprocess.check_output(argv, text=True).count("receipt")
-    return photos / (time.monotonic() - start), (cpu_seconds(pid) - cpu) * 1000 / photos
+    with subprocess.Popen([*argv, f"--seconds={seconds + 1}"], stdout=PIPE) as client:
+        times = [time.monotonic() for it in client.stdout or () if b"receipt" in it]
+    need(client.returncode == 0, "the load failed")
+    counted = sum(0 <= it - start - 1 < seconds for it in times)
+    return counted / seconds, (cpu_seconds(pid) - cpu) * 1000 / len(times)
 
 
-def compare(kind: str, args: argparse.Namespace) -> None:
+def minio() -> bucket.Minio:
+    """It may use every core."""
+    server = bucket.Minio()
+    server.argv.remove("GOMAXPROCS=2")
+    return server.start()
+
+
+def compare(kind: str, writers: int, args: argparse.Namespace) -> None:
     with ExitStack() as stack:
         stack.enter_context(chdir(stack.enter_context(TemporaryDirectory())))
         nodes: list[bucket.Bucket] = []
         store = [str(Path.cwd())]
         if kind != "folder":
-            nodes += (
-                bucket.Garage().nodes if kind == "garage" else [bucket.Minio().start()]
-            )
+            nodes += bucket.Garage().nodes if kind == "garage" else [minio()]
             store = [nodes[0].endpoint, str(bucket.write_keys(Path("keys")))]
         shape = ["--backends=1", "--balancers=1", f"--threads={args.threads}"]
         fleet = Up(*shape, bucket=nodes[0] if nodes else None)
@@ -67,9 +78,9 @@ def compare(kind: str, args: argparse.Namespace) -> None:
         phones = [
             str(load.LOAD),
             "phones",
-            *load.logins(fleet, fleet.public, args.phones),
+            *load.logins(fleet, fleet.public, writers),
         ]
-        bare = [str(load.LOAD), "write", *store, f"--writers={args.phones}"]
+        bare = [str(load.LOAD), "write", *store, f"--writers={writers}"]
         clients = {
             "bare client": ([*bare, "--writes=put"], None),
             "backend": (phones, backend),
@@ -79,16 +90,8 @@ def compare(kind: str, args: argparse.Namespace) -> None:
         runs = defaultdict(list)
         for repeat in range(args.repeats):
             for number, (name, (argv, pid)) in enumerate(clients.items()):
-                runs[name].append(
-                    measure(
-                        [
-                            *argv,
-                            f"--seconds={args.seconds}",
-                            f"--series={repeat}-{number}-",
-                        ],
-                        pid,
-                    )
-                )
+                series = f"--series={repeat}-{number}-"
+                runs[name].append(measure([*argv, series], pid, args.seconds))
         bare_rate = statistics.median(rate for rate, _ in runs["bare client"])
         for name, figures in runs.items():
             rates, cpus = zip(*figures, strict=True)
@@ -96,14 +99,14 @@ def compare(kind: str, args: argparse.Namespace) -> None:
             memory = f"{peak_megabytes(backend):.0f}" if name == "backend" else ""
             spread = f"{rate:.0f} ({min(rates):.0f} to {max(rates):.0f})"
             print(
-                f"| {kind} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |"
+                f"| {kind} | {writers} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |"
             )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kinds", nargs="*", default=["folder", "minio", "garage"])
-    parser.add_argument("--phones", type=int, default=64)
+    parser.add_argument("--phones", type=int, nargs="+", default=[64, 256])
     parser.add_argument(
         "--threads", type=int, default=4, help="of the backend and of the balancer"
     )
@@ -111,10 +114,11 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     print(
-        "| Store | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|"
+        "| Store | Writers | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|---|"
     )
     for kind in args.kinds:
-        compare(kind, args)
+        for writers in args.phones:
+            compare(kind, writers, args)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ enum Command {
     Read(bare::Store),
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 8)]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Phones(args) => phones::run(args).await,

@@ -31,7 +31,7 @@ const PATIENCE: Duration = Duration::from_millis(4500);
 const TUNING: &str = "
     ALTER TABLE drivers SET (fillfactor = 85);
     ALTER TABLE leases SET (fillfactor = 50);
-    ALTER TABLE witnesses SET (fillfactor = 50);
+    ALTER TABLE witnesses SET (fillfactor = 10), ADD COLUMN padding CHAR(500) DEFAULT '';
     ALTER TABLE pending SET (vacuum_truncate = false, autovacuum_vacuum_cost_delay = 0)";
 
 const LACKING_PRIVILEGES: &str = "
