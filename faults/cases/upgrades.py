@@ -4,6 +4,7 @@ import hashlib
 import json
 import time
 from pathlib import Path
+from xml.etree import ElementTree
 
 from faults.cases.buckets import (
     LABEL,
@@ -102,30 +103,46 @@ def bucket_of_c18dcb62_opens_whole(control: bool) -> None:
     migrate("c18dcb62-service")
 
 
+def ask(url: str, body: str, *options: str) -> str:
+    login = "--aws-sigv4", "aws:amz:us-east-1:s3", f"-u{bucket.KEY_ID}:{bucket.SECRET}"
+    digest = f"-Hx-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"
+    return run("curl", "-fsS", *login, digest, *options, url).stdout
+
+
+@case()
+def earlier_create_takes_a_bucket_back(control: bool) -> None:
+    """The label is read as c18dcb62's `create` does, which deletes one that it can read. The control is the same.
+
+    `e2e/upgrade.py` tries that release's own program.
+    """
+    fleet = Fleet(on_minio=True)
+    url = f"{fleet.minio.endpoint}/photos"
+    is_doubted = "text/" in ask(f"{url}/v1/label", "", "-w%{content_type}")
+    listing = ask(f"{url}?list-type=2&prefix=v1%2F&start-after=v1%2Flabe", "")
+    keys = ElementTree.fromstring(listing).iterfind(".//{*}Key")
+    if not is_doubted or all((it.text or "").isprintable() for it in keys):
+        ask(f"{url}/v1/label", "", "-XDELETE")
+    checked = fleet.homing("check", check=False)
+    expect(checked.returncode == 0, "an earlier release takes the bucket back")
+
+
 @case()
 def old_hidden_photo_is_not_listed(control: bool) -> None:
     """MinIO has two photos of the driver `bob__XLDIR__` as release 0.2 left them, which no listing of all shows. In the control it has none."""
     fleet, driver = Fleet(on_minio=True), "bob__XLDIR__"
-    login = (
-        "--aws-sigv4",
-        "aws:amz:us-east-1:s3",
-        "-u",
-        f"{bucket.KEY_ID}:{bucket.SECRET}",
-    )
     for delivery in [] if control else ["old", "older"]:
         url = f"{fleet.minio.endpoint}/photos/v1/photos/{driver}/{delivery}"
         kind = "-H", "content-type: application/octet-stream"
-        digest = "-H", f"x-amz-content-sha256: {hashlib.sha256(b'a door').hexdigest()}"
-        run("curl", "-fsS", *login, *kind, *digest, "-X", "PUT", "-d", "a door", url)
+        ask(url, "a door", *kind, "-X", "PUT", "-d", "a door")
     fleet.start(1, 1, PUBLIC, HOMING)
     need("is stored" in send(fleet, driver, "new", "a gate"), "no receipt")
     expect('"new"' in fleet.homing("photos", "list").stdout, "a photo is not listed")
     if not control:
         rival = send(fleet, driver, "old", "a gate")
         expect("different photo" in rival, "one delivery has receipts for two photos")
-        fleet.homing("photos", "verify", "--driver", driver)
-        listed = fleet.homing("photos", "list").stdout
-        expect(listed.count("\n") == 3, "a photo is not listed")
+        for whose in ["--driver", driver], []:
+            listed = fleet.homing("photos", "list", *whose).stdout
+            expect(listed.count("\n") == 3, "a photo is not listed")
 
 
 @case()

@@ -48,6 +48,7 @@ pub use database::postgres::url::PostgresUrl;
 pub use error::{Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
+pub use rules::bars::{Bar, key_ending};
 pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, ForgetDraft, ListDrafts, Piece, ReadDraft,
     TakeDueDraft,
@@ -59,9 +60,7 @@ pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetSt
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, Keep, Kept, KeptId, KeptPage};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
-pub use rules::photos::{
-    Bar, Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,
-};
+pub use rules::photos::{Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest};
 pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};

@@ -1077,3 +1077,32 @@ fn a_clone_of_the_model_is_a_backup() {
     ledger.run(0, &claim("b", 1, "k2"));
     assert_eq!(backup.run(0, &List::default()).len(), 1);
 }
+
+#[test]
+fn a_bar_outlasts_its_row_whatever_the_clock_shows() {
+    let (mut model, mut random) = (
+        Model::open(LedgerId([1; 16]), LABEL),
+        fastrand::Rng::with_seed(1),
+    );
+    let fresh = |model: &mut Model, n| format!("k{}", key_ending(model.run(0, &ReadHead).age, n));
+    let mut keys = Vec::new();
+    for n in 0..1000 {
+        keys.push(fresh(&mut model, n));
+        assert!(model.run(random.u64(..1 << 50), &Bar(at("d", &keys[n as usize]))));
+        let late = claim("d", 1, &keys[random.usize(..keys.len())]);
+        assert_eq!(model.run(0, &late), Claimed::Barred);
+    }
+    let new = claim("d", 1, &fresh(&mut model, 1000));
+    assert!(matches!(model.run(0, &new), Claimed::New(_)));
+
+    // Only a row stops an import.
+    keys.retain(|key| {
+        let photo = Photo {
+            key: key.clone(),
+            ..old_photo("ann", key, 1)
+        };
+        let announce = false;
+        model.run(0, &Import { photo, announce }).is_none()
+    });
+    assert!((200..=240).contains(&keys.len()), "{}", keys.len());
+}

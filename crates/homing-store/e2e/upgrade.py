@@ -48,6 +48,14 @@ def receipts(record: Path) -> Counter[tuple[str, str]]:
     return Counter((it[0], it[1]) for it in lines if it[3:] == ["receipt"])
 
 
+def expect_refusals(release: Path, store: list[str], fleet: Up) -> None:
+    store = store or [f"--set=courier.photos={fleet.home.absolute()}/photos"]
+    for command in ["photos", "create", f"-c{fleet.config}"], ["up", "--dir=other"]:
+        done = run("timeout", 20, release, *command, *store, check=False)
+        print(done.stderr[-300:], end="")
+        expect("cannot use" in done.stderr, f"its `{command[0]}` takes the store back")
+
+
 def play(args: argparse.Namespace) -> None:
     store: list[str] = []
     if args.kind == "service":
@@ -117,6 +125,9 @@ def play(args: argparse.Namespace) -> None:
     expect(max(after.values()) == 1, "one delivery has receipts for two photos")
     expect(after.keys() <= listed(), "a receipt is not listed")
     upgrades.expect_all_of_the_old_store(new, has_revocations)
+    if "create" in run(args.release, "photos", "--help", check=False).stdout:
+        expect_refusals(args.release, [it for it in store if "ledger" not in it], new)
+        run(HOMING, "check", "-c", new.config, *store)
     print(run(HOMING, "photos", "verify", "-c", new.config, *store).stderr, end="")
     print(f"{len(before)} receipts from the old fleet, and {len(after)} in all")
 

@@ -13,11 +13,18 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     Attribute, Attributes, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
 };
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::Credentials;
 use crate::answer::{Doubtful, not_the_services};
 use crate::client::Clients;
+use crate::label::{self, Written};
+use crate::layout::{FENCE, LABEL};
 use crate::shelf::Object;
+
+const ESCAPED_IN_A_URL: &AsciiSet = &(NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-'))
+    .remove(b'_')
+    .remove(b'~');
 
 #[derive(Clone, Debug)]
 pub struct Bucket {
@@ -41,6 +48,8 @@ pub(crate) struct Service {
     repeating: Arc<dyn ObjectStore>,
     /// Never repeats a request, since on Garage an interrupted write erases what its key held.
     once: Arc<dyn ObjectStore>,
+    /// Has the start of the fence's key in its address, since no path can hold a tab.
+    fence: Arc<dyn ObjectStore>,
 }
 
 impl Service {
@@ -81,7 +90,14 @@ impl Service {
             let client = builder.clone().with_retry(retry).build()?;
             io::Result::Ok(Arc::new(PrefixStore::new(client, path(prefix)?)))
         };
+        let root = Path::from(name)
+            .parts()
+            .chain(path(prefix)?.parts())
+            .collect::<Path>();
+        let root = utf8_percent_encode(root.as_ref(), ESCAPED_IN_A_URL);
+        let fence = (builder.clone()).with_bucket_name(format!("{root}/{}", FENCE.0));
         Ok(Self {
+            fence: Arc::new(fence.build()?),
             repeating: client(3)?,
             once: client(0)?,
         })
@@ -104,27 +120,62 @@ impl Service {
             .map(drop)?)
     }
 
-    /// Begins to read an object. A missing bucket or a proxy also answers 404, so only the service's
-    /// own word for a missing key is believed. The answer to a `HEAD` would have no words.
+    /// Writes the label so that no earlier release replaces it.
+    ///
+    /// The last of them deletes any label that it can read and does not know. But it believes an object
+    /// that is typed as text only once it has listed it, and it cannot read a listing that has the fence.
+    pub async fn label(&self, text: Bytes) -> io::Result<()> {
+        self.put(LABEL, &[text], Some("text/plain")).await?;
+        match self.fence.put(&FENCE.1.into(), "".into()).await {
+            Err(error) if error.to_string().contains("400 Bad Request") => {
+                let risk = "the service takes no key with a tab, so an earlier release's `photos create` could take the bucket back: withdraw that release's key";
+                tracing::warn!(%error, risk);
+                Ok(())
+            }
+            written => Ok(written.map(drop)?),
+        }
+    }
+
+    pub async fn read_label(&self) -> io::Result<Option<(Bytes, Written)>> {
+        let Some(object) = self.get(LABEL).await? else {
+            return Ok(None);
+        };
+        let doubted = (object.extensions.get::<Doubtful>()).map(|_| object.meta.clone());
+        let written = Written::at(object.meta.last_modified.into());
+        let found = Some((object.bytes().await?, written));
+        // No front's page reads as a label of this release.
+        if let Some(read) = doubted.filter(|_| label::read(found.clone()).is_err()) {
+            self.expect_listed(LABEL, &read).await?;
+        }
+        Ok(found)
+    }
+
+    /// Begins to read an object.
     pub async fn open(&self, key: &str) -> io::Result<Option<GetResult>> {
+        let Some(object) = self.get(key).await? else {
+            return Ok(None);
+        };
+        if object.extensions.get::<Doubtful>().is_some() {
+            self.expect_listed(key, &object.meta).await?;
+        }
+        Ok(Some(object))
+    }
+
+    /// A missing bucket or a proxy also answers 404, so only the service's own word for a missing key
+    /// is believed. The answer to a `HEAD` would have no words.
+    async fn get(&self, key: &str) -> io::Result<Option<GetResult>> {
         match self.repeating.get(&path(key)?).await {
             Err(object_store::Error::NotFound { source, .. })
                 if source.to_string().contains("<Code>NoSuchKey<") =>
             {
                 Ok(None)
             }
-            Ok(object) if object.extensions.get::<Doubtful>().is_some() => {
-                match self.lists(key, &object.meta).await? {
-                    true => Ok(Some(object)),
-                    false => Err(io::Error::other(not_the_services(http::StatusCode::OK))),
-                }
-            }
             opened => Ok(Some(opened?)),
         }
     }
 
-    /// Whether the service lists `key` with the size and tag of what was read.
-    async fn lists(&self, key: &str, read: &ObjectMeta) -> io::Result<bool> {
+    /// Fails unless the service lists `key` with the size and tag of what was read.
+    async fn expect_listed(&self, key: &str, read: &ObjectMeta) -> io::Result<()> {
         let parent = path(key.rsplit_once('/').map_or("", |it| it.0))?;
         let mut before = key.to_owned();
         before.pop();
@@ -137,9 +188,11 @@ impl Service {
             let tag = it.e_tag.as_deref()?.trim_start_matches("W/");
             Some(tag.trim_matches('"').to_owned())
         };
-        Ok(found.try_next().await?.is_some_and(|listed| {
+        let is_listed = found.try_next().await?.is_some_and(|listed| {
             listed.size == read.size && tag(&listed).zip(tag(read)).is_none_or(|(a, b)| a == b)
-        }))
+        });
+        let is_a_page = || io::Error::other(not_the_services(http::StatusCode::OK));
+        is_listed.then_some(()).ok_or_else(is_a_page)
     }
 
     pub async fn delete(&self, key: &str) -> io::Result<()> {

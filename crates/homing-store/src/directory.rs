@@ -117,7 +117,7 @@ mod tests {
 
     /// Each call has a handle of its own, as after a restart.
     fn store(root: &Path) -> io::Result<()> {
-        Folder::new(root)?.write(&layout::fresh_key("ann", &"1".into()), &["porch".into()])
+        Folder::new(root)?.write(&layout::fresh_key("ann", &"1".into(), 0), &["porch".into()])
     }
 
     #[test]
@@ -143,7 +143,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (folder, key) = (
             Folder::new(root.path()).unwrap(),
-            layout::fresh_key("ann", &"1".into()),
+            layout::fresh_key("ann", &"1".into(), 0),
         );
         folder.create().unwrap();
         folder.write(&key, &[]).unwrap();

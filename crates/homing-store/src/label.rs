@@ -16,7 +16,7 @@ use crate::Location;
 const HEADING: &str = "homing photo store 2";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
+pub struct Label {
     pub ledger: LedgerId,
     /// New at each labelling. The ledger takes no claim under another.
     pub name: String,
@@ -27,7 +27,7 @@ impl Label {
         format!("{HEADING}\nledger {}\nlabel {}\n", self.ledger, self.name)
     }
 
-    fn parse(text: &[u8]) -> Option<Self> {
+    pub fn parse(text: &[u8]) -> Option<Self> {
         let [HEADING, ledger, name] = Vec::from_iter(str::from_utf8(text).ok()?.lines())[..] else {
             return None;
         };
@@ -192,6 +192,7 @@ mod tests {
             part: homing_ledger::Part::WHOLE,
             state: State::Open,
             epoch: 1,
+            age: 0,
             site: Some(site(&label(1, "x"), then, &here)),
         };
         let verdict = |ledger, name, written, location: &Location| {

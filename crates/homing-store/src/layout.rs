@@ -1,6 +1,6 @@
 //! The names of everything in a store. They are the same in a folder and in a bucket.
 
-use homing_ledger::{DraftId, ItemId};
+use homing_ledger::{DraftId, ItemId, key_ending};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 /// Holds each write of a photo, as `DRIVER/DELIVERY.RANDOM`, or `DRIVER/DELIVERY.items/NAME.RANDOM` for a named item.
@@ -19,6 +19,8 @@ pub(crate) const NAMED: &str = "v1/photos";
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
 /// Names the ledger. Every release looks here, so a store can be labelled for only one of them.
 pub(crate) const LABEL: &str = "v1/label";
+/// An empty object of a bucket, whose key has a tab. See [`Service::label`](crate::bucket::Service::label).
+pub(crate) const FENCE: (&str, &str) = ("v1/label%09", "keeps-earlier-releases-out");
 /// No driver has this name, since dots are escaped.
 const TRIALS: &str = ".trials";
 /// MinIO takes a name with this ending for a directory's, and lists it wrongly or not at all.
@@ -28,8 +30,9 @@ pub(crate) const HIDING_SUFFIX: &str = "__XLDIR__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
 /// A key that no write has used, whatever disk or clock this process started with.
-pub(crate) fn fresh_key(driver: &str, item: &ItemId) -> String {
-    format!("{}/{}.{}", photos_of(driver), item_path(item), fresh_name())
+pub fn fresh_key(driver: &str, item: &ItemId, age: u64) -> String {
+    let ending = key_ending(age, u64::from_le_bytes(random()));
+    format!("{}/{}{ending}", photos_of(driver), item_path(item))
 }
 
 pub(crate) fn piece_key(draft: &DraftId) -> String {
@@ -41,7 +44,7 @@ pub(crate) fn piece_key(draft: &DraftId) -> String {
     )
 }
 
-pub(crate) fn draft_of(key: &str) -> Option<DraftId> {
+pub fn draft_of(key: &str) -> Option<DraftId> {
     let (driver, file) = below(PIECES, key)?.split_once('/')?;
     let (driver, number) = (unescape(driver)?, file.split_once('.')?.0.parse().ok()?);
     Some(DraftId { driver, number })
@@ -102,7 +105,7 @@ pub(crate) fn unescape(name: &str) -> Option<String> {
 }
 
 /// The driver and the item that have this key, if it is an item's key.
-pub(crate) fn names(key: &str) -> Option<(String, ItemId)> {
+pub fn names(key: &str) -> Option<(String, ItemId)> {
     if let Some(rest) = below(PHOTOS, key) {
         let (names, random) = rest.rsplit_once('.')?;
         let (driver, item) = names.split_once('/')?;
@@ -147,7 +150,7 @@ mod tests {
                 name,
             };
             assert_eq!(
-                names(&fresh_key(&driver, &item)),
+                names(&fresh_key(&driver, &item, 7)),
                 Some((driver.clone(), item))
             );
             let draft = DraftId {
@@ -157,7 +160,7 @@ mod tests {
             assert_eq!(names(&piece_key(&draft)), None);
             assert_eq!(draft_of(&piece_key(&draft)), Some(draft));
             let delivery = ItemId::from(delivery);
-            let key = fresh_key(&driver, &delivery);
+            let key = fresh_key(&driver, &delivery, 7);
             assert_eq!(key.split('/').count(), 4);
             assert!(!key.split('/').any(|it| it.ends_with(HIDING_SUFFIX)));
             let named = under(NAMED, &driver, &delivery);
@@ -166,7 +169,7 @@ mod tests {
         }
         let longest = "é".repeat(32);
         assert_eq!(
-            fresh_key(&longest, &(&longest).into()).len(),
+            fresh_key(&longest, &(&longest).into(), 7).len(),
             longest_key().len()
         );
         for key in [trial_key(), longest_key()] {

@@ -46,6 +46,13 @@ pub use tools::{Created, Finding, Imported, Selection};
 pub use upload::{Progress, Upload};
 pub use watch::{Condition, Outlook, REVIEW_EVERY};
 
+/// For `fuzz/`.
+#[doc(hidden)]
+pub mod parsers {
+    pub use crate::label::Label;
+    pub use crate::layout::{draft_of, fresh_key, names};
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("a different photo is already stored for this delivery")]

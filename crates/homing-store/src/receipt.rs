@@ -80,9 +80,9 @@ impl Inner {
             ..Claim::default()
         };
         if item.is_small {
-            // Its key only tells this claim from any other.
-            claim.key = layout::fresh_key(&claim.driver, &claim.item);
             claim.label = self.health.usable().await.label;
+            // Its key only tells this claim from any other.
+            claim.key = self.fresh_key(&claim.driver, &claim.item).await?;
             return Ok(claim);
         }
         if let Some(photo) = hidden_photo(&self.shelf, &claim.driver, &item.id).await? {
@@ -140,7 +140,7 @@ impl Inner {
                 ready = async { (self.writer.turn(bytes).await, self.health.usable().await) } => ready,
                 _ = &mut *unwanted => return Err(given_up()),
             };
-            let key = layout::fresh_key(&claim.driver, &claim.item);
+            let key = self.fresh_key(&claim.driver, &claim.item).await?;
             match self.write_in_turn(turn, &key, photo, store.written).await {
                 Ok(true) => return Ok((key, store.label)),
                 Ok(false) => {}

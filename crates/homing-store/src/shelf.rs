@@ -81,13 +81,14 @@ impl Shelf {
     pub async fn label(&self) -> io::Result<Option<(Bytes, Written)>> {
         match self.clone() {
             Self::Folder(folder) => blocking(move || folder.label()).await,
-            Self::Bucket(service) => {
-                let Some(label) = service.open(LABEL).await? else {
-                    return Ok(None);
-                };
-                let written = Written::at(label.meta.last_modified.into());
-                Ok(Some((label.bytes().await?, written)))
-            }
+            Self::Bucket(service) => service.read_label().await,
+        }
+    }
+
+    pub async fn write_label(&self, text: Bytes) -> io::Result<()> {
+        match self {
+            Self::Folder(_) => self.put(LABEL, &[text], None).await,
+            Self::Bucket(service) => service.label(text).await,
         }
     }
 

@@ -4,9 +4,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use homing_ledger::{Error, Ledger, LedgerId, Quota, ReadHead, Refusal};
+use homing_ledger::{Error, Head, Ledger, LedgerId, Part, Quota, ReadHead, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -19,6 +20,9 @@ use crate::threads::{RUNTIME, blocking, detached};
 use crate::trial::FailedSpool;
 use crate::writer::Writer;
 use crate::{Item, Sender, StoreError, Upload};
+
+/// A ledger refuses keys that were made for its age of an hour ago.
+const AGE_LASTS: Duration = Duration::from_secs(60);
 
 /// A store that any number of processes may share. Clones share one budget.
 #[derive(Clone, Debug)]
@@ -66,6 +70,8 @@ pub(crate) struct Inner {
     limits: Mutex<Limits>,
     /// The size of a folder's file system at the last look, or 0.
     capacity: AtomicU64,
+    /// The age of each part of the ledger, and when that was read.
+    ages: Mutex<Option<(Vec<u64>, Instant)>>,
 }
 
 impl Inner {
@@ -75,6 +81,24 @@ impl Inner {
             stored_bytes: (limits.stored.or((half > 0).then_some(half))).unwrap_or(u64::MAX),
             daily_bytes: limits.daily,
         }
+    }
+
+    pub async fn fresh_key(&self, driver: &str, item: &crate::ItemId) -> Result<String, Trouble> {
+        let part = Part::of_driver(driver, self.ledger.parts()).index;
+        loop {
+            if let Some((ages, read)) = &*self.ages.lock()
+                && read.elapsed() < AGE_LASTS
+            {
+                return Ok(layout::fresh_key(driver, item, ages[part]));
+            }
+            self.heads().await?;
+        }
+    }
+
+    async fn heads(&self) -> Result<Vec<Head>, Error> {
+        let heads = self.ledger.run_everywhere(&ReadHead).await?;
+        *self.ages.lock() = Some((heads.iter().map(|it| it.age).collect(), Instant::now()));
+        Ok(heads)
     }
 
     /// Whether the store may give receipts.
@@ -129,7 +153,7 @@ impl Inner {
             return Ok(Err(Mismatch::OtherFleet(path.display().to_string())));
         }
         self.ledger.expect(found.0.ledger);
-        let heads = match self.ledger.run_everywhere(&ReadHead).await {
+        let heads = match self.heads().await {
             Err(Error::Refused(Refusal::Missing(_) | Refusal::OtherLedger { .. })) => {
                 return Ok(Err(Mismatch::OtherLedger(found.0.ledger)));
             }
@@ -174,6 +198,7 @@ impl PhotoStore {
             failed_spool: FailedSpool::default(),
             limits: Mutex::default(),
             capacity: AtomicU64::new(0),
+            ages: Mutex::default(),
         })))
     }
 

@@ -90,6 +90,8 @@ pub struct Head {
     pub state: State,
     /// Starts at 1, and rises with each [`AcceptLoss`]. Numbers may be used again in a new epoch.
     pub epoch: u64,
+    /// Goes into each new key, by [`key_ending`](crate::key_ending).
+    pub age: u64,
     /// `None` until [`SetSite`].
     pub site: Option<Site>,
 }
@@ -103,7 +105,7 @@ impl Operation for ReadHead {
     fn write(&self, script: &mut Script) {
         sql!(
             script,
-            "SELECT id, part, parts, state, epoch, label, label_written, bucket, endpoints FROM head"
+            "SELECT id, part, parts, state, epoch, age, label, label_written, bucket, endpoints FROM head"
         );
     }
 
@@ -117,6 +119,7 @@ impl Operation for ReadHead {
             },
             state: State::from_column(row.int()),
             epoch: row.count(),
+            age: row.count(),
             site: Some(Site {
                 label: row.text(),
                 label_written: row.text(),

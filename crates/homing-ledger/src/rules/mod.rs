@@ -1,5 +1,6 @@
 //! The rules, which do no I/O. `schema.sql` has their tables.
 
+pub(crate) mod bars;
 pub(crate) mod drafts;
 pub(crate) mod events;
 pub(crate) mod head;

@@ -1,8 +1,9 @@
 //! Photos that have their receipts: finding, erasing, importing and mending them.
 //!
-//! Bytes may be deleted only when [`Bar`] or [`Erase`] says so. From then on no photo can take
+//! Bytes may be deleted only when [`Bar`](crate::Bar) or [`Erase`] says so. From then on no photo can take
 //! their key, even by a claim that a paused backend sends much later.
 
+use super::bars::{NEVER, bar, barred_at};
 use super::events::{Origin, announce};
 use super::items::{Extras, ItemId};
 use super::lock_driver;
@@ -172,50 +173,6 @@ impl Operation for List {
     }
 }
 
-/// Bars a key for good, unless the delivery's photo needs it. Gives `true` if its bytes may be deleted.
-#[derive(Clone, Debug)]
-pub struct Bar(pub PhotoKey);
-
-/// Two statements, of which the second has a row if the key is still needed. An erased photo's row
-/// refuses claims by itself, so its key takes no row in `barred`.
-fn bar(script: &mut Script, at: &PhotoKey) {
-    sql!(
-        script,
-        "INSERT INTO barred (id) SELECT :key_id
-         WHERE NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key)
-         ON CONFLICT (id) DO NOTHING",
-        key_id = &fingerprint(&at.key)[..],
-        driver = &at.driver,
-        delivery = &at.item,
-        key = &at.key,
-    );
-    sql!(
-        script,
-        "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
-        driver = &at.driver,
-        delivery = &at.item,
-        key = &at.key,
-    );
-}
-
-impl Operation for Bar {
-    type Output = bool;
-
-    fn write(&self, script: &mut Script) {
-        lock_driver(script, &self.0.driver);
-        bar(script, &self.0);
-    }
-
-    fn read(&self, results: &mut Results) -> bool {
-        results.skip(2);
-        results.optional().is_none()
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.0.driver)
-    }
-}
-
 /// Erases the delivery's photo if it has this key, and frees its share of the quota. The key's
 /// bytes may then be deleted in any case. Gives `true` if a photo that was whole is now erased.
 ///
@@ -262,7 +219,7 @@ impl Operation for Erase {
                 unknown = Extras::column(None),
             ),
         }
-        bar(script, &self.photo);
+        bar(script, &self.photo, NEVER);
     }
 
     fn read(&self, results: &mut Results) -> bool {
@@ -340,17 +297,18 @@ impl Operation for Import {
 }
 
 /// Sets the verdict to 1 if the delivery's photo has this key, is not erased, and lacks a digest
-/// or has this one.
-fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], unbarred: &str) {
+/// or has this one. Any new key must not be barred.
+fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], new_key: &str) {
     sql!(
         script,
-        "UPDATE drivers SET verdict = 1 WHERE id = :id
+        "UPDATE drivers SET verdict = 1 WHERE id = :id AND (SELECT age FROM head) < :barred_at
          AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
          AND EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key
                      AND erased = 0 AND digest = :digest)
          RETURNING 1",
         id = id,
-        key_id = &fingerprint(unbarred)[..],
+        key_id = &fingerprint(new_key)[..],
+barred_at = barred_at(new_key),
         driver = &at.driver,
         delivery = &at.item,
         key = &at.key,
@@ -372,9 +330,9 @@ impl Operation for SetDigest {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
-        let PhotoKey { driver, item, key } = &self.photo;
+        let PhotoKey { driver, item, .. } = &self.photo;
         let id = lock_driver(script, driver);
-        require_photo(script, id.clone(), &self.photo, &[], key);
+        require_photo(script, id.clone(), &self.photo, &[], "");
         sql!(
             script,
             "UPDATE photos SET digest = :digest FROM drivers
@@ -426,7 +384,7 @@ impl Operation for ReplaceKey {
             delivery = item,
         );
         announce(script, id, driver, item, &self.origin);
-        bar(script, &self.old);
+        bar(script, &self.old, NEVER);
         select_photo(script, driver, item);
     }
 

@@ -1,5 +1,6 @@
 //! The decision that gives a receipt.
 
+use super::bars::barred_at;
 use super::lock_driver;
 use super::photos::{Digest, Photo, select_photo};
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
@@ -98,7 +99,7 @@ impl Operation for Claim {
                      WHEN label <> :label THEN 2
                      WHEN EXISTS (SELECT 1 FROM revocations
                                   WHERE driver = :driver AND until_s > :lifted AND until_s >= :expiry) THEN 3
-                     WHEN EXISTS (SELECT 1 FROM barred WHERE id = :key_id) THEN 4
+                     WHEN age >= :barred_at OR EXISTS (SELECT 1 FROM barred WHERE id = :key_id) THEN 4
                      WHEN EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery) THEN 5
                      WHEN :bytes > :stored_limit - stored OR :bytes > :daily_limit - today THEN 6
                      ELSE 1 END AS verdict
@@ -117,6 +118,7 @@ impl Operation for Claim {
             bytes = Quota::charge(self.bytes),
             label = &self.label,
             key_id = &fingerprint(&self.key)[..],
+            barred_at = barred_at(&self.key),
             lifted = wide(0),
             expiry = wide(self.token_expiry_s),
             stored_limit = self.quota.stored_bytes,

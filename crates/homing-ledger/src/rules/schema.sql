@@ -8,6 +8,8 @@ CREATE TABLE head (
     parts BIGINT NOT NULL,
     state BIGINT NOT NULL DEFAULT 0, -- 0 importing, 1 open, 2 restored
     epoch BIGINT NOT NULL DEFAULT 1,
+    age BIGINT NOT NULL DEFAULT 0, -- rises now and then, and bars old keys
+    aged_us BIGINT NOT NULL DEFAULT 0,
     label BYTEA NOT NULL,
     label_written BYTEA NOT NULL,
     bucket BYTEA NOT NULL,
@@ -60,8 +62,9 @@ CREATE TABLE pieces (
     PRIMARY KEY (driver, number, start, object)
 );
 
--- Keys that no photo may ever take, by the start of their SHA-256.
-CREATE TABLE barred (id BYTEA PRIMARY KEY);
+-- Keys that no photo may ever take, by the start of their SHA-256. A row goes once the head's age bars its key.
+CREATE TABLE barred (id BYTEA PRIMARY KEY, until_age BIGINT NOT NULL);
+CREATE INDEX barred_by_age ON barred (until_age);
 
 -- Events wait here for their numbers, because IDs are committed out of order and with gaps.
 CREATE TABLE pending (

@@ -17,7 +17,7 @@ use super::earlier::{self, Found};
 use super::rebuild;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
-use crate::layout::{self, LABEL, PHOTOS};
+use crate::layout::{self, HIDING_SUFFIX, PHOTOS};
 use crate::store::Inner;
 use crate::threads::blocking;
 use crate::{PhotoStore, Selection, Settings, trial};
@@ -293,7 +293,7 @@ impl Inner {
             ledger: head.id,
             name: layout::fresh_name(),
         };
-        self.shelf.put(LABEL, &[label.text().into()], None).await?;
+        self.shelf.write_label(label.text().into()).await?;
         let (found, written) = label::read(self.shelf.label().await?)?;
         if found != label {
             return Err(io::Error::other("another command is labelling the store"));
@@ -306,6 +306,15 @@ impl Inner {
             site.endpoints = known;
         }
         Ok(self.ledger.run_everywhere(&SetSite(site)).await.map(drop)?)
+    }
+
+    /// Records the earlier photos of a driver whom MinIO lists only by name, so that a migration cannot find them.
+    pub(super) async fn record_hidden(&self, driver: Option<&str>) -> io::Result<()> {
+        if self.shelf.folder().is_some() || driver.is_none_or(|it| !it.ends_with(HIDING_SUFFIX)) {
+            return Ok(());
+        }
+        let photos = earlier::photos(&self.shelf, driver);
+        self.record(photos, false, &mut Created::default()).await
     }
 
     async fn record(

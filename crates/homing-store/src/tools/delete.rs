@@ -19,6 +19,7 @@ impl PhotoStore {
         let store = &self.0;
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
+        store.record_hidden(selection.driver.as_deref()).await?;
         let clear = async |draft: Draft| drafts::clear(&**store, &draft.id).await;
         store
             .drafts(selection)

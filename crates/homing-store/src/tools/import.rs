@@ -142,7 +142,7 @@ impl Inner {
         let row = match self.row(&photo.driver, &photo.item).await? {
             Some(row) => row,
             None => {
-                photo.key = layout::fresh_key(&photo.driver, &photo.item);
+                photo.key = self.fresh_key(&photo.driver, &photo.item).await?;
                 if !photo.erased && photo.body().is_none() {
                     self.put_as(&photo, &photo.key, &bytes, store).await?;
                 }

@@ -109,7 +109,12 @@ impl PhotoStore {
     /// The photos that have receipts and are not erased, from the ledger's index.
     pub fn list(&self, selection: &Selection) -> impl Stream<Item = io::Result<Photo>> + use<'_> {
         let photos = (self.0.rows(selection)).try_filter(|it| future::ready(!it.erased));
-        (self.0.expect_own_ledger().map_ok(|()| photos)).try_flatten_stream()
+        let driver = selection.driver.clone();
+        let ready = async move {
+            self.0.expect_own_ledger().await?;
+            self.0.record_hidden(driver.as_deref()).await
+        };
+        ready.map_ok(|()| photos).try_flatten_stream()
     }
 
     /// The uploads that have pieces in the store and no outcome, by the time of their last pieces.
@@ -125,6 +130,7 @@ impl PhotoStore {
     /// `InvalidData` if that is missing or damaged.
     pub async fn read(&self, driver: &str, item: impl Into<ItemId>) -> io::Result<Option<Bytes>> {
         self.0.expect_own_ledger().await?;
+        self.0.record_hidden(Some(driver)).await?;
         match self.0.row(driver, &item.into()).await? {
             Some(photo) if !photo.erased => self.0.whole(&photo).await.map(Some),
             _ => Ok(None),

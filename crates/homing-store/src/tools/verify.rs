@@ -213,7 +213,7 @@ impl Inner {
     ) -> io::Result<Option<Photo>> {
         let mend = ReplaceKey {
             old: row.photo_key(),
-            new_key: layout::fresh_key(&row.driver, &row.item),
+            new_key: self.fresh_key(&row.driver, &row.item).await?,
             digest,
             origin: Origin::default(),
         };

@@ -1,0 +1,87 @@
+//! Keys that no claim may take, so that their bytes can be deleted.
+//!
+//! A row for each, kept for good, would let one driver's refused photos fill the ledger. So a key names the
+//! ledger's *age* when it was made, and one that is too old is barred with no row. Clocks only set the
+//! pace: the age never falls, so a barred key stays barred.
+
+use super::lock_driver;
+use crate::PhotoKey;
+use crate::script::{Operation, Results, Script, fingerprint, sql};
+
+/// The least time that the ledger keeps an age.
+const AGE_US: u64 = 15_000_000;
+/// A key can be claimed for this many ages, which is at least an hour.
+const KEY_AGES: u64 = 240;
+pub(super) const NEVER: u64 = u64::MAX;
+
+/// Ends a key that is made while its driver's part has this [`Head::age`](crate::Head::age).
+pub fn key_ending(age: u64, random: u64) -> String {
+    format!(".{age:08x}{random:016x}")
+}
+
+/// The age from which the key is barred with no row.
+pub(super) fn barred_at(key: &str) -> u64 {
+    let ending = key.rsplit_once('.').filter(|it| it.1.len() == 24);
+    let age = ending.and_then(|it| u64::from_str_radix(it.1.get(..8)?, 16).ok());
+    age.map_or(NEVER, |age| age + KEY_AGES)
+}
+
+/// Bars a key for good, unless the delivery's photo needs it. Gives `true` if its bytes may be deleted.
+#[derive(Clone, Debug)]
+pub struct Bar(pub PhotoKey);
+
+/// Two statements, of which the second has a row if the key is still needed. An erased photo's row
+/// refuses claims by itself, so its key takes no row in `barred`.
+///
+/// Only a row stops an [`Import`](crate::Import), so even an old key gets one for a while.
+pub(super) fn bar(script: &mut Script, at: &PhotoKey, until_age: u64) {
+    sql!(
+        script,
+        "INSERT INTO barred (id, until_age)
+         SELECT :key_id, CASE WHEN :until > age + :ages THEN :until ELSE age + :ages END FROM head
+         WHERE NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key)
+         ON CONFLICT (id) DO NOTHING",
+        key_id = &fingerprint(&at.key)[..],
+        until = until_age,
+        ages = KEY_AGES,
+        driver = &at.driver,
+        delivery = &at.item,
+        key = &at.key,
+    );
+    sql!(
+        script,
+        "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
+        driver = &at.driver,
+        delivery = &at.item,
+        key = &at.key,
+    );
+}
+
+impl Operation for Bar {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        lock_driver(script, &self.0.driver);
+        bar(script, &self.0, barred_at(&self.0.key));
+        sql!(
+            script,
+            "UPDATE head SET age = age + 1, aged_us = :now WHERE abs(:now - aged_us) >= :least",
+            least = AGE_US,
+        );
+        sql!(
+            script,
+            "DELETE FROM barred WHERE until_age <= (SELECT age FROM head WHERE aged_us = :now)"
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.skip(2);
+        let is_needed = results.optional().is_some();
+        results.skip(2);
+        !is_needed
+    }
+
+    fn driver(&self) -> Option<&str> {
+        Some(&self.0.driver)
+    }
+}
