@@ -31,4 +31,4 @@ An interface used the system's resolver, which asks by the default route. On a d
 It asked the kernel for the route to an address, so it missed rules that name a protocol, a port or a source, and then tied its socket to the wrong link.
 It now asks for its own flow, twice, as the kernel does. Connecting a real socket instead would pick a new port each time, and waver on a route that hashes ports.
 
-A firewall's mark cannot be asked about. IPv4 packets are rerouted by it all the same. An IPv6 socket is bound to its device, so [they are not](bugs/connect-ignores-ipv6-marks.md).
+A firewall's mark cannot be asked about. IPv4 packets are rerouted by it all the same. IPv6 ones [needed another kind of socket](bugs/connect-ignores-ipv6-marks.md).

@@ -12,6 +12,7 @@ script, *arguments = sys.argv[1:]
 if os.getpid() == 1:
     sandbox.enter()
     sys.argv = sys.argv[1:]
+    sys.path.append(str(Path(script).parent))
     runpy.run_path(script, run_name="__main__")
     sandbox.leave()
 with tempfile.TemporaryDirectory(prefix="homing-rig-") as folder:

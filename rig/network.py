@@ -1,10 +1,12 @@
 """Links and packet filters, all inside the case's own network namespace."""
 
+import ctypes
 import http.client
 import itertools
 import os
 import socket
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig.case import need, until
@@ -117,6 +119,18 @@ class Device:
 
     def sh(self, script: str) -> str:
         return run(*self.enter, "sh", "-ec", script).stdout
+
+    def dial(self, address: str) -> socket.socket:
+        """A TCP connection from this device, which waits for a minute at most."""
+
+        def make() -> socket.socket:
+            with open(f"/proc/{self.pid}/ns/net") as space:
+                need(not ctypes.CDLL(None).setns(space.fileno(), 0), "setns failed")
+            host, port = address.split(":")
+            return socket.create_connection((host, int(port)), 60)
+
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(make).result()
 
     def join(self, link: str, metric: int = 0) -> None:
         via = f"10.{self.links.index(link) + 1}.0.1"

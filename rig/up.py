@@ -53,6 +53,12 @@ class Up(Server):
             for role in ("balancer", "backend")
         )
 
+    @classmethod
+    def at(cls, ip: str, *options: Word) -> "Up":
+        """A small fleet on port 443 of a new address, which devices can reach."""
+        run("ip", "address", "add", ip, "dev", "lo")
+        return cls("--threads=1", f"--listen={ip}:443", *options)
+
     def is_up(self) -> bool:
         return (self.home / "fleet.json").exists()
 

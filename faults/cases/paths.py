@@ -211,9 +211,9 @@ def old_path_forgotten_at_restart(control: bool) -> None:
 
 
 def mobile_app(fleet: Fleet, device: Device, wifi: str, cell: str) -> Probe:
-    """It prefers Wi-Fi. Each network's resolver gives the fleet's name this address."""
+    """It is on a charger, and prefers Wi-Fi. Each network's resolver gives the fleet's name this address."""
     app = Probe("app", "fleet.test:4433", fleet.ca, fleet.token(), enter=device.enter)
-    app.do(f"up wifi 2 {wifi}", f"up cell 1 {cell}", "open")
+    app.do("charging", f"up wifi 2 {wifi}", f"up cell 1 {cell}", "open")
     return app
 
 

@@ -5,7 +5,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
-- [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)

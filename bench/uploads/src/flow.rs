@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use rand::prelude::*;
 
-use crate::stacks::End;
+use crate::stacks::{End, Streams};
 
 const ECHO: usize = 32;
 const RECEIPT: usize = 32;
@@ -20,14 +20,14 @@ static CONTENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
 
 /// One direction of a stream. It carries `CONTENT` over and over.
 #[derive(Default)]
-struct Pipe {
+pub struct Pipe {
     written: usize,
-    read: usize,
+    pub read: usize,
 }
 
 impl Pipe {
     /// Returns whether this call wrote the last of `total` bytes.
-    fn write(&mut self, end: &mut dyn End, stream: u64, total: usize) -> bool {
+    pub fn write(&mut self, end: &mut dyn Streams, stream: u64, total: usize) -> bool {
         while self.written < total {
             let rest = &CONTENT[self.written % PERIOD..];
             match end.write(stream, &rest[..rest.len().min(total - self.written)]) {
@@ -41,7 +41,7 @@ impl Pipe {
         false
     }
 
-    fn read(&mut self, end: &mut dyn End, stream: u64) {
+    pub fn read(&mut self, end: &mut dyn Streams, stream: u64) {
         end.read(stream, &mut |mut bytes| {
             while !bytes.is_empty() {
                 let expected = &CONTENT[self.read % PERIOD..];
@@ -119,7 +119,7 @@ impl Flow {
         if !self.is_connected() {
             return;
         }
-        let [sender, taker] = self.ends.each_mut().map(|end| &mut **end);
+        let [sender, taker] = self.ends.each_mut().map(|end| end.streams());
         while let Some(stream) = taker.accept() {
             for (exchange, is_photo) in [(&mut self.photo, true), (&mut self.echo, false)] {
                 if let Some(exchange) = exchange.as_mut().filter(|it| it.stream == stream) {
@@ -154,8 +154,8 @@ impl Flow {
     }
 
     fn open(&mut self, len: usize, is_photo: bool) -> Exchange {
-        let stream = self.ends[0].open();
-        self.ends[0].classify(stream, is_photo);
+        let stream = self.ends[0].streams().open();
+        self.ends[0].streams().classify(stream, is_photo);
         Exchange {
             stream,
             accepted: false,

@@ -16,6 +16,8 @@ const ECHO_MEDIAN: &str = "Grid: an echo's median is at most the release's, in m
 const ECHO_TAIL: &str = "Grid: an echo's p99 is at most the release's, in ms";
 const OTHER_BYTES: &str = "Other links: the bytes sent are at most 1.25 times the photo's";
 const SHARE: &str = "Shared links: an equal share is at most twice any flow's";
+const FADE: &str = "Fades: with a warm standby, each p99 is at most half of noq's at any settings";
+const FRUGAL_FADE: &str = "Fades: the same, against settings that a phone could afford";
 
 struct Check {
     case: String,
@@ -76,6 +78,12 @@ impl Goals {
             let case = format!("{stacks:?} on {}", link.name());
             self.check(SHARE, &case, least.recip(), 2.0);
         }
+    }
+
+    /// Takes our p99 as a share of noq's.
+    pub fn judge_fade(&mut self, case: &str, of_fastest: f64, of_frugal: f64) {
+        self.check(FADE, case, of_fastest, 0.5);
+        self.check(FRUGAL_FADE, case, of_frugal, 0.5);
     }
 
     pub fn are_met(&self) -> bool {

@@ -4,6 +4,7 @@
 //! what is being measured.
 
 mod cell;
+mod fades;
 mod floor;
 mod flow;
 mod goals;
@@ -31,6 +32,8 @@ enum Part {
     Odd,
     OddHeldOut,
     Fairness,
+    /// A Wi-Fi that fails unannounced beside a cellular network, for Homing and noq's multipath.
+    Fades,
 }
 
 #[derive(Parser)]
@@ -69,6 +72,10 @@ fn main() -> ExitCode {
             Part::Odd => links::odd(),
             Part::OddHeldOut => links::odd_held_out(cli.draw),
             Part::Fairness => links::shared(),
+            Part::Fades => {
+                fades::compare(cli.seeds, &cli.only, &mut goals);
+                continue;
+            }
         };
         links.retain(|link| link.name().contains(&cli.only));
         if part == Part::Fairness {

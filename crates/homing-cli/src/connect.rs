@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use homing::Destination;
+use homing_gateway::Standby;
 use rustls::RootCertStore;
 use tokio::net::TcpListener;
 
@@ -37,6 +38,12 @@ pub struct ConnectArgs {
     /// Its private key, in PEM
     #[arg(long, value_name = "FILE", requires = "cert")]
     key: Option<PathBuf>,
+    /// Where to connect by TCP if UDP fails, through $https_proxy if that is set [default: the fleet's address]
+    #[arg(long, value_name = "HOST:PORT")]
+    bridge: Option<HostPort>,
+    /// Never use the system's second default route, as when that link is costly
+    #[arg(long)]
+    no_standby: bool,
 }
 
 pub async fn run(args: ConnectArgs) -> Result<()> {
@@ -55,7 +62,11 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         listener.local_addr()?,
         args.server
     ));
-    Ok(homing_gateway::connect_until(listener, destination, signals.stop()).await?)
+    let standby = match args.no_standby {
+        true => Standby::None,
+        false => Standby::NextDefaultRoute,
+    };
+    Ok(homing_gateway::connect_with(listener, destination, standby, signals.stop()).await?)
 }
 
 impl ConnectArgs {
@@ -78,6 +89,9 @@ impl ConnectArgs {
         }
         let mut destination = Destination::with_tls(&self.server.to_string(), Arc::new(tls))?;
         destination.transport = Arc::new(homing_gateway::transport_config());
+        if let Some(bridge) = &self.bridge {
+            destination.set_bridge(&bridge.to_string())?;
+        }
         if let Some(name) = &self.name {
             let checked = name.clone().try_into();
             destination.server_name =

@@ -11,7 +11,7 @@ mod tab;
 mod tcp;
 mod windows;
 
-pub use connect::{connect, connect_until};
+pub use connect::{Standby, connect, connect_until, connect_with};
 pub use http3::{HTTP3_ALPN, HttpGateway};
 pub use relay::StreamCode;
 pub use service::{InvalidService, Service};

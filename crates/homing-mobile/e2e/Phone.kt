@@ -165,6 +165,9 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
             when (words[0]) {
                 "up" -> networks.up(words[1], words[2].toInt(), Device(words[1]))
                 "down" -> networks.down(words[1])
+                "charging" -> networks.setCharging(true)
+                "proxy" -> networks.setProxy(words[1], words.getOrNull(2))
+                "state" -> courier.linkState().run { println("on $network by ${if (byTcp) "tcp" else "udp"}") }
                 "wake" -> networks.wake()
                 "ping" -> courier.ping(words[1].encodeToByteArray())
                 "photo" -> {

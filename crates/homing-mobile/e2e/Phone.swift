@@ -50,6 +50,11 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
     switch words[0] {
     case "up": try networks.interfaceUp(name: words[1], preference: Int32(words[2])!)
     case "down": networks.down(name: words[1])
+    case "charging": networks.setCharging(charging: true)
+    case "proxy": try networks.setProxy(name: words[1], url: words.dropFirst(2).first)
+    case "state":
+        let state = courier.linkState()
+        say("on \(state.network ?? "") by \(state.byTcp ? "tcp" : "udp")")
     case "wake": networks.wake()
     case "ping": try await courier.ping(data: Data(words[1].utf8))
     case "photo":

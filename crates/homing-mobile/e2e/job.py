@@ -22,15 +22,16 @@ from pathlib import Path
 import nats
 from nats.aio.client import Client
 
-from rig import gateway
+from rig import depot, gateway
 from rig.bucket import Garage
 from rig.case import expect, expect_soon
 from rig.nats import Nats
-from rig.network import Device, resolve
+from rig.network import Device, Mend, resolve
 from rig.process import ROOT, sh
 from rig.up import Up
 
 PUBLIC_IP = "192.0.2.1"
+HOSTS = f"{PUBLIC_IP} fleet.test"
 NATS = "nats://127.0.0.1:4222"
 DRIVER = "ann"
 ROUTE = f"route for {DRIVER}"
@@ -132,7 +133,7 @@ class Job:
         self.phone = Program("phone", *launch, *app, *arguments)
 
     def start_services(self) -> None:
-        resolve(f"{PUBLIC_IP} fleet.test")
+        resolve(HOSTS)
         sh(f"ip address add {PUBLIC_IP} dev lo")
         Nats().start()
         ways = f"--listen={PUBLIC_IP}:443", f"--forward={gateway.serve(gateway.Echo)}"
@@ -155,9 +156,9 @@ class Job:
         path.write_bytes(data)
         return path
 
-    def work_through(self, fault: Callable[[], None]) -> None:
+    def work_through(self, fault: Callable[[], None], name: str = "") -> None:
         """Starts three photos, makes the fault, and then waits for those and more pings and updates."""
-        name, started = fault.__name__, time.monotonic()
+        name, started = name or fault.__name__, time.monotonic()
         for number in range(3):
             delivery = f"{name}-{number}"
             photo = self.photos[delivery] = random.Random(delivery).randbytes(
@@ -217,6 +218,35 @@ class Job:
         self.may_repeat = len(self.phone.said("receipt"))
         self.phone.start()
         self.phone.tell("up wifi 2", "up cell 1", "wake")
+
+    def restart_on_wifi(self, *commands: str) -> None:
+        """Wi-Fi is its only network, and must carry its first session by TCP."""
+        since = len(self.phone.lines)
+        assert self.phone.process.stdin
+        self.phone.process.stdin.close()
+        self.phone.reader.join()
+        self.phone.start()
+        self.phone.tell("up wifi 2", *commands)
+        self.phone.expect(f"update {ROUTE}", since)
+        self.phone.ask("state", "on wifi by tcp")
+
+    def visit_depots(self) -> None:
+        def work_behind(name: str, mend: Mend, *commands: str) -> None:
+            self.restart_on_wifi(*commands)
+            self.work_through(lambda: None, name)
+            mend()
+
+        work_behind("firewall", depot.block_udp("wifi"))
+        resolve("")
+        for name, has_password in ("proxy", False), ("proxy_with_password", True):
+            squid = depot.Squid("10.1.0.1", HOSTS, has_password)
+            work_behind(name, squid.enforce("wifi"), f"proxy wifi {squid.url}")
+        resolve(HOSTS)
+        allow_udp = depot.block_udp("wifi")
+        work_behind("nginx", depot.Nginx(self.fleet).enforce("wifi"))
+        allow_udp()
+        self.phone.tell("up cell 1")
+        self.phone.ask("charging", "standby cell")
 
     def try_streams_and_mistakes(self) -> None:
         data = self.file(random.Random(0).randbytes(PHOTO_BYTES))
@@ -291,6 +321,7 @@ def main(app: list[str]) -> None:
     expect(job.phone.said("connected")[-1] != session, "the wrong backend was killed")
     job.work_through(job.app_is_killed)
     job.try_streams_and_mistakes()
+    job.visit_depots()
     job.check_everything()
 
 

@@ -24,6 +24,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         server_name: Some("localhost".into()),
         roots: Some(std::fs::read_to_string(next()?)?),
         identity: None,
+        bridge: None,
     };
     let (token, folder) = (Arc::new(Token(next()?)), next()?);
     let networks = Arc::new(Networks::new(true));

@@ -229,6 +229,10 @@ impl Courier {
         self.confirm_photo_outcome()
     }
 
+    pub fn link_state(&self) -> crate::LinkState {
+        self.link.state()
+    }
+
     /// The next event. Only the latest 16 are kept.
     pub async fn next_event(&self) -> Result<LinkEvent, HomingError> {
         self.link.next_event().await

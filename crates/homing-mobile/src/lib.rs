@@ -16,7 +16,7 @@ mod streams;
 pub use courier::{Courier, PhotoOutcome, PingOutcome, TokenProvider};
 pub use error::{Ending, HomingError, PhotoRefusal};
 pub use item::{Item, ItemId, ItemOutcome, ItemPriority, ItemProgress};
-pub use link::LinkEvent;
+pub use link::{LinkEvent, LinkState};
 pub use networks::{NetworkAccess, Networks};
 pub use settings::Settings;
 pub use streams::{ByteStream, StreamClient};

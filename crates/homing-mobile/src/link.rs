@@ -48,6 +48,17 @@ pub enum LinkEvent {
     },
 }
 
+/// How the session is doing now.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct LinkState {
+    /// The name that the application gave the network that carries it.
+    pub network: Option<String>,
+    /// It goes through a bridge, because UDP fails on that network.
+    pub by_tcp: bool,
+    /// How long ago the fleet's last packet came. There is none while no session is open.
+    pub heard_ago: Option<Duration>,
+}
+
 pub(crate) struct Link {
     /// It is `None` after a shutdown.
     client: watch::Sender<Option<Client>>,
@@ -84,6 +95,15 @@ impl Link {
 
     pub fn client(&self) -> Result<Client, HomingError> {
         self.client.borrow().clone().ok_or(HomingError::ShutDown)
+    }
+
+    pub fn state(&self) -> LinkState {
+        let state = self.client().map(|it| it.link()).unwrap_or_default();
+        LinkState {
+            network: state.network,
+            by_tcp: state.by_tcp,
+            heard_ago: state.heard_ago,
+        }
     }
 
     pub fn wake(&self) {

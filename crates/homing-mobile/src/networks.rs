@@ -6,8 +6,9 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 
-use homing::{DefaultRoute, Interface, Network};
+use homing::{DefaultRoute, Interface, Network, Proxy};
 use parking_lot::Mutex;
+use tokio::net::TcpSocket;
 
 use crate::HomingError;
 use crate::link::Link;
@@ -19,7 +20,7 @@ const MOST_NETWORKS: usize = 16;
 /// The platform's way onto one network. Its methods must not call this library.
 #[uniffi::export(with_foreign)]
 pub trait NetworkAccess: Send + Sync {
-    /// Ties a new UDP socket to the network. It must be quick, and must leave the descriptor open.
+    /// Ties a new UDP or TCP socket to the network. It must be quick, and must leave the descriptor open.
     /// If it throws, the network is passed over until the next report or `Networks.wake`.
     fn bind(&self, descriptor: i32) -> Result<(), HomingError>;
     /// The IP addresses of `host` on the network, as text. It may block.
@@ -34,6 +35,7 @@ pub struct Networks(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     standby: bool,
+    is_charging: bool,
     chosen: Option<String>,
     /// The most preferred is first. Among equals the oldest is, so that a newcomer causes no move.
     up: Vec<Reported>,
@@ -44,6 +46,9 @@ struct State {
 pub(crate) struct Reported {
     pub name: String,
     preference: i32,
+    is_metered: Option<bool>,
+    /// Clients hold clones of this network, and must see a change.
+    proxy: Arc<Mutex<Option<Proxy>>>,
     access: Access,
     all: Weak<Mutex<State>>,
 }
@@ -58,9 +63,8 @@ enum Access {
 
 #[uniffi::export]
 impl Networks {
-    /// With `standby`, the second network is kept validated, which costs an exchange on it every
-    /// 15 s. A silent first network is then left within a second. Without, it is left only when the
-    /// application reports it down.
+    /// With `standby`, the second network takes over when the first is silent or poor. Without,
+    /// the first is left only when the application reports it down.
     #[uniffi::constructor(default(standby = true))]
     pub fn new(standby: bool) -> Self {
         let state = State {
@@ -89,6 +93,35 @@ impl Networks {
         self.change(|state| state.chosen = Some(name));
     }
 
+    /// Says whether the phone is on a charger. A metered standby is then kept warm, which wakes its
+    /// radio every 15 s. On battery, as by default, it is left alone until the first network falters.
+    pub fn set_charging(&self, charging: bool) {
+        self.change(|state| state.is_charging = charging);
+    }
+
+    /// Says whether a network that is up is metered. One that is not is kept warm as a standby.
+    /// By default all are metered but one that is preferred to every other.
+    pub fn set_metered(&self, name: String, metered: bool) {
+        self.change(|state| _ = state.find(&name).map(|it| it.is_metered = Some(metered)));
+    }
+
+    /// Gives the HTTP proxy of a network that is up, for where UDP fails. `url` is `HOST:PORT` or
+    /// `http://USER:PASSWORD@HOST:PORT`, and `except` lists the hosts that are reached without it.
+    #[uniffi::method(default(except = []))]
+    pub fn set_proxy(
+        &self,
+        name: String,
+        url: Option<String>,
+        except: Vec<String>,
+    ) -> Result<(), HomingError> {
+        let proxy = url.map(|url| Proxy::new(&url, &except.join(",")));
+        let proxy = proxy.transpose().map_err(HomingError::invalid)?;
+        if let Some(network) = self.0.lock().find(&name) {
+            *network.proxy.lock() = proxy;
+        }
+        Ok(())
+    }
+
     /// A network is gone. With none left, sessions wait for up to three minutes.
     pub fn down(&self, name: String) {
         self.change(|state| state.up.retain(|network| network.name != name));
@@ -114,6 +147,8 @@ impl Networks {
                 None => up.push(Reported {
                     name,
                     preference,
+                    is_metered: None,
+                    proxy: Arc::new(DefaultRoute.proxy().into()),
                     access,
                     all: Arc::downgrade(&self.0),
                 }),
@@ -130,6 +165,18 @@ impl Networks {
 }
 
 impl State {
+    fn find(&mut self, name: &str) -> Option<&mut Reported> {
+        self.up.iter_mut().find(|network| network.name == name)
+    }
+
+    fn is_metered(&self, network: &Reported) -> bool {
+        let rivals = self
+            .up
+            .iter()
+            .filter(|it| it.preference >= network.preference);
+        network.is_metered.unwrap_or(rivals.count() > 1)
+    }
+
     fn apply(&mut self) {
         self.links.retain(|link| link.strong_count() > 0);
         if self.up.len() > MOST_NETWORKS
@@ -138,7 +185,9 @@ impl State {
             self.up.remove(oldest);
         }
         let ranked = self.ranked();
+        let is_warm = self.is_charging || ranked.get(1).is_some_and(|it| !self.is_metered(it));
         for link in self.links.iter().filter_map(Weak::upgrade) {
+            _ = link.client().map(|client| client.set_standby_warm(is_warm));
             link.use_networks(&ranked, self.standby);
         }
     }
@@ -148,17 +197,18 @@ impl State {
         let mut up = self.up.clone();
         up.sort_by_key(|network| Some(&network.name) != self.chosen.as_ref());
         let (mut ranked, roles) = (Vec::new(), 1 + usize::from(self.standby));
+        let first = up.first().cloned();
         for network in up {
             if ranked.len() >= roles || network.may_be_used() {
                 ranked.push(network);
             }
         }
-        if ranked.is_empty() && !self.up.is_empty() {
+        if let Some(first) = first.filter(|_| ranked.is_empty()) {
             ranked.push(Reported {
                 name: String::new(),
-                preference: 0,
                 access: Access::DefaultRoute,
                 all: Weak::new(),
+                ..first
             });
         }
         ranked
@@ -181,23 +231,39 @@ impl Reported {
         let all = self.all.clone();
         RUNTIME.spawn(async move { all.upgrade().map(|all| all.lock().apply()) });
     }
-}
 
-impl Network for Reported {
-    fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
+    /// `make` gives a socket on the network that it is given.
+    fn tied<S: AsRawFd>(&self, make: impl Fn(&dyn Network) -> io::Result<S>) -> io::Result<S> {
         match &self.access {
             Access::Platform(access) => {
-                let socket = DefaultRoute.socket(server)?;
+                let socket = make(&DefaultRoute)?;
                 let bound = access.bind(socket.as_raw_fd());
                 (bound.inspect_err(|_| self.rank_again())).map_err(io::Error::other)?;
                 Ok(socket)
             }
             Access::Interface => {
-                let interface = Interface::named(&self.name).inspect_err(|_| self.rank_again());
-                interface?.socket(server)
+                make(&Interface::named(&self.name).inspect_err(|_| self.rank_again())?)
             }
-            Access::DefaultRoute => DefaultRoute.socket(server),
+            Access::DefaultRoute => make(&DefaultRoute),
         }
+    }
+}
+
+impl Network for Reported {
+    fn name(&self) -> Option<String> {
+        (!self.name.is_empty()).then(|| self.name.clone())
+    }
+
+    fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
+        self.tied(|network| network.socket(server))
+    }
+
+    fn tcp_socket(&self, server: SocketAddr) -> io::Result<TcpSocket> {
+        self.tied(|network| network.tcp_socket(server))
+    }
+
+    fn proxy(&self) -> Option<Proxy> {
+        self.proxy.lock().clone()
     }
 
     fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {

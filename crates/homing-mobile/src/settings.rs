@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use homing::Destination;
-use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier};
+use rustls::{ClientConfig, RootCertStore};
 
 use crate::HomingError;
 
 type Failure = Box<dyn std::error::Error>;
-type Builder<State> = ConfigBuilder<ClientConfig, State>;
 
 #[derive(Clone, uniffi::Record)]
 pub struct Settings {
@@ -26,6 +24,9 @@ pub struct Settings {
     /// A client certificate's chain and private key in PEM, for a fleet that demands one.
     #[uniffi(default = None)]
     pub identity: Option<String>,
+    /// The host and port to reach by TCP where UDP fails, if they are not the address's.
+    #[uniffi(default = None)]
+    pub bridge: Option<String>,
 }
 
 impl Settings {
@@ -47,7 +48,8 @@ impl Settings {
                     .try_for_each(|root| store.add(root))?;
                 tls.with_root_certificates(store)
             }
-            None => trust_the_platform(tls)?,
+            None => (tls.dangerous())
+                .with_custom_certificate_verifier(homing::tls::system_verifier(false)?),
         };
         let mut tls = match &self.identity {
             Some(pem) => {
@@ -62,6 +64,9 @@ impl Settings {
         if let Some(name) = self.server_name {
             destination.server_name = name.try_into()?;
         }
+        if let Some(bridge) = self.bridge {
+            destination.set_bridge(&bridge)?;
+        }
         Ok(destination)
     }
 }
@@ -72,30 +77,4 @@ fn certificates(pem: &str, field: &str) -> Result<Vec<CertificateDer<'static>>, 
         true => Err(format!("there is no PEM certificate in {field}").into()),
         false => Ok(found),
     }
-}
-
-#[cfg(not(target_os = "android"))]
-fn trust_the_platform(tls: Builder<WantsVerifier>) -> Result<Builder<WantsClientCert>, Failure> {
-    use rustls_platform_verifier::BuilderVerifierExt;
-    Ok(tls.with_platform_verifier()?)
-}
-
-/// Android's own verifier can be reached only through JNI, so its roots are read from their
-/// folder. Android 14 moved them into a module that is updated apart from the system.
-#[cfg(target_os = "android")]
-fn trust_the_platform(tls: Builder<WantsVerifier>) -> Result<Builder<WantsClientCert>, Failure> {
-    let folders = [
-        "/apex/com.android.conscrypt/cacerts",
-        "/system/etc/security/cacerts",
-    ];
-    let read = |folder: &str| {
-        rustls_native_certs::load_certs_from_paths(None, Some(folder.as_ref())).certs
-    };
-    let roots = folders
-        .into_iter()
-        .map(read)
-        .find(|roots| !roots.is_empty());
-    let mut store = RootCertStore::empty();
-    store.add_parsable_certificates(roots.ok_or("this system has no trusted roots")?);
-    Ok(tls.with_root_certificates(store))
 }

@@ -103,6 +103,10 @@ impl StreamClient {
         self.link.run(self.next_stream(Option::take)).await
     }
 
+    pub fn link_state(&self) -> crate::LinkState {
+        self.link.state()
+    }
+
     /// The next event. Only the latest 16 are kept.
     pub async fn next_event(&self) -> Result<LinkEvent, HomingError> {
         self.link.next_event().await

@@ -47,6 +47,7 @@ fn serve_with<F: Future<Output = ()> + Send + 'static>(
         server_name: None,
         roots: Some(identity.cert.pem()),
         identity: None,
+        bridge: None,
     };
     (server, settings, config)
 }

@@ -27,7 +27,10 @@ pub use client::network::Interface;
 #[cfg(feature = "client")]
 pub use client::network::resolve_through;
 #[cfg(feature = "client")]
-pub use client::{Client, ClientEvent, DefaultRoute, Destination, Network, PathId};
+pub use client::{
+    Client, ClientEvent, DefaultRoute, Destination, LinkState, Network, PathId, Proxy,
+    has_mains_power,
+};
 pub use error::StreamError;
 /// Secrets, the backend range and a worker's settings, for [`FleetConfig`].
 #[cfg(feature = "server")]

@@ -47,6 +47,45 @@ pub fn client_settings(
     Ok(tls)
 }
 
+/// A verifier that trusts the system's roots. On Android, those that the user or an employer has
+/// added count only `with_added_roots`.
+#[cfg(all(feature = "client", not(target_os = "android")))]
+pub fn system_verifier(
+    with_added_roots: bool,
+) -> Result<Arc<dyn rustls::client::danger::ServerCertVerifier>, rustls::Error> {
+    let _ = with_added_roots;
+    Ok(Arc::new(rustls_platform_verifier::Verifier::new(
+        provider(),
+    )?))
+}
+
+/// Android's own verifier can be reached only through JNI, so its roots are read from their
+/// folders. Android 14 moved them into a module that is updated apart from the system.
+#[cfg(all(feature = "client", target_os = "android"))]
+pub fn system_verifier(
+    with_added_roots: bool,
+) -> Result<Arc<dyn rustls::client::danger::ServerCertVerifier>, rustls::Error> {
+    const IDS_FOR_EACH_USER: u32 = 100_000;
+    let folders = [
+        "/apex/com.android.conscrypt/cacerts",
+        "/system/etc/security/cacerts",
+    ];
+    let read = |folder: &str| {
+        rustls_native_certs::load_certs_from_paths(None, Some(folder.as_ref())).certs
+    };
+    let roots = folders.into_iter().map(read).find(|it| !it.is_empty());
+    let mut store = rustls::RootCertStore::empty();
+    store.add_parsable_certificates(roots.unwrap_or_default());
+    if with_added_roots {
+        let user = rustix::process::getuid().as_raw() / IDS_FOR_EACH_USER;
+        store.add_parsable_certificates(read(&format!("/data/misc/user/{user}/cacerts-added")));
+    }
+    let verifier =
+        rustls::client::WebPkiServerVerifier::builder_with_provider(store.into(), provider());
+    let no_roots = |_| rustls::Error::General("this system has no trusted roots".into());
+    Ok(verifier.build().map_err(no_roots)?)
+}
+
 /// Settings for a server that takes any client, and speaks `alpn`.
 #[cfg(feature = "server")]
 pub fn server_config(

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 
 use crate::courier::PHOTO_LEN;
-use crate::{Outcome, obey};
+use crate::{Outcome, obey, report};
 
 struct Login(String);
 
@@ -57,6 +57,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
         server_name: Some("localhost".into()),
         roots: Some(std::fs::read_to_string(ca)?),
         identity: None,
+        bridge: None,
     };
     let networks = Arc::new(Networks::new(true));
     let (mut devices, mut courier) = (HashMap::new(), None::<Arc<Courier>>);
@@ -91,6 +92,23 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                     }
                 });
             }
+            ["charging"] => networks.set_charging(true),
+            ["listen"] => {
+                let (updates, outcomes) = (held.clone()?, held?);
+                tokio::spawn(async move {
+                    while let Ok(update) = updates.next_update().await {
+                        report(&update);
+                    }
+                });
+                tokio::spawn(async move {
+                    while let Ok(outcome) = outcomes.next_photo_outcome().await {
+                        assert_eq!(outcome.refusal, None);
+                        report(outcome.delivery.as_bytes());
+                    }
+                });
+            }
+            ["say", text] => held?.ping(text.into()).await?,
+            ["send", name, file] => held?.queue_photo(name.into(), std::fs::read(file)?).await?,
             ["ping"] => _ = held?.ping_confirmed(b"here".into()).await?,
             ["enqueue", name] => held?.queue_photo(name.into(), vec![7; PHOTO_LEN]).await?,
             ["next"] => drop(held?.next_update().await?),

@@ -3,12 +3,16 @@
 use homing::{Client, Interface};
 use homing_courier::{ALPN, ClientOptions, CourierClient};
 
-use crate::{Outcome, destination, log_events, obey_and_then};
+use crate::{Outcome, destination, log_events, obey_and_then, report};
 
 pub const PHOTO_LEN: usize = 100_000;
 
 pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outcome<()> {
-    let client = Client::new(destination(address, ca, ALPN)?)?;
+    let mut destination = destination(address, ca, ALPN)?;
+    if address.starts_with("fleet.test") {
+        destination.server_name = "localhost".try_into()?;
+    }
+    let client = Client::new(destination)?;
     log_events(&client);
     let options = ClientOptions {
         folder: has_folder.then(|| "queue".into()),
@@ -19,13 +23,35 @@ pub async fn run(address: &str, ca: &str, token: &str, has_folder: bool) -> Outc
         "none" => CourierClient::for_driver(client.clone(), "ann".parse()?, options)?,
         _ => CourierClient::with_options(client.clone(), options)?,
     };
-    let updates = tokio::sync::Mutex::new(updates);
-    let confirm = || updates.try_lock().expect("no command runs").confirm();
+    let updates = std::sync::Arc::new(tokio::sync::Mutex::new(updates));
+    let confirm = || _ = updates.try_lock().map(|mut updates| updates.confirm());
     let command = async |words: &[&str]| {
         let photo = vec![7; PHOTO_LEN];
         match *words {
             ["switch_to", name] => {
                 assert!(client.switch_to(client.add_network(Interface::named(name)?)));
+            }
+            ["stand_by", name] => {
+                assert!(client.stand_by(client.add_network(Interface::named(name)?)));
+            }
+            ["listen"] => {
+                let (courier, mut updates) = (courier.clone(), updates.clone().lock_owned().await);
+                tokio::spawn(async move {
+                    while let Some(update) = updates.recv().await {
+                        report(&update);
+                    }
+                });
+                tokio::spawn(async move {
+                    while let Ok((delivery, Ok(()))) = courier.next_outcome().await {
+                        report(delivery.as_str().as_bytes());
+                    }
+                });
+            }
+            ["say", text] => courier.ping(text.as_bytes()).await?,
+            ["send", delivery, file] => {
+                courier
+                    .enqueue(delivery.parse()?, std::fs::read(file)?)
+                    .await?
             }
             ["ping"] => _ = courier.ping_confirmed(b"here").await?,
             ["ping", len] => _ = courier.ping_confirmed(&vec![7; len.parse()?]).await?,

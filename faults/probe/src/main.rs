@@ -62,6 +62,11 @@ async fn obey_and_then(
     Ok(())
 }
 
+/// After `listen`, each update and each receipt's delivery is printed as it comes.
+fn report(news: &[u8]) {
+    println!("got {}", String::from_utf8_lossy(news));
+}
+
 fn log_events(client: &Client) {
     use tokio::sync::broadcast::error::RecvError;
 

@@ -5,7 +5,7 @@ macro_rules! homing {
         pub mod $name {
             use $quic::*;
 
-            use crate::stacks::{End, PHONE, SERVER, tls};
+            use crate::stacks::{End, PHONE, SERVER, Streams, tls};
 
             enum Homing {
                 Phone(Box<Connection>),
@@ -86,31 +86,37 @@ macro_rules! homing {
                     !matches!(self, Self::Server(_, None)) && self.session().is_established()
                 }
 
+                fn streams(&mut self) -> &mut dyn Streams {
+                    self.session()
+                }
+            }
+
+            impl Streams for Connection {
                 fn open(&mut self) -> u64 {
-                    self.session().open(Dir::Bidi).unwrap().0
+                    self.open(Dir::Bidi).unwrap().0
                 }
 
                 fn accept(&mut self) -> Option<u64> {
-                    Some(self.session().accept(Dir::Bidi)?.0)
+                    Some(self.accept(Dir::Bidi)?.0)
                 }
 
                 fn classify(&mut self, stream: u64, is_photo: bool) {
                     match is_photo {
-                        true => $mark_upload(self.session(), StreamId(stream)),
-                        false => self.session().set_priority(StreamId(stream), 1),
+                        true => $mark_upload(self, StreamId(stream)),
+                        false => self.set_priority(StreamId(stream), 1),
                     }
                 }
 
                 fn write(&mut self, stream: u64, bytes: &[u8]) -> usize {
-                    self.session().write(StreamId(stream), bytes).unwrap_or(0)
+                    self.write(StreamId(stream), bytes).unwrap_or(0)
                 }
 
                 fn finish(&mut self, stream: u64) {
-                    self.session().finish(StreamId(stream)).unwrap();
+                    self.finish(StreamId(stream)).unwrap();
                 }
 
                 fn read(&mut self, stream: u64, take: &mut dyn FnMut(&[u8])) {
-                    let (session, stream) = (self.session(), StreamId(stream));
+                    let (session, stream) = (self, StreamId(stream));
                     while let Ok(bytes) = session.peek(stream) {
                         let len = bytes.len();
                         take(bytes);

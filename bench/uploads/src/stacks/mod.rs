@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
-const SERVER: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 443));
+pub const SERVER: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 443));
 const PHONE: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 5000));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -29,6 +29,10 @@ pub trait End {
     fn transmit(&mut self, now: u64) -> Option<Vec<u8>>;
     fn deadline(&mut self) -> Option<u64>;
     fn is_connected(&mut self) -> bool;
+    fn streams(&mut self) -> &mut dyn Streams;
+}
+
+pub trait Streams {
     fn open(&mut self) -> u64;
     fn accept(&mut self) -> Option<u64>;
     /// Says whether the stream is a photo's, or for small messages that go first.
@@ -76,7 +80,7 @@ static IDENTITY: LazyLock<(rcgen::Certificate, rcgen::KeyPair)> = LazyLock::new(
     (names.self_signed(&key).unwrap(), key)
 });
 
-fn tls() -> (Arc<rustls::ClientConfig>, Arc<rustls::ServerConfig>) {
+pub fn tls() -> (Arc<rustls::ClientConfig>, Arc<rustls::ServerConfig>) {
     let (certificate, key) = &*IDENTITY;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut roots = rustls::RootCertStore::empty();

@@ -9,7 +9,7 @@ macro_rules! peer {
             use $quic::crypto::rustls::{QuicClientConfig, QuicServerConfig};
             use $quic::*;
 
-            use crate::stacks::{End, PHONE, SERVER, tls};
+            use crate::stacks::{End, PHONE, SERVER, Streams, tls};
 
             struct Peer {
                 endpoint: Endpoint,
@@ -113,30 +113,36 @@ macro_rules! peer {
                     session.is_some_and(|(_, it)| !it.is_handshaking() && !it.is_closed())
                 }
 
+                fn streams(&mut self) -> &mut dyn Streams {
+                    self.session()
+                }
+            }
+
+            impl Streams for Connection {
                 fn open(&mut self) -> u64 {
-                    self.session().streams().open(Dir::Bi).unwrap().into()
+                    self.streams().open(Dir::Bi).unwrap().into()
                 }
 
                 fn accept(&mut self) -> Option<u64> {
-                    Some(self.session().streams().accept(Dir::Bi)?.into())
+                    Some(self.streams().accept(Dir::Bi)?.into())
                 }
 
                 fn classify(&mut self, stream: u64, is_photo: bool) {
-                    let mut stream = self.session().send_stream(id(stream));
+                    let mut stream = self.send_stream(id(stream));
                     stream.set_priority(i32::from(!is_photo)).unwrap();
                 }
 
                 fn write(&mut self, stream: u64, bytes: &[u8]) -> usize {
-                    let mut stream = self.session().send_stream(id(stream));
+                    let mut stream = self.send_stream(id(stream));
                     stream.write(bytes).unwrap_or(0)
                 }
 
                 fn finish(&mut self, stream: u64) {
-                    self.session().send_stream(id(stream)).finish().unwrap();
+                    self.send_stream(id(stream)).finish().unwrap();
                 }
 
                 fn read(&mut self, stream: u64, take: &mut dyn FnMut(&[u8])) {
-                    let mut stream = self.session().recv_stream(id(stream));
+                    let mut stream = self.recv_stream(id(stream));
                     let Ok(mut chunks) = stream.read(true) else {
                         return;
                     };

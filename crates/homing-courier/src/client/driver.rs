@@ -193,6 +193,7 @@ impl Driver {
 
     fn dialled(&mut self, outcome: Result<Session, CloseReason>) {
         self.next_session = None;
+        self.name_network();
         match (outcome, self.credentials.token()) {
             (Ok(session), Some(token)) => {
                 let number = self.links.add(session, token);
@@ -219,6 +220,14 @@ impl Driver {
     fn handle(&mut self, number: u32, event: Transport) {
         let now_us = self.now_us();
         (self.phone).handle_event(&mut self.links, number, event, now_us);
+        if matches!(event, Transport::Path(_)) {
+            self.name_network();
+        }
+    }
+
+    fn name_network(&mut self) {
+        let name = self.client.link().network.unwrap_or_default();
+        self.phone.set_network(&mut self.links, &name);
     }
 
     fn release(&mut self, number: u32) {

@@ -2,7 +2,7 @@
 //!
 //! `v1/lock` is locked while a client has the folder. `v1/driver` names its owner, `v1/updates`
 //! lists the updates that were read, `v1/phone` tells that list from other phones',
-//! and `v1/photos/` is the queue.
+//! `v1/networks` lists the networks where UDP has failed, and `v1/photos/` is the queue.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};

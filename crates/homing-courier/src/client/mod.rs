@@ -279,7 +279,10 @@ impl CourierClient {
             let text = "a folder needs its driver: give a well-formed token, or name the driver";
             io::Error::new(io::ErrorKind::InvalidInput, text)
         };
-        let open = |root: PathBuf| Folder::open(&root, driver.as_ref().ok_or_else(unnamed)?);
+        let open = |root: PathBuf| {
+            let opened = Folder::open(&root, driver.as_ref().ok_or_else(unnamed)?);
+            opened.inspect(|_| client.remember_networks_in(root.join("v1/networks")))
+        };
         let folder = options.folder.map(open);
         Ok(Self::start(
             client,

@@ -6,6 +6,7 @@ mod depot;
 mod dispatch;
 mod folder;
 mod load;
+mod networks;
 mod shifts;
 mod tokens;
 mod wire;

@@ -1,23 +1,21 @@
 //! Keeps a client on the machine's current route to the fleet.
 
-use std::collections::BTreeSet;
-use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use homing::{Client, ClientEvent, DefaultRoute, Network, PathId};
+use homing::{Client, ClientEvent, PathId, has_mains_power};
+use tokio::sync::watch;
 
 use super::route::HostRoute;
+use super::uplink::{Uplink, UplinkNetwork};
 
 /// Asking the kernel for its routes catches a lost link, a new address and a changed default route
 /// alike. The interval is spent out of a handover's 200 ms.
 const ROUTE_CHECK: Duration = Duration::from_millis(50);
+/// The spare route and the power are looked at in one of this many checks, and after a move.
+const CHECKS_FOR_A_SPARE: u32 = 40;
 /// How many earlier routes are remembered while the current one does not answer.
 const MOST_FALLBACKS: usize = 8;
-
-/// The routes to all of the fleet's addresses, as they were at one moment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Uplink(BTreeSet<HostRoute>);
 
 /// An uplink that the system has left. It has a path while the machine can send by it.
 struct Fallback {
@@ -28,23 +26,44 @@ struct Fallback {
 
 /// Moves the client whenever the routes change. A network can take the default route and lead
 /// nowhere, so earlier routes are remembered until the new one answers, and one is the standby.
-pub(super) async fn follow_routes(client: &Client) {
-    let mut current: Option<(Uplink, PathId)> = None;
+/// At other times the system's next default route is, if `uses_spare`.
+pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
+    let (mut current, mut spare) = (None::<(Uplink, PathId)>, None::<(Uplink, PathId)>);
     // The likeliest to work is first.
     let mut fallbacks: Vec<Fallback> = Vec::new();
     let (mut standby, mut events) = (None, client.events());
-    loop {
-        let servers = client.server_addresses();
+    let announced = watch::Sender::new(Uplink::default());
+    let add = |uplink: &Uplink| {
+        let (uplink, current) = (uplink.clone(), announced.subscribe());
+        client.add_network(UplinkNetwork { uplink, current })
+    };
+    for check in (0..CHECKS_FOR_A_SPARE).cycle() {
+        let (servers, mut is_spare_due) = (client.server_addresses(), check == 0);
         // A failed check says nothing of the routes, and the next one follows shortly.
-        if let Ok(uplink) = Uplink::to(&servers)
+        if let Ok(uplink) = Uplink::to(&servers, HostRoute::to)
             && current.as_ref().is_none_or(|(known, _)| *known != uplink)
         {
             let sources: Vec<_> = uplink.0.iter().map(|route| route.source).collect();
             tracing::info!(?sources, "using the system's current route to the server");
-            let path = client.add_network(uplink.clone());
+            announced.send_replace(uplink.clone());
+            let promoted = spare.take_if(|(known, _)| *known == uplink);
+            let path = promoted.map_or_else(|| add(&uplink), |(_, path)| path);
             client.switch_to(path);
             if let Some((old, old_path)) = current.replace((uplink, path)) {
                 remember(client, &mut fallbacks, old, old_path);
+            }
+            is_spare_due = true;
+        }
+        if is_spare_due
+            && uses_spare
+            && let Ok(uplink) = Uplink::to(&servers, HostRoute::spare_to)
+        {
+            if let Some((_, path)) = spare.take_if(|(known, _)| *known != uplink) {
+                client.path_lost(path);
+            }
+            client.set_standby_warm(uplink.0.is_empty() || has_mains_power());
+            if spare.is_none() && !uplink.0.is_empty() {
+                spare = Some((uplink.clone(), add(&uplink)));
             }
         }
         if let Some((uplink, path)) = &current {
@@ -52,7 +71,7 @@ pub(super) async fn follow_routes(client: &Client) {
                 fallbacks.drain(..).for_each(|mut it| it.lose(client));
             }
             for fallback in &mut fallbacks {
-                fallback.review(client, uplink, &servers);
+                fallback.review(client, uplink, &servers, add);
             }
         }
         let mut news = std::iter::from_fn(|| events.try_recv().ok());
@@ -63,6 +82,7 @@ pub(super) async fn follow_routes(client: &Client) {
             fallbacks[place..].rotate_left(1);
         }
         let best = fallbacks.iter().find_map(|it| it.path);
+        let best = best.or(spare.as_ref().map(|(_, path)| *path));
         if let Some(path) = best.filter(|_| best != standby) {
             client.stand_by(path);
         }
@@ -105,12 +125,18 @@ fn remember(client: &Client, fallbacks: &mut Vec<Fallback>, uplink: Uplink, mut 
 
 impl Fallback {
     /// Gives up its path while the link is down, and takes a new one when the link is back.
-    fn review(&mut self, client: &Client, current: &Uplink, servers: &[SocketAddr]) {
+    fn review(
+        &mut self,
+        client: &Client,
+        current: &Uplink,
+        servers: &[SocketAddr],
+        add: impl Fn(&Uplink) -> PathId,
+    ) {
         self.has_answered |= self.path.is_some_and(|path| client.has_answered(path));
         if !self.uplink.is_usable(servers) {
             self.lose(client);
         } else if self.path.is_none() && self.uplink != *current {
-            self.path = Some(client.add_network(self.uplink.clone()));
+            self.path = Some(add(&self.uplink));
         }
     }
 
@@ -118,42 +144,5 @@ impl Fallback {
         if let Some(path) = self.path.take() {
             client.path_lost(path);
         }
-    }
-}
-
-impl Uplink {
-    fn to(servers: &[SocketAddr]) -> io::Result<Self> {
-        let routes = servers.iter().map(|server| HostRoute::to(*server));
-        let routes: io::Result<_> = routes.filter_map(Result::transpose).collect();
-        routes.map(Self)
-    }
-
-    fn route_for(&self, server: SocketAddr) -> Option<HostRoute> {
-        let newest = HostRoute::to(server).ok().flatten();
-        let mut routes = self.0.iter().copied();
-        let of_family = routes.find(|route| route.source.is_ipv6() == server.is_ipv6());
-        newest.filter(|route| self.0.contains(route)).or(of_family)
-    }
-
-    fn is_usable(&self, servers: &[SocketAddr]) -> bool {
-        let is_usable = |&server| {
-            self.route_for(server)
-                .is_some_and(|it| it.is_usable(server))
-        };
-        servers.iter().any(is_usable)
-    }
-}
-
-impl Network for Uplink {
-    /// An address of a family that had no route is one that a lookup has found since.
-    fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
-        match self.route_for(server) {
-            Some(route) => route.socket(server),
-            None => DefaultRoute.socket(server),
-        }
-    }
-
-    fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
-        homing::resolve_through(self, host)
     }
 }

@@ -1,7 +1,9 @@
 //! A local TCP port whose connections ride one roaming session.
 
 mod follow;
+mod netlink;
 mod route;
+mod uplink;
 
 use std::io;
 use std::time::Duration;
@@ -34,6 +36,24 @@ pub async fn connect_until(
     destination: impl Into<Destination>,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    connect_with(listener, destination, Standby::NextDefaultRoute, stop).await
+}
+
+/// What a session moves to while the system's route is silent or poor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standby {
+    /// It is kept warm unless the machine is on battery, and is not used beside a VPN.
+    NextDefaultRoute,
+    None,
+}
+
+/// As [`connect_until`], with a choice of standby.
+pub async fn connect_with(
+    listener: TcpListener,
+    destination: impl Into<Destination>,
+    standby: Standby,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
     let client = Client::without_path(destination)?;
     let mut relays = JoinSet::new();
     let serve = async {
@@ -48,7 +68,7 @@ pub async fn connect_until(
         relays.shutdown().await;
     };
     tokio::select! {
-        () = follow::follow_routes(&client) => {}
+        () = follow::follow_routes(&client, standby == Standby::NextDefaultRoute) => {}
         () = serve => {}
     }
     _ = timeout(LAST_WORDS, client.shutdown()).await;

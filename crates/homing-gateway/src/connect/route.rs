@@ -1,19 +1,29 @@
-//! The kernel's routes, asked for over netlink. No packet is sent.
+//! The kernel's routes to the fleet, and sockets that keep to them. No packet is sent.
 
-use std::io::{self, Read};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 
 use homing::Network;
 use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::TcpSocket;
 
-/// The lengths of a netlink header, and of that with the `rtmsg` after it.
-const HEADER: usize = 16;
-const ATTRIBUTES: usize = HEADER + 12;
+use super::netlink::{Message, attribute};
+
+/// An `rtmsg`, with the places of its fields. A rule's head has the same length.
+type RouteMessage = Message<12>;
+const DESTINATION_BITS: usize = 1;
+const SOURCE_BITS: usize = 2;
+const TABLE: usize = 4;
+const KIND: usize = 7;
+const FLAGS: usize = 8;
+
 const RTA_IP_PROTO: u16 = 27;
 const RTA_SPORT: u16 = 28;
 const RTA_DPORT: u16 = 29;
+const RTM_F_FIB_MATCH: u32 = 0x2000;
+const FRA_FWMASK: u16 = 16;
 /// One port stands for all that the system picks, so that a route that hashes them does not waver.
 const EPHEMERAL_PORT: u16 = 50_000;
 
@@ -23,43 +33,112 @@ pub(super) struct HostRoute {
     pub source: IpAddr,
     /// A route to one of this machine's own addresses has none.
     interface: Option<NonZeroU32>,
+    /// It is IPv6, and a rule routes by marks, which a firewall may set after this route was chosen.
+    yields_to_marks: bool,
 }
 
 impl HostRoute {
     /// The route that the kernel would choose now for this process's UDP, if it has one.
     pub fn to(server: SocketAddr) -> io::Result<Option<Self>> {
-        // A VRF or a cgroup's program may tie or mark every new socket.
-        let sample = Socket::new(Domain::for_address(server), Type::DGRAM, None)?;
-        let tie = sample.device_index_v4().unwrap_or_default();
-        let mut flow = vec![
-            (libc::RTA_DST, octets(server.ip())),
-            (RTA_IP_PROTO, vec![libc::IPPROTO_UDP as u8]),
-            (RTA_SPORT, EPHEMERAL_PORT.to_be_bytes().into()),
-            (RTA_DPORT, server.port().to_be_bytes().into()),
-            (libc::RTA_MARK, sample.mark()?.to_ne_bytes().into()),
-            (
-                libc::RTA_OIF,
-                tie.map_or(0, NonZeroU32::get).to_ne_bytes().into(),
-            ),
-        ];
-        let Some((Some(source), _)) = look_up(server.ip(), &flow)? else {
+        Ok(Self::look_up(server, None)?.map(|(route, _)| route))
+    }
+
+    /// The default route that the system would use next. There is none if a rule or a narrower route
+    /// chose the present one, or if that is a tunnel, since a VPN must not be bypassed.
+    pub fn spare_to(server: SocketAddr) -> io::Result<Option<Self>> {
+        let Some((present, mut flow)) = Self::look_up(server, None)? else {
             return Ok(None);
         };
-        // The kernel looks again once it has picked a source, since rules may name that too.
-        flow.push((libc::RTA_SRC, octets(source)));
-        let route = look_up(server.ip(), &flow)?;
-        Ok(route.map(|(_, interface)| Self { source, interface }))
+        let is_default = |entry: &RouteMessage| {
+            [DESTINATION_BITS, TABLE, KIND].map(|field| entry.head[field])
+                == [0, libc::RT_TABLE_MAIN, libc::RTN_UNICAST]
+        };
+        flow.head[FLAGS..].copy_from_slice(&RTM_F_FIB_MATCH.to_ne_bytes());
+        if !flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default) || !present.is_on_a_lan() {
+            return Ok(None);
+        }
+        let table = RouteMessage::about_family_of(server.ip());
+        let mut others = table.ask(libc::RTM_GETROUTE, libc::NLM_F_DUMP)?;
+        others.retain(|entry| is_default(entry) && interface_of(entry) != present.interface);
+        let next = others.iter().min_by_key(|it| it.number(libc::RTA_PRIORITY));
+        let Some(interface) = next.and_then(interface_of) else {
+            return Ok(None);
+        };
+        let route = Self::look_up(server, Some(interface))?.map(|(route, _)| route);
+        Ok(route.filter(|route| route.interface == Some(interface)))
     }
 
-    /// Whether the machine still has the address, and the interface is up.
+    /// Also gives the question that found it.
+    fn look_up(
+        server: SocketAddr,
+        by: Option<NonZeroU32>,
+    ) -> io::Result<Option<(Self, RouteMessage)>> {
+        // A VRF or a cgroup's program may tie or mark every new socket.
+        let sample = Socket::new(Domain::for_address(server), Type::DGRAM, None)?;
+        let tie = by.or(sample.device_index_v4().unwrap_or_default());
+        let (mut flow, target) = (
+            RouteMessage::about_family_of(server.ip()),
+            octets(server.ip()),
+        );
+        flow.head[DESTINATION_BITS] = 8 * target.len() as u8;
+        flow.put(libc::RTA_DST, &target);
+        flow.put(RTA_IP_PROTO, &[libc::IPPROTO_UDP as u8]);
+        flow.put(RTA_SPORT, &EPHEMERAL_PORT.to_be_bytes());
+        flow.put(RTA_DPORT, &server.port().to_be_bytes());
+        flow.put(libc::RTA_MARK, &sample.mark()?.to_ne_bytes());
+        flow.put(libc::RTA_OIF, &tie.map_or(0, NonZeroU32::get).to_ne_bytes());
+        let mut found = flow.ask(libc::RTM_GETROUTE, 0)?.pop();
+        let Some(source) = found.as_ref().and_then(source_of) else {
+            return Ok(None);
+        };
+        if by.is_none() {
+            // The kernel looks again once it has picked a source, since rules may name that too.
+            flow.head[SOURCE_BITS] = flow.head[DESTINATION_BITS];
+            flow.put(libc::RTA_SRC, &octets(source));
+            found = flow.ask(libc::RTM_GETROUTE, 0)?.pop();
+        }
+        let rules =
+            || RouteMessage::about_family_of(source).ask(libc::RTM_GETRULE, libc::NLM_F_DUMP);
+        let route = Self {
+            source,
+            interface: found.as_ref().and_then(interface_of),
+            yields_to_marks: source.is_ipv6()
+                && rules()?.iter().any(|rule| rule.get(FRA_FWMASK).is_some()),
+        };
+        Ok(found.map(|_| (route, flow)))
+    }
+
+    /// Whether the machine still sends from the address, and the interface is up.
     pub fn is_usable(self, server: SocketAddr) -> bool {
-        let socket = self.socket(server);
-        socket.and_then(|socket| socket.connect(server)).is_ok()
+        let source = |socket: UdpSocket| socket.connect(server).and_then(|()| socket.local_addr());
+        let source = self.socket(server).and_then(source);
+        source.is_ok_and(|source| source.ip() == self.source)
+    }
+
+    pub fn tcp_socket(self, server: SocketAddr) -> io::Result<TcpSocket> {
+        let socket = Network::tcp_socket(&self, server)?;
+        if self.interface.is_some() && SockRef::from(&socket).device_index_v4()?.is_none() {
+            SockRef::from(&socket).bind_device_by_index_v4(self.interface)?;
+        }
+        Ok(socket)
+    }
+
+    /// Whether it leaves by Wi-Fi or a cable.
+    fn is_on_a_lan(self) -> bool {
+        self.link().is_some_and(|link| {
+            let details = link.get(libc::IFLA_LINKINFO).unwrap_or_default();
+            link.head[2..4] == libc::ARPHRD_ETHER.to_ne_bytes()
+                && attribute(details, libc::IFLA_INFO_KIND) != Some(b"tun\0")
+        })
+    }
+
+    /// Its interface's `ifinfomsg`.
+    fn link(self) -> Option<Message<16>> {
+        let mut head = [0; 16];
+        head[4..8].copy_from_slice(&self.interface?.get().to_ne_bytes());
+        Message::new(head).ask(libc::RTM_GETLINK, 0).ok()?.pop()
     }
 }
-
-/// A route's preferred source and its interface.
-type Found = (Option<IpAddr>, Option<NonZeroU32>);
 
 fn octets(ip: IpAddr) -> Vec<u8> {
     match ip {
@@ -68,60 +147,14 @@ fn octets(ip: IpAddr) -> Vec<u8> {
     }
 }
 
-fn look_up(server: IpAddr, flow: &[(u16, Vec<u8>)]) -> io::Result<Option<Found>> {
-    let mut request = vec![0; ATTRIBUTES];
-    let bits = 8 * octets(server).len() as u8;
-    request[HEADER] = if server.is_ipv4() {
-        libc::AF_INET
-    } else {
-        libc::AF_INET6
-    } as u8;
-    for (kind, value) in flow {
-        request.extend((4 + value.len() as u16).to_ne_bytes());
-        request.extend(kind.to_ne_bytes());
-        request.extend(value);
-        request.resize(request.len().next_multiple_of(4), 0);
-        match *kind {
-            libc::RTA_DST => request[HEADER + 1] = bits,
-            libc::RTA_SRC => request[HEADER + 2] = bits,
-            _ => {}
-        }
-    }
-    let length = request.len() as u32;
-    request[..4].copy_from_slice(&length.to_ne_bytes());
-    request[4..6].copy_from_slice(&libc::RTM_GETROUTE.to_ne_bytes());
-    request[6..8].copy_from_slice(&(libc::NLM_F_REQUEST as u16).to_ne_bytes());
-
-    let kernel = Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM, None)?;
-    kernel.send(&request)?;
-    let mut reply = [0; 1024];
-    let len = (&kernel).read(&mut reply)?;
-    Ok(parse(&reply[..len]))
+fn source_of(route: &RouteMessage) -> Option<IpAddr> {
+    let value = route.get(libc::RTA_PREFSRC)?;
+    let v4 = <[u8; 4]>::try_from(value).map(IpAddr::from);
+    v4.or(<[u8; 16]>::try_from(value).map(IpAddr::from)).ok()
 }
 
-fn parse(reply: &[u8]) -> Option<Found> {
-    let number = |bytes: &[u8]| Some(u16::from_ne_bytes(*bytes.first_chunk()?));
-    let (head, mut rest) = reply.split_at_checked(ATTRIBUTES)?;
-    if number(&head[4..])? != libc::RTM_NEWROUTE {
-        return None;
-    }
-    let is_local = head[HEADER + 7] == libc::RTN_LOCAL;
-    let (mut source, mut interface) = (None, None);
-    while let Some(len) = number(rest).map(usize::from) {
-        let value = rest.get(4..len)?;
-        match number(&rest[2..])? {
-            libc::RTA_PREFSRC => {
-                let v4 = <[u8; 4]>::try_from(value).map(IpAddr::from);
-                source = v4.or(<[u8; 16]>::try_from(value).map(IpAddr::from)).ok();
-            }
-            libc::RTA_OIF if !is_local => {
-                interface = NonZeroU32::new(u32::from_ne_bytes(value.try_into().ok()?));
-            }
-            _ => {}
-        }
-        rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
-    }
-    Some((source, interface))
+fn interface_of(route: &RouteMessage) -> Option<NonZeroU32> {
+    NonZeroU32::new(route.number(libc::RTA_OIF)?).filter(|_| route.head[KIND] != libc::RTN_LOCAL)
 }
 
 /// A route's sockets keep to it when the default route changes, so they cannot carry an old
@@ -129,34 +162,35 @@ fn parse(reply: &[u8]) -> Option<Found> {
 impl Network for HostRoute {
     fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
         let mut address = SocketAddr::new(self.source, 0);
-        if let SocketAddr::V6(address) = &mut address {
-            address.set_scope_id(self.interface.map_or(0, NonZeroU32::get));
+        match (self.interface, &mut address) {
+            (None, _) => UdpSocket::bind(address),
+            (Some(interface), SocketAddr::V4(_)) => sending_by(interface, address),
+            // IPv6 heeds that interface only while the socket has no address.
+            (Some(interface), _) if self.yields_to_marks => {
+                sending_by(interface, (Ipv6Addr::UNSPECIFIED, 0).into())
+            }
+            (Some(interface), SocketAddr::V6(address)) => {
+                address.set_scope_id(interface.get());
+                let socket = UdpSocket::bind(*address)?;
+                SockRef::from(&socket).bind_device_by_index_v6(self.interface)?;
+                Ok(socket)
+            }
         }
-        let socket = UdpSocket::bind(address)?;
-        match (self.interface, self.source) {
-            (None, _) => {}
-            (Some(interface), IpAddr::V4(_)) => send_by(&socket, interface)?,
-            (_, IpAddr::V6(_)) => SockRef::from(&socket).bind_device_by_index_v6(self.interface)?,
-        }
-        Ok(socket)
     }
 }
 
-/// Unlike binding to the interface, this lets answers come by any. With two interfaces on one IPv4
-/// subnet, they often do.
-fn send_by(socket: &UdpSocket, interface: NonZeroU32) -> io::Result<()> {
+/// Unlike a socket that is bound to the interface, this one follows a firewall's marks, and takes
+/// answers by any interface. With two on one IPv4 subnet, they often come by the other.
+fn sending_by(interface: NonZeroU32, address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
     let (fd, index) = (socket.as_raw_fd(), interface.get().to_be_bytes());
-    // SAFETY: the socket is open, and the pointer and the length are those of `index`.
-    let outcome = unsafe {
-        libc::setsockopt(
-            fd,
-            libc::IPPROTO_IP,
-            libc::IP_UNICAST_IF,
-            index.as_ptr().cast(),
-            4,
-        )
+    let (level, option) = match address {
+        SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_UNICAST_IF),
+        SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_UNICAST_IF),
     };
-    (outcome == 0)
-        .then_some(())
-        .ok_or_else(io::Error::last_os_error)
+    // SAFETY: the socket is open, and the pointer and the length are those of `index`.
+    match unsafe { libc::setsockopt(fd, level, option, index.as_ptr().cast(), 4) } {
+        0 => Ok(socket),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

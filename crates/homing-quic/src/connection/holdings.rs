@@ -156,11 +156,6 @@ impl Connection {
         sum
     }
 
-    /// How long ago the peer's last packet came.
-    pub fn heard_ago(&self, now: Time) -> std::time::Duration {
-        std::time::Duration::from_micros(self.data.received.silence(now))
-    }
-
     /// Whether no packet has come since before `time`.
     pub(crate) fn is_unheard_since(&self, time: Time) -> bool {
         self.data.received.silence(time) > 0

@@ -171,6 +171,16 @@ impl Connection {
         self.identity.first_id
     }
 
+    /// How long ago the peer's last packet came.
+    pub fn heard_ago(&self, now: Time) -> std::time::Duration {
+        std::time::Duration::from_micros(self.data.received.silence(now))
+    }
+
+    /// Whether a client's session runs through a bridge.
+    pub fn goes_by_tcp(&self) -> bool {
+        (self.active_port()).is_some_and(|(_, port)| crate::Kind::of(port) == crate::Kind::Tcp)
+    }
+
     pub fn stats(&self) -> SessionStats {
         let (spare_ids, id_waits) = match &self.paths {
             Paths::Client(paths) => (self.peer_ids.spare(), paths.id_waits),

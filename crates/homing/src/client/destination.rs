@@ -12,6 +12,8 @@ use rustls::pki_types::{CertificateDer, ServerName};
 pub struct Destination {
     pub(super) host: Host,
     pub(super) port: u16,
+    /// Where the bridges are, if not at the same host and port.
+    pub(super) bridge: Option<(Host, u16)>,
     /// The name in the fleet's certificate. By default it is the address's host.
     pub server_name: ServerName<'static>,
     pub tls: Arc<rustls::ClientConfig>,
@@ -22,6 +24,23 @@ pub struct Destination {
 pub(super) enum Host {
     Name(Arc<str>),
     Address(SocketAddr),
+}
+
+impl Host {
+    /// With a port, as HTTP writes it.
+    pub fn authority(&self, port: u16) -> String {
+        match self {
+            Self::Name(name) => format!("{name}:{port}"),
+            Self::Address(address) => SocketAddr::new(address.ip(), port).to_string(),
+        }
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        match self {
+            Self::Name(name) => name.eq_ignore_ascii_case("localhost"),
+            Self::Address(address) => address.ip().is_loopback(),
+        }
+    }
 }
 
 impl Destination {
@@ -38,18 +57,23 @@ impl Destination {
 
     /// The same, with TLS settings of your own. They must allow TLS 1.3 and name an ALPN protocol.
     pub fn with_tls(address: &str, tls: Arc<rustls::ClientConfig>) -> io::Result<Self> {
-        let parsed = parse(address).filter(|(_, port, _)| *port != 0);
-        let (host, port, server_name) = parsed.ok_or_else(|| {
-            let message = format!("expected HOST:PORT, such as fleet.example:443, not {address:?}");
-            io::Error::new(io::ErrorKind::InvalidInput, message)
-        })?;
+        let (host, port, server_name) = parse(address)?;
         Ok(Self {
             host,
             port,
+            bridge: None,
             server_name,
             tls,
             transport: Arc::default(),
         })
+    }
+
+    /// Where UDP fails, the client connects by TCP to a bridge at the fleet's own host and port.
+    /// This names another `HOST:PORT` for that. The name in the certificate stays the fleet's.
+    pub fn set_bridge(&mut self, address: &str) -> io::Result<()> {
+        let (host, port, _) = parse(address)?;
+        self.bridge = Some((host, port));
+        Ok(())
     }
 
     /// The transport's settings. Sessions know the fleet by one address for life, which stands for
@@ -72,6 +96,7 @@ impl From<ClientConfig> for Destination {
         Self {
             host: Host::Address(canonical(config.server)),
             port: config.server.port(),
+            bridge: None,
             server_name: config.server_name,
             tls: config.tls,
             transport: config.transport,
@@ -79,7 +104,15 @@ impl From<ClientConfig> for Destination {
     }
 }
 
-fn parse(address: &str) -> Option<(Host, u16, ServerName<'static>)> {
+fn parse(address: &str) -> io::Result<(Host, u16, ServerName<'static>)> {
+    let parsed = split(address).filter(|(_, port, _)| *port != 0);
+    parsed.ok_or_else(|| {
+        let message = format!("expected HOST:PORT, such as fleet.example:443, not {address:?}");
+        io::Error::new(io::ErrorKind::InvalidInput, message)
+    })
+}
+
+fn split(address: &str) -> Option<(Host, u16, ServerName<'static>)> {
     if let Ok(address) = address.parse().map(canonical) {
         return Some((Host::Address(address), address.port(), address.ip().into()));
     }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::{io, thread};
 
-use homing_quic::{Ecn, MAX_DATAGRAM, PathEvent, Route, Time};
+use homing_quic::{Ecn, Kind, MAX_DATAGRAM, PathEvent, Route, Time};
 use quinn_udp::RecvMeta;
 use tokio::sync::watch;
 
 use super::phone::{Phone, dispatch};
 use super::socket::Port;
+use super::tcp::{News, TcpPort};
 use super::{ClientEvent, PathId};
 use crate::clock::Alarm;
 use crate::hub::Hub;
@@ -22,6 +23,8 @@ use crate::hub::Hub;
 const RUN_BYTES: usize = 1 << 16;
 const RECV_SLOTS: usize = 8;
 const RUN_DATAGRAMS: usize = 40;
+/// A run may add this many to what a TCP socket holds unsent.
+const TCP_RUN_DATAGRAMS: usize = 3;
 /// Runs sent before the sockets and other tasks get a turn.
 const RUNS_PER_TURN: usize = 4;
 
@@ -37,8 +40,17 @@ pub(super) struct Driver {
     ports: Vec<Port>,
     /// Ports whose sockets have died. They get no other, which would send their ID on a second path.
     dead: Vec<u32>,
+    tcp_ports: Vec<TcpPort>,
     woken: Vec<Waker>,
     _alive: watch::Sender<()>,
+}
+
+/// The socket that a datagram leaves by, as its place in the driver's lists.
+#[derive(Clone, Copy, PartialEq)]
+enum Outlet {
+    Udp(usize),
+    Tcp(usize),
+    Nowhere,
 }
 
 impl Driver {
@@ -48,6 +60,7 @@ impl Driver {
             server,
             ports: Vec::new(),
             dead: Vec::new(),
+            tcp_ports: Vec::new(),
             woken: Vec::new(),
             _alive: alive,
         }
@@ -60,7 +73,7 @@ impl Driver {
 
     fn turn(&mut self, cx: &mut Context<'_>, buffer: &mut [u8], alarm: &mut Alarm) -> Poll<()> {
         (self.hub.state.lock().core).notice_sleep(self.hub.clock.now());
-        let mut again = self.receive(cx, buffer);
+        let mut again = self.receive(cx, buffer) | self.receive_tcp(cx);
         {
             let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
             state.dirty = false;
@@ -69,7 +82,7 @@ impl Driver {
             dispatch(&mut state, now, &mut self.woken);
         }
         self.woken.drain(..).for_each(Waker::wake);
-        let unsent = (0..RUNS_PER_TURN).all(|_| self.send_run(buffer, &mut again));
+        let unsent = (0..RUNS_PER_TURN).all(|_| self.send_run(cx, buffer, &mut again));
 
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
         dispatch(&mut state, now, &mut self.woken);
@@ -77,7 +90,11 @@ impl Driver {
         self.ports
             .retain(|port| phone.paths.needs(&phone.dialer, port));
         self.dead.retain(|local| phone.dialer.uses_path(*local));
+        again |= mind_tcp_ports(&mut self.tcp_ports, phone, now);
         phone.paths.forget_unused(&phone.dialer);
+        if let Some(file) = &mut phone.networks_file {
+            file.keep_up_with(&phone.dialer);
+        }
         self.start_lookups(phone, now);
         if std::mem::take(&mut phone.timer_is_late) {
             alarm.clear();
@@ -123,21 +140,59 @@ impl Driver {
             }
             if is_heard {
                 let phone = &mut state.core;
-                phone.paths.heard(&phone.dialer, port);
+                phone.paths.heard_at(&phone.dialer, port);
             }
         }
         more
     }
 
+    /// Takes one batch of news from each TCP port. True if there may be more.
+    fn receive_tcp(&mut self, cx: &mut Context<'_>) -> bool {
+        let mut more = false;
+        self.tcp_ports.retain_mut(|port| {
+            let (remote, local) = (self.server, port.local);
+            for count in 1..=RUN_DATAGRAMS {
+                let Poll::Ready(news) = port.poll_news(cx) else {
+                    break;
+                };
+                more |= count == RUN_DATAGRAMS;
+                let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
+                let Phone { dialer, paths, .. } = &mut state.core;
+                match news {
+                    Ok(News::Opened) => paths.tcp_opened(dialer, now, local),
+                    Ok(News::Datagram(mut datagram)) => {
+                        let route = Route { remote, local };
+                        let outcome = dialer.receive(now, route, Ecn::NotEct, &mut datagram);
+                        _ = outcome.inspect(|_| paths.heard(dialer, local));
+                    }
+                    Ok(News::Draining) => dialer.tcp_draining(now, local),
+                    Ok(News::Nothing) => {}
+                    Err(error) => {
+                        paths.tcp_failed(dialer, now, local, error);
+                        return false;
+                    }
+                }
+            }
+            flush(&self.hub, port, cx);
+            true
+        });
+        more
+    }
+
     /// Sends datagrams that share a path and a length, and the one that broke their run. True if
     /// there may be more. Sets `unread` if a socket is new.
-    fn send_run(&mut self, buffer: &mut [u8], unread: &mut bool) -> bool {
+    fn send_run(&mut self, cx: &mut Context<'_>, buffer: &mut [u8], unread: &mut bool) -> bool {
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
         let mut next = |at: usize| {
             let space = &mut buffer[at..at + MAX_DATAGRAM];
             let Phone { dialer, paths, .. } = &mut state.core;
             let (_, transmit) = dialer.poll_transmit(now, space)?;
             let local = transmit.route.local;
+            if Kind::of(local) == Kind::Tcp {
+                let port = self.tcp_ports.iter().position(|port| port.local == local);
+                let outlet = port.map_or(Outlet::Nowhere, Outlet::Tcp);
+                return Some(((outlet, TCP_RUN_DATAGRAMS), transmit.len));
+            }
             let mut known = self.ports.iter().map(|port| &port.local).chain(&self.dead);
             if !known.any(|known| *known == local)
                 && let Some(port) = paths.open(dialer, local)
@@ -147,9 +202,10 @@ impl Driver {
             }
             let port = self.ports.iter().position(|port| port.local == local);
             let longest = port.map_or(1, |port| self.ports[port].socket.longest_run());
-            Some(((port, longest), transmit.len))
+            let outlet = port.map_or(Outlet::Nowhere, Outlet::Udp);
+            Some(((outlet, longest), transmit.len))
         };
-        let Some((way @ (port, longest), segment_len)) = next(0) else {
+        let Some((way @ (outlet, longest), segment_len)) = next(0) else {
             return false;
         };
         let (mut len, mut odd_one, mut more) = (segment_len, None, true);
@@ -167,13 +223,23 @@ impl Driver {
             break;
         }
         drop(state);
-        if let Some(port) = port {
-            self.ports[port].send(&buffer[..len], segment_len);
-        }
-        if let Some(((Some(port), _), odd_len)) = odd_one {
-            self.ports[port].send(&buffer[len..len + odd_len], odd_len);
+        self.send(cx, outlet, &buffer[..len], segment_len);
+        if let Some(((outlet, _), odd_len)) = odd_one {
+            self.send(cx, outlet, &buffer[len..len + odd_len], odd_len);
         }
         more
+    }
+
+    fn send(&mut self, cx: &mut Context<'_>, outlet: Outlet, run: &[u8], segment_len: usize) {
+        match outlet {
+            Outlet::Udp(port) => self.ports[port].send(run, segment_len),
+            Outlet::Tcp(port) => {
+                let port = &mut self.tcp_ports[port];
+                run.chunks(segment_len).for_each(|it| port.queue(it));
+                flush(&self.hub, port, cx);
+            }
+            Outlet::Nowhere => {}
+        }
     }
 
     /// Each lookup gets a thread that nothing waits for, since a resolver may block for many seconds.
@@ -193,6 +259,24 @@ impl Driver {
             }
         }
     }
+}
+
+fn flush(hub: &Hub<Phone>, port: &mut TcpPort, cx: &mut Context<'_>) {
+    let has_room = port.flush(cx);
+    (hub.state.lock().core.dialer).set_writable(port.local, has_room);
+}
+
+/// Closes and opens TCP ports as the dialer wants. True if it wanted a new one.
+fn mind_tcp_ports(ports: &mut Vec<TcpPort>, phone: &mut Phone, now: Time) -> bool {
+    ports.retain(|port| phone.dialer.uses_path(port.local));
+    let Some(local) = phone.dialer.poll_tcp_dial() else {
+        return false;
+    };
+    match phone.paths.open_tcp(local) {
+        Some(port) => ports.push(port),
+        None => phone.dialer.tcp_closed(now, local),
+    }
+    true
 }
 
 fn looked_up(phone: &mut Phone, now: Time, path: PathId, answer: io::Result<Vec<SocketAddr>>) {

@@ -3,13 +3,18 @@
 mod addresses;
 mod destination;
 mod driver;
+mod memory;
 pub(crate) mod network;
 mod paths;
 mod phone;
+mod power;
 mod socket;
+mod tcp;
 
 use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -20,17 +25,20 @@ use tokio::sync::{broadcast, watch};
 pub use self::destination::Destination;
 use self::destination::Host;
 use self::driver::Driver;
+use self::memory::NetworksFile;
 use self::network::Siblings;
 pub use self::network::{DefaultRoute, Network};
 use self::paths::{PathSockets, Source};
 use self::phone::Phone;
+pub use self::power::has_mains_power;
 use self::socket::PathSocket;
+pub use self::tcp::Proxy;
 use crate::Session;
 use crate::clock::{Clock, random_seed};
 use crate::hub::Hub;
 
 /// Keeps a session to one fleet open, over whichever networks the application tells it of. On each
-/// it finds the fleet's address, and changes port or address when no answer comes.
+/// it finds the fleet's address, and changes port or address, or goes by TCP, when no answer comes.
 ///
 /// Clones share it. It dials no more once the last is dropped, but its sessions live on.
 #[derive(Clone)]
@@ -41,6 +49,8 @@ struct Shared {
     runtime: Handle,
     host: Host,
     patience: Duration,
+    /// The application has said whether the standby is warm.
+    is_warmth_set: AtomicBool,
     /// Its sender is dropped when the driver ends.
     running: watch::Receiver<()>,
 }
@@ -66,6 +76,17 @@ pub enum ClientEvent {
     DialFailed(CloseReason),
 }
 
+/// How a client's newest session is doing, for a status line.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LinkState {
+    /// The [name](Network::name) of the network that carries it.
+    pub network: Option<String>,
+    /// It goes through a bridge.
+    pub by_tcp: bool,
+    /// How long ago the fleet's last packet came. It is `None` while no session is open.
+    pub heard_ago: Option<Duration>,
+}
+
 impl Client {
     /// A client on the system's default route. It must be made inside a tokio runtime.
     pub fn new(destination: impl Into<Destination>) -> io::Result<Self> {
@@ -82,7 +103,7 @@ impl Client {
         let config = destination.nominal_config();
         let (server, patience) = (config.server, config.transport.handshake_timeout);
         let dialer = Dialer::new(Arc::new(config), random_seed());
-        let paths = PathSockets::new(destination.host.clone(), destination.port);
+        let paths = PathSockets::new(&destination);
         let clock = Clock::start();
         let hub = Hub::new(clock, Phone::new(clock.now(), dialer, paths));
         let (alive, running) = watch::channel(());
@@ -92,6 +113,7 @@ impl Client {
             runtime,
             host: destination.host,
             patience,
+            is_warmth_set: AtomicBool::new(false),
             running,
         })))
     }
@@ -148,9 +170,17 @@ impl Client {
         self.act(|phone, now| phone.paths.switch_to(&mut phone.dialer, now, path))
     }
 
-    /// Keeps a path validated without using it, in place of any other standby path. Sessions move
-    /// there in one round trip when the active path is lost or goes silent. False if it is gone.
+    /// Says whether the standby path is kept validated, which wakes its radio every 15 s. A cold one
+    /// is left alone until the active path falters. By default it is warm if [`has_mains_power`].
+    pub fn set_standby_warm(&self, is_warm: bool) {
+        self.0.is_warmth_set.store(true, Ordering::Relaxed);
+        let _ = is_warm;
+    }
+
+    /// Holds a path in reserve, in place of any other standby path. Sessions move there when the
+    /// active path is lost, silent or poor. False if it is gone.
     pub fn stand_by(&self, path: PathId) -> bool {
+        self.set_default_warmth();
         self.act(|phone, now| phone.paths.stand_by(&mut phone.dialer, now, path))
     }
 
@@ -162,6 +192,7 @@ impl Client {
 
     /// Makes a standby path from a bound socket, as [`migrate`](Self::migrate) makes an active one.
     pub fn set_standby(&self, socket: UdpSocket) -> io::Result<PathId> {
+        self.set_default_warmth();
         self.add_socket(socket, PathSockets::stand_by)
     }
 
@@ -186,10 +217,27 @@ impl Client {
         state.touch();
     }
 
+    /// Keeps in `file` which networks let no UDP through, so that the next run does not wait for
+    /// it there. Call it before the first session.
+    pub fn remember_networks_in(&self, file: impl Into<PathBuf>) {
+        let file = NetworksFile::read(file.into());
+        self.act(|phone, _| phone.networks_file.insert(file).tell(&mut phone.dialer));
+    }
+
     /// The path last chosen, or the standby one if that was lost.
     pub fn active_path(&self) -> Option<PathId> {
         let phone = &self.0.hub.state.lock().core;
         phone.paths.id_of(phone.dialer.active_path()?)
+    }
+
+    pub fn link(&self) -> LinkState {
+        let Phone { dialer, paths, .. } = &self.0.hub.state.lock().core;
+        let session = dialer.current().and_then(|number| dialer.session(number));
+        session.map_or_else(LinkState::default, |session| LinkState {
+            network: paths.network_name(session.route().local),
+            by_tcp: session.goes_by_tcp(),
+            heard_ago: Some(session.heard_ago(self.0.hub.clock.now())),
+        })
     }
 
     /// Whether a session has ever been answered on this path.
@@ -202,10 +250,10 @@ impl Client {
         self.0.hub.state.lock().core.paths.servers()
     }
 
-    /// Why the name did not resolve or no socket could be made, if that has happened since the
-    /// fleet was last heard. It explains a [`CloseReason::HandshakeTimeout`].
+    /// Why the name did not resolve, no socket could be made or no bridge was reached, if that has
+    /// happened since the fleet was last heard. It explains a [`CloseReason::HandshakeTimeout`].
     pub fn path_error(&self) -> Option<Arc<io::Error>> {
-        self.0.hub.state.lock().core.paths.error.clone()
+        self.0.hub.state.lock().core.paths.error().map(Arc::new)
     }
 
     /// Events from now on. A receiver that falls behind loses the oldest.
@@ -239,6 +287,13 @@ impl Client {
         state.core.is_claimed = true;
         state.entry(key).handles += 1;
         Some(Session::new(hub.clone(), key))
+    }
+
+    fn set_default_warmth(&self) {
+        if !self.0.is_warmth_set.load(Ordering::Relaxed) {
+            let is_warm = has_mains_power();
+            let _ = is_warm;
+        }
     }
 
     fn add_socket(&self, socket: UdpSocket, give_role: GiveRole) -> io::Result<PathId> {

@@ -9,9 +9,13 @@ mod resolver;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
+use socket2::SockRef;
+use tokio::net::TcpSocket;
+
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 pub use self::interface::Interface;
 pub use self::resolver::resolve_through;
+use super::tcp::Proxy;
 
 /// One of the device's networks, such as its Wi-Fi. The client asks it for a socket whenever it
 /// wants another port, and for the fleet's addresses there.
@@ -25,11 +29,43 @@ pub trait Network: Send + Sync + 'static {
         }
     }
 
+    /// A new TCP socket on this network, not yet connected to `server`, for where UDP fails. By
+    /// default it gets the address, interface and routing mark of a [`socket`](Self::socket).
+    fn tcp_socket(&self, server: SocketAddr) -> io::Result<TcpSocket> {
+        let Siblings { address, ties } = Siblings::of(&self.socket(server)?)?;
+        let socket = match server {
+            SocketAddr::V4(_) => TcpSocket::new_v4(),
+            SocketAddr::V6(_) => TcpSocket::new_v6(),
+        }?;
+        ties.apply((&socket).into(), server)?;
+        if !address.ip().is_unspecified() {
+            socket.bind(super::destination::canonical(address))?;
+        }
+        Ok(socket)
+    }
+
+    /// Its name in [`Client::link`](crate::Client::link), which a courier passes on to dispatch.
+    fn name(&self) -> Option<String> {
+        None
+    }
+
+    /// The HTTP proxy for this network's TCP connections. By default it is the environment's.
+    fn proxy(&self) -> Option<Proxy> {
+        Some(Proxy::from_environment())
+    }
+
     /// The addresses of `host` on this network. This runs on a thread of its own, and may block.
     fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
         let addresses = (host, 0).to_socket_addrs()?;
         Ok(addresses.map(|address| address.ip()).collect())
     }
+}
+
+/// The device's address on its way to `server`. It fails if there is no route, and sends no packet.
+pub(super) fn source_address(network: &dyn Network, server: SocketAddr) -> io::Result<IpAddr> {
+    let socket = network.socket(server)?;
+    socket.connect(super::socket::as_seen_from(socket.local_addr()?, server))?;
+    Ok(socket.local_addr()?.ip())
 }
 
 /// Whichever network the system's routes choose, with the system's resolver.
@@ -49,7 +85,7 @@ impl Siblings {
     pub fn of(socket: &UdpSocket) -> io::Result<Self> {
         let mut address = socket.local_addr()?;
         address.set_port(0);
-        let ties = Ties::of(socket, address);
+        let ties = Ties::of(&socket.into(), address);
         Ok(Self { address, ties })
     }
 }
@@ -57,7 +93,7 @@ impl Siblings {
 impl Network for Siblings {
     fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
         let socket = UdpSocket::bind(self.address)?;
-        self.ties.apply(&socket, self.address)?;
+        self.ties.apply((&socket).into(), self.address)?;
         Ok(socket)
     }
 
@@ -75,10 +111,8 @@ struct Ties {
 
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 mod interface {
-    use std::ffi::CString;
+    use std::ffi::{CStr, CString};
     use std::num::NonZeroU32;
-
-    use socket2::SockRef;
 
     use super::*;
 
@@ -100,13 +134,21 @@ mod interface {
     }
 
     impl Network for Interface {
+        fn name(&self) -> Option<String> {
+            let mut name = [0u8; libc::IF_NAMESIZE];
+            // SAFETY: the buffer has the length that the call asks for.
+            unsafe { libc::if_indextoname(self.index.get(), name.as_mut_ptr().cast()) };
+            let name = CStr::from_bytes_until_nul(&name).ok()?.to_string_lossy();
+            (!name.is_empty()).then(|| name.into())
+        }
+
         fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
             let socket = DefaultRoute.socket(server)?;
             let ties = Ties {
                 interface: Some(self.index),
                 mark: 0,
             };
-            ties.apply(&socket, server)?;
+            ties.apply((&socket).into(), server)?;
             Ok(socket)
         }
 
@@ -117,8 +159,7 @@ mod interface {
 
     impl Ties {
         /// `family` is any address of the socket's family. A system that cannot report a tie has none.
-        pub(super) fn of(socket: &UdpSocket, family: SocketAddr) -> Self {
-            let socket = SockRef::from(socket);
+        pub(super) fn of(socket: &SockRef<'_>, family: SocketAddr) -> Self {
             let interface = match family {
                 SocketAddr::V4(_) => socket.device_index_v4(),
                 SocketAddr::V6(_) => socket.device_index_v6(),
@@ -132,9 +173,8 @@ mod interface {
             }
         }
 
-        pub(super) fn apply(self, socket: &UdpSocket, family: SocketAddr) -> io::Result<()> {
-            let socket = SockRef::from(socket);
-            if self.mark != 0 {
+        pub(super) fn apply(self, socket: SockRef<'_>, family: SocketAddr) -> io::Result<()> {
+            if self.mark != Self::of(&socket, family).mark {
                 #[cfg(not(target_vendor = "apple"))]
                 socket.set_mark(self.mark)?;
             }
@@ -150,11 +190,11 @@ mod interface {
 /// Other systems hold a socket to a network by its address alone.
 #[cfg(not(any(target_os = "linux", target_os = "android", target_vendor = "apple")))]
 impl Ties {
-    fn of(_: &UdpSocket, _: SocketAddr) -> Self {
+    fn of(_: &SockRef<'_>, _: SocketAddr) -> Self {
         Self::default()
     }
 
-    fn apply(self, _: &UdpSocket, _: SocketAddr) -> io::Result<()> {
+    fn apply(self, _: SockRef<'_>, _: SocketAddr) -> io::Result<()> {
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //! the dialer's timers also pace lookups and retries, and nothing here has a timer of its own.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,9 +12,11 @@ use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 
 use super::PathId;
 use super::addresses::{Addresses, look_up};
-use super::destination::Host;
-use super::network::Network;
+use super::destination::{Destination, Host};
+use super::memory::identify;
+use super::network::{Network, source_address};
 use super::socket::{PathSocket, Port};
+use super::tcp::{Bridges, TcpPort};
 
 /// The dialer keeps the bits above these for a path's ports.
 const NAMES: u32 = 1 << 24;
@@ -25,11 +27,14 @@ const RENEWAL_GAP: Duration = Duration::from_secs(1);
 pub(super) struct PathSockets {
     host: Host,
     port: u16,
+    bridges: Arc<Bridges>,
+    /// The bridges are at the fleet's own addresses.
+    shares_addresses: bool,
     paths: Vec<Attachment>,
     /// The addresses last found to work. A new path tries them while its own lookup is under way.
     latest: Addresses,
     /// Why the last lookup or socket failed. Any answer from the fleet clears it.
-    pub error: Option<Arc<io::Error>>,
+    udp_error: Option<io::Error>,
     next_id: u32,
     next_name: u32,
 }
@@ -40,6 +45,8 @@ struct Attachment {
     /// The dialer's name for it, which changes whenever the path starts afresh.
     name: u32,
     network: Arc<dyn Network>,
+    /// What the dialer knows its network by.
+    identity: u32,
     source: Source,
     /// The latest of its names under which a port has had a socket.
     sent_as: Option<u32>,
@@ -47,6 +54,7 @@ struct Attachment {
     has_ports: bool,
     addresses: Addresses,
     lookup: LookupState,
+    is_looked_up: bool,
     /// Where its latest port sends.
     sent_to: Option<SocketAddr>,
     heard_from: Option<SocketAddr>,
@@ -90,13 +98,15 @@ impl Lookup {
 }
 
 impl PathSockets {
-    pub fn new(host: Host, port: u16) -> Self {
+    pub fn new(destination: &Destination) -> Self {
         Self {
-            latest: Addresses::of(&host),
-            host,
-            port,
+            latest: Addresses::of(&destination.host),
+            host: destination.host.clone(),
+            port: destination.port,
+            bridges: Arc::new(Bridges::new(destination)),
+            shares_addresses: destination.bridge.is_none(),
             paths: Vec::new(),
-            error: None,
+            udp_error: None,
             next_id: 0,
             next_name: 0,
         }
@@ -115,12 +125,14 @@ impl PathSockets {
             name,
             sent_as: None,
             network,
+            identity: id.0,
             source,
             addresses: self.latest.clone(),
             lookup: match self.host {
                 Host::Name(_) => LookupState::Wanted,
                 Host::Address(_) => LookupState::Idle,
             },
+            is_looked_up: matches!(self.host, Host::Address(_)),
             sent_to: None,
             heard_from: None,
             has_answered: false,
@@ -133,12 +145,21 @@ impl PathSockets {
 
     pub fn switch_to(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
         let path = self.describe(dialer, id);
-        path.map(|path| dialer.migrate(now, path)).is_some()
+        path.inspect(|path| dialer.migrate(now, *path));
+        self.tell_if_unsent(dialer, id)
     }
 
     pub fn stand_by(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
         let path = self.describe(dialer, id);
-        path.map(|path| dialer.set_standby(now, path)).is_some()
+        path.inspect(|path| dialer.set_standby(now, *path));
+        self.tell_if_unsent(dialer, id)
+    }
+
+    /// A path that is lost before the driver's next turn then costs no ID. False if it is gone.
+    fn tell_if_unsent(&self, dialer: &mut Dialer, id: PathId) -> bool {
+        let path = self.index_of(id).map(|index| &self.paths[index]);
+        path.map(|it| dialer.set_unsent(it.name, it.sent_as != Some(it.name)))
+            .is_some()
     }
 
     pub fn lose(&mut self, dialer: &mut Dialer, now: Time, id: PathId) {
@@ -169,6 +190,10 @@ impl PathSockets {
     /// The path that a port belongs to, unless it was lost or has started afresh.
     pub fn id_of(&self, local: u32) -> Option<PathId> {
         Some(self.paths[self.index_of_port(local)?].id)
+    }
+
+    pub fn network_name(&self, local: u32) -> Option<String> {
+        self.paths[self.index_of_port(local)?].network.name()
     }
 
     /// The fleet's address as a port's path last heard it, or else as any path did.
@@ -214,19 +239,61 @@ impl PathSockets {
         }
         // With no address to try, the lookup's error is the one to report.
         let has_addresses = !path.addresses.in_turn().is_empty();
-        port.map_err(|error| has_addresses.then(|| self.error = Some(error.into())))
+        port.map_err(|error| has_addresses.then(|| self.udp_error = Some(error)))
             .ok()
     }
 
-    /// An authentic datagram has come to this port.
-    pub fn heard(&mut self, dialer: &Dialer, port: &Port) {
-        self.error = None;
+    /// Begins the connection of a TCP port that the dialer has asked for.
+    pub fn open_tcp(&self, local: u32) -> Option<TcpPort> {
+        let path = &self.paths[self.index_of_port(local)?];
+        // Until its own lookup has ended, a path has another network's addresses.
+        let addresses = match self.shares_addresses && path.is_looked_up {
+            true => path.addresses.in_turn(),
+            false => Vec::new(),
+        };
+        let (bridges, network) = (self.bridges.clone(), path.network.clone());
+        Some(TcpPort::open(local, bridges, network, addresses))
+    }
+
+    pub fn tcp_opened(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
+        if let Some(index) = self.index_of_port(local) {
+            let path = &mut self.paths[index];
+            path.sent_as = Some(path.name);
+            dialer.set_unsent(path.name, false);
+        }
+        dialer.tcp_opened(now, local);
+    }
+
+    pub fn tcp_failed(&mut self, dialer: &mut Dialer, now: Time, local: u32, error: io::Error) {
+        *self.bridges.failure.lock() = Some(error);
+        dialer.tcp_closed(now, local);
+    }
+
+    /// What has gone wrong since the fleet was last heard.
+    pub fn error(&self) -> Option<io::Error> {
+        let tcp_error = self.bridges.failure.lock();
+        let errors = Vec::from_iter(self.udp_error.iter().chain(&*tcp_error));
+        let texts = Vec::from_iter(errors.iter().map(ToString::to_string));
+        Some(io::Error::new(errors.first()?.kind(), texts.join("; ")))
+    }
+
+    /// An authentic datagram has come to a port of either kind.
+    pub fn heard(&mut self, dialer: &Dialer, local: u32) {
+        (self.udp_error, *self.bridges.failure.lock()) = (None, None);
+        if let Some(index) = self.index_of_port(local) {
+            let path = &mut self.paths[index];
+            path.has_answered = path.has_answered || dialer.has_validated(path.name);
+        }
+    }
+
+    /// The same, for a UDP port, whose address is then the one to try.
+    pub fn heard_at(&mut self, dialer: &Dialer, port: &Port) {
+        self.heard(dialer, port.local);
         if let Some(index) = self.index_of_port(port.local) {
             let path = &mut self.paths[index];
             let is_news = path.unanswered > 0 || path.heard_from != Some(port.server);
             (path.unanswered, path.is_stranded) = (0, false);
             path.heard_from = Some(port.server);
-            path.has_answered = path.has_answered || dialer.has_validated(path.name);
             path.addresses.answered(port.server);
             if is_news {
                 self.latest = path.addresses.clone();
@@ -279,9 +346,9 @@ impl PathSockets {
             return;
         };
         let path = &mut self.paths[index];
-        path.lookup = LookupState::Idle;
+        (path.lookup, path.is_looked_up) = (LookupState::Idle, true);
         match answer.map(|answer| path.addresses.replace(answer)) {
-            Err(error) => self.error = Some(error.into()),
+            Err(error) => self.udp_error = Some(error),
             Ok(false) => {}
             Ok(true) => {
                 self.latest.replace(path.addresses.in_turn());
@@ -299,9 +366,8 @@ impl PathSockets {
 
     /// Gives a path a new name in the same role, so that sessions take it under a fresh ID (P9).
     fn start_afresh(&mut self, dialer: &mut Dialer, now: Time, index: usize) {
-        let name = self.fresh_name();
+        let old = self.rename(index);
         let path = &mut self.paths[index];
-        let old = std::mem::replace(&mut path.name, name);
         path.is_stranded = false;
         dialer.replace_path(now, old, path.description());
     }
@@ -310,9 +376,17 @@ impl PathSockets {
     fn describe(&mut self, dialer: &Dialer, id: PathId) -> Option<homing_quic::Path> {
         let index = self.index_of(id)?;
         if !dialer.uses_path(self.paths[index].name) {
-            self.paths[index].name = self.fresh_name();
+            self.rename(index);
         }
         Some(self.paths[index].description())
+    }
+
+    /// Returns the old name. The network may be another by now, as the default route's can be.
+    fn rename(&mut self, index: usize) -> u32 {
+        let name = self.fresh_name();
+        let path = &mut self.paths[index];
+        path.identity = identify(&*path.network, &self.host).unwrap_or(path.id.0);
+        std::mem::replace(&mut path.name, name)
     }
 
     fn fresh_name(&mut self) -> u32 {
@@ -339,9 +413,9 @@ impl Attachment {
     fn description(&self) -> homing_quic::Path {
         homing_quic::Path {
             name: self.name,
-            network: self.id.0,
+            network: self.identity,
             has_ports: self.has_ports,
-            has_tcp: false,
+            has_tcp: self.has_ports,
         }
     }
 
@@ -372,17 +446,10 @@ impl Attachment {
 
     /// The next address that the system has a route to on this network. No packet is sent.
     fn routed_address(&self) -> io::Result<SocketAddr> {
-        let connect = |socket: UdpSocket, server| {
-            socket.connect(super::socket::as_seen_from(socket.local_addr()?, server))
-        };
         let mut failure = io::Error::from(io::ErrorKind::NotFound);
         for server in self.addresses.in_turn() {
-            match self
-                .network
-                .socket(server)
-                .and_then(|it| connect(it, server))
-            {
-                Ok(()) => return Ok(server),
+            match source_address(&*self.network, server) {
+                Ok(_) => return Ok(server),
                 Err(error) => {
                     failure =
                         io::Error::new(error.kind(), format!("cannot reach {server}: {error}"));

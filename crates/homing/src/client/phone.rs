@@ -9,6 +9,7 @@ use homing_quic::{CloseReason, Connection, Dialer, Event, Time};
 use tokio::sync::broadcast;
 
 use super::ClientEvent;
+use super::memory::NetworksFile;
 use super::paths::PathSockets;
 use crate::clock::SleepWatch;
 use crate::hub::{Core, State};
@@ -19,6 +20,7 @@ const MOST_UNCLAIMED: usize = 4;
 pub(super) struct Phone {
     pub dialer: Dialer,
     pub paths: PathSockets,
+    pub networks_file: Option<NetworksFile>,
     pub events: broadcast::Sender<ClientEvent>,
     /// The newest session. The client counts as one of its handles.
     pub held: Option<u32>,
@@ -39,6 +41,7 @@ impl Phone {
         Self {
             dialer,
             paths,
+            networks_file: None,
             events: broadcast::Sender::new(16),
             held: None,
             is_claimed: false,

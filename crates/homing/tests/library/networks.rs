@@ -152,6 +152,7 @@ async fn a_silent_network_gives_way_to_the_standby_one_with_an_event() {
     let client = named_client(relay.address.port(), &Lan::new(host(2), &[V4]));
     let (wifi, mut events) = (client.active_path().unwrap().0, client.events());
     let cell = client.add_network(Lan::new(host(3), &[V4]));
+    client.set_standby_warm(true);
     client.stand_by(cell);
     bounded(async {
         let mut stream = client.session().await.unwrap().open_bi().await.unwrap();
@@ -366,11 +367,16 @@ async fn paths_that_no_packet_could_leave_by_cost_no_ids() {
         let mut stream = session.open_bi().await.unwrap();
         assert_echoes(&mut stream, 100).await;
         let mut last = homing::PathId(0);
-        for _ in 0..40 {
+        for round in 0..80 {
             let (asked, mut is_asked) = mpsc::unbounded_channel();
             let next = client.add_network(NoRoute(asked));
             client.path_lost(std::mem::replace(&mut last, next));
             client.switch_to(next);
+            // The first half are lost before the client has tried to send.
+            if round < 40 {
+                continue;
+            }
+            while is_asked.try_recv().is_ok() {}
             tokio::select! {
                 _ = is_asked.recv() => {}
                 reason = session.closed() => panic!("{reason}"),

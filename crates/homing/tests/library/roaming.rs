@@ -47,6 +47,7 @@ async fn the_server_sees_the_new_address() {
 async fn the_standby_path_takes_over_from_a_lost_one() {
     let server = echo_server();
     let client = client(server.local_addr());
+    client.set_standby_warm(true);
     let (mut events, standby) = (client.events(), client.set_standby(socket()).unwrap());
     bounded(async {
         let mut stream = client.session().await.unwrap().open_bi().await.unwrap();

@@ -47,7 +47,7 @@ impl Question {
     /// It gives `None` if the network is not tied to an interface.
     pub fn ask(network: &dyn Network, host: &str) -> Option<Self> {
         let socket = network.socket((Ipv4Addr::UNSPECIFIED, 53).into()).ok()?;
-        let interface = Ties::of(&socket, socket.local_addr().ok()?).interface?;
+        let interface = Ties::of(&(&socket).into(), socket.local_addr().ok()?).interface?;
         let host = CString::new(host).ok()?;
         let mut question = Self {
             service: ptr::null_mut(),

@@ -1,0 +1,242 @@
+//! Opens a connection to a bridge: TCP on one network, a proxy's tunnel, TLS and the upgrade.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::proxy::Hop;
+use super::stream::{TlsStream, unless_blocked};
+use super::wire::Datagrams;
+use crate::client::addresses::look_up;
+use crate::client::destination::{Destination, Host};
+use crate::client::network::{DefaultRoute, Network};
+
+/// An address's head start on the next (RFC 8305 §5), and a proxy's on a direct connection.
+const NEXT_ADDRESS: Duration = Duration::from_millis(250);
+const WITHOUT_PROXY: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// Where a client's bridges are, and what its last connections have shown of the way there.
+pub(in crate::client) struct Bridges {
+    host: Host,
+    port: u16,
+    name: ServerName<'static>,
+    trusting_fleet: Arc<ClientConfig>,
+    /// Reading the system's roots takes time, and most clients never need them.
+    trusting_system: OnceLock<Option<Arc<ClientConfig>>>,
+    /// TLS ended at something that only the system's roots vouch for.
+    is_inspected: AtomicBool,
+    /// Datagrams wait for the answer to the upgrade, since some proxies refuse them earlier.
+    pub(super) awaits_upgrade: AtomicBool,
+    /// Why the last connection failed. A proxy's refusal is noted at once, since a direct attempt may then hang.
+    pub failure: Mutex<Option<io::Error>>,
+}
+
+pub(super) struct Opened {
+    pub datagrams: Datagrams<TlsStream>,
+    pub bridges: Arc<Bridges>,
+    /// A datagram has come by it.
+    pub has_carried: bool,
+}
+
+/// One network's way to a bridge.
+#[derive(Clone)]
+struct Approach {
+    bridges: Arc<Bridges>,
+    network: Arc<dyn Network>,
+    proxy: Option<Hop>,
+    /// The proxy's, or else the bridges'. With none, they are looked up.
+    addresses: Vec<SocketAddr>,
+}
+
+impl Bridges {
+    pub fn new(destination: &Destination) -> Self {
+        let own = (destination.host.clone(), destination.port);
+        let (host, port) = destination.bridge.clone().unwrap_or(own);
+        // Only the trust is the sessions'. Their identity and tickets are not for a bridge.
+        let (mut tls, plain) = ((*destination.tls).clone(), outer_tls());
+        tls.client_auth_cert_resolver = plain.client_auth_cert_resolver;
+        (tls.alpn_protocols, tls.resumption) = (plain.alpn_protocols, plain.resumption);
+        Self {
+            host,
+            port,
+            name: destination.server_name.clone(),
+            trusting_fleet: Arc::new(tls),
+            trusting_system: OnceLock::new(),
+            is_inspected: AtomicBool::new(false),
+            awaits_upgrade: AtomicBool::new(false),
+            failure: Mutex::default(),
+        }
+    }
+
+    /// `addresses` are the bridges' on this network, as far as they are known.
+    pub(super) async fn open(
+        self: Arc<Self>,
+        network: Arc<dyn Network>,
+        addresses: Vec<SocketAddr>,
+    ) -> io::Result<Opened> {
+        let proxy = network.proxy().filter(|_| !self.host.is_loopback());
+        let authority = self.host.authority(self.port);
+        let proxy = proxy.and_then(|it| it.hop_to(&authority).transpose());
+        let approach = |proxy, addresses| Approach {
+            bridges: self.clone(),
+            network: network.clone(),
+            proxy,
+            addresses,
+        };
+        // A laptop keeps its proxy's name when it leaves that proxy's network.
+        let proxied = proxy.map(|hop| Ok(approach(Some(hop?), Vec::new())));
+        let all = proxied.into_iter().chain([Ok(approach(None, addresses))]);
+        let open = |approach: io::Result<Approach>| async { approach?.open().await };
+        first_of(Vec::from_iter(all.map(open)), WITHOUT_PROXY).await
+    }
+
+    /// What is inside is authenticated by the fleet's roots alone, so this may trust a company's.
+    async fn trusting_system(self: Arc<Self>) -> io::Result<Arc<ClientConfig>> {
+        let make = || {
+            let mut tls = outer_tls();
+            let verifier = crate::tls::system_verifier(true).ok()?;
+            tls.dangerous().set_certificate_verifier(verifier);
+            Some(Arc::new(tls))
+        };
+        let tls = on_a_thread(move || Ok(self.trusting_system.get_or_init(make).clone()));
+        (tls.await?).ok_or_else(|| io::Error::other("this system has no trusted roots"))
+    }
+}
+
+impl Approach {
+    async fn open(self) -> io::Result<Opened> {
+        let mut place = self.bridges.host.authority(self.bridges.port);
+        if let Some(Hop { host, port, .. }) = &self.proxy {
+            place += &format!(" through the proxy {host}:{port}");
+        }
+        let outcome = async { timeout(PATIENCE, self.clone().upgrade()).await? };
+        outcome.await.map_err(|error| {
+            let described =
+                || io::Error::new(error.kind(), format!("no bridge at {place}: {error}"));
+            if self.proxy.is_some() {
+                *self.bridges.failure.lock() = Some(described());
+            }
+            described()
+        })
+    }
+
+    async fn upgrade(mut self) -> io::Result<Opened> {
+        if self.addresses.is_empty() {
+            let approach = self.clone();
+            self.addresses = on_a_thread(move || approach.look_up()).await?;
+        }
+        let Bridges { name, port, .. } = &*self.bridges;
+        let is_inspected = self.bridges.is_inspected.load(Relaxed);
+        let stream = match self.secure(is_inspected).await {
+            Err(error) if is_inspected || error.kind() == io::ErrorKind::InvalidData => {
+                self.secure(!is_inspected).await.or(Err(error))?
+            }
+            outcome => outcome?,
+        };
+        let authority = match name {
+            ServerName::DnsName(name) => format!("{}:{port}", name.as_ref()),
+            _ => self.bridges.host.authority(*port),
+        };
+        let mut datagrams = Datagrams::new(stream, &authority)?;
+        if self.bridges.awaits_upgrade.load(Relaxed) {
+            datagrams.flush()?;
+            while unless_blocked(datagrams.expect_upgrade())?.is_none() {
+                poll_fn(|cx| datagrams.stream().tcp.poll_read_ready(cx)).await?;
+            }
+        }
+        Ok(Opened {
+            datagrams,
+            bridges: self.bridges,
+            has_carried: false,
+        })
+    }
+
+    /// This blocks.
+    fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
+        let Some(Hop { host, port, .. }) = &self.proxy else {
+            return look_up(&*self.network, &self.bridges.host, self.bridges.port);
+        };
+        match host.parse::<IpAddr>() {
+            Ok(ip) => Ok(vec![(ip, *port).into()]),
+            Err(_) => look_up(&*self.network, &Host::Name(host.as_str().into()), *port),
+        }
+    }
+
+    async fn secure(&self, is_inspected: bool) -> io::Result<TlsStream> {
+        let bridges = &self.bridges;
+        let tls = match is_inspected {
+            true => bridges.clone().trusting_system().await?,
+            false => bridges.trusting_fleet.clone(),
+        };
+        let connect = |&address: &SocketAddr| {
+            // A proxy on the device itself, as Android runs for a PAC file, is on no network.
+            let network = match self.proxy.is_some() && address.ip().is_loopback() {
+                true => Arc::new(DefaultRoute),
+                false => self.network.clone(),
+            };
+            async move { network.tcp_socket(address)?.connect(address).await }
+        };
+        let mut tcp = first_of(self.addresses.iter().map(connect).collect(), NEXT_ADDRESS).await?;
+        if let Some(proxy) = &self.proxy {
+            let authority = bridges.host.authority(bridges.port);
+            proxy.tunnel(&mut tcp, &authority).await?;
+        }
+        let tls = ClientConnection::new(tls, bridges.name.clone()).map_err(io::Error::other)?;
+        let stream = TlsStream::connect(tcp, tls).await?;
+        bridges.is_inspected.store(is_inspected, Relaxed);
+        Ok(stream)
+    }
+}
+
+/// Settings that trust nobody yet.
+fn outer_tls() -> ClientConfig {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut tls = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the default provider has the default versions")
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    tls.alpn_protocols = vec![b"http/1.1".to_vec()];
+    tls.resumption = rustls::client::Resumption::in_memory_sessions(32);
+    tls
+}
+
+/// Gives the first success, or else the first error. Each attempt begins when the one before has failed or had its `head_start`.
+async fn first_of<T: Send + 'static>(
+    attempts: Vec<impl Future<Output = io::Result<T>> + Send + 'static>,
+    head_start: Duration,
+) -> io::Result<T> {
+    let (mut waiting, mut running, mut failure) = (attempts.into_iter(), JoinSet::new(), None);
+    loop {
+        running.extend(waiting.next());
+        match timeout(head_start, running.join_next()).await {
+            Ok(Some(ended)) => match ended? {
+                Ok(value) => return Ok(value),
+                Err(error) => failure = failure.or(Some(error)),
+            },
+            Ok(None) => return Err(failure.unwrap_or(io::ErrorKind::NotFound.into())),
+            Err(_) => {}
+        }
+    }
+}
+
+/// Unlike tokio's blocking threads, this one does not hold up the runtime's end.
+async fn on_a_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (tell, told) = oneshot::channel();
+    thread::Builder::new().spawn(move || drop(tell.send(work())))?;
+    told.await.map_err(io::Error::other)?
+}
