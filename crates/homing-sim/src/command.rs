@@ -163,7 +163,6 @@ pub fn demo(args: DemoArgs) -> ExitCode {
 }
 
 fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Result<ExitCode> {
-    let scenario = without_bridges(scenario)?;
     let firewall = needs_firewall(&scenario)
         .then(Firewall::isolate)
         .transpose()?;

@@ -13,6 +13,7 @@
 //! | P8 | A late handover, or a pause of a photo after one, that met no loss, full queue or failed node. Its round trip is the longest that its own packets met. |
 //! | P9 | An ID sent on two paths or ports, or a session that runs out of IDs before 17 paths in a row have been silent. |
 //! | P10 | A photo with a receipt that the store does not hold whole at the end. |
+//! | P12 | A small update that is late or never read, though one of its phone's paths was sound and no node had failed lately. |
 //!
 //! P11 has no checker. `scenarios/failures/run.py` and `bench/overload/run.py` print its figures.
 //!
@@ -36,6 +37,7 @@ pub mod results;
 mod session;
 #[cfg(test)]
 mod tests;
+mod updates;
 mod wire;
 
 use std::fmt;
@@ -50,6 +52,7 @@ pub use facts::*;
 pub use groups::{GroupResults, Usage};
 pub use receipts::Receipt;
 pub use results::{Promise, Results};
+pub use updates::{PathRecord, Wait};
 pub use wire::{Decrypt, Keys};
 
 use crate::scenario::{GroupId, MoveKind};
@@ -88,6 +91,7 @@ pub struct Judge {
     /// When the load ends. Later pings only keep the sessions talking, and are not timed.
     load_end: Option<Duration>,
     pings_awaited: usize,
+    last_told_full: Option<Duration>,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -101,6 +105,8 @@ struct Phone {
     last_opened: Option<u32>,
     /// A move whose probe has not been written yet.
     moving: Option<MoveKind>,
+    /// When it last moved on purpose.
+    last_move: Duration,
     handover: Option<Box<Handover>>,
     pings: Pings,
     has_dialled_tcp: bool,
@@ -160,6 +166,7 @@ impl Judge {
             sessions: SmallVec::new(),
             last_opened: None,
             moving: None,
+            last_move: Duration::ZERO,
             handover: None,
             pings: Pings::default(),
             has_dialled_tcp: false,
@@ -233,6 +240,9 @@ impl Judge {
     pub fn moved(&mut self, at: Duration, phone: u32, kind: MoveKind) {
         let phone = &mut self.phones[phone as usize];
         phone.end_handover(at, Outcome::NextMove, &self.faults, &mut self.results);
+        if kind != MoveKind::Rebind {
+            phone.last_move = at;
+        }
         let stale = phone
             .stale_since
             .take()

@@ -32,10 +32,11 @@ pub enum Promise {
     P8,
     P9,
     P10,
+    P12,
 }
 
 impl Promise {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -46,6 +47,7 @@ impl Promise {
         Self::P8,
         Self::P9,
         Self::P10,
+        Self::P12,
     ];
 
     pub fn title(self) -> &'static str {
@@ -60,6 +62,7 @@ impl Promise {
             Self::P8 => "Handover",
             Self::P9 => "One ID, one path",
             Self::P10 => "A receipt is for good",
+            Self::P12 => "Updates find a way",
         }
     }
 }

@@ -9,6 +9,7 @@ use super::faults::FaultLog;
 use super::flow::Flow;
 use super::gaps::{ALLOWANCE, Gap, Reach};
 use super::ids::SessionIds;
+use super::updates::Backlog;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
 
 /// P2: beyond one round trip, for a dead process.
@@ -41,6 +42,7 @@ pub(super) struct Session {
     /// The fleet has had proof of one of its addresses.
     pub validated: bool,
     pub next_update: u64,
+    pub backlog: Backlog,
     pub flow: Option<Box<Flow>>,
     /// One more than the highest number of the owner's packets that left the fleet.
     pub next_packet: u64,
@@ -120,6 +122,7 @@ impl Session {
             challenges: Vec::new(),
             validated: false,
             next_update: 0,
+            backlog: Backlog::default(),
             flow: None,
             next_packet: 0,
             balancer: None,

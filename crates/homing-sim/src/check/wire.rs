@@ -264,6 +264,9 @@ impl Judge {
             note.read_on_arrival = is_long_header(datagram);
             let mut forbidden = None;
             for frame in frames {
+                if let Frame::Load(Load::Full, _) = frame {
+                    self.last_told_full = Some(at);
+                }
                 match (frame, &mut session.flow) {
                     (Frame::Load(Load::Busy | Load::Full, _), Some(flow)) => flow.on_hindered(at),
                     (Frame::MaxStreamData { id, .. }, Some(flow)) => flow.on_credit(at, id),

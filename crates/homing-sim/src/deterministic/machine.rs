@@ -141,8 +141,7 @@ impl Machine {
                     random.random(),
                 )
                 .expect("the address is in the range");
-                let hot = backend < installed.fleet.hot_backends;
-                let hot_factor = if hot { installed.fleet.hot_factor } else { 1.0 };
+                let hot_factor = installed.fleet.heat(backend);
                 let load = Some(Load {
                     backend,
                     hot_factor,

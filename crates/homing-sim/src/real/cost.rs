@@ -76,6 +76,7 @@ impl Meter {
         self.measured += counted.map_or(Duration::ZERO, |last| now - last);
         let roles = nodes
             .iter()
+            .filter(|(node, _)| !matches!(node, Node::Bridge(_)))
             .map(|&(node, id)| (matches!(node, Node::Backend(_)).into(), id));
         let mut pages = [0; 3];
         for (role, id) in roles.chain([(2, std::process::id())]) {

@@ -277,14 +277,13 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
             command.args(["--listen", &layout.public(number).to_string()]);
             command.args(["--threads", &plan.balancer_threads.to_string()]);
         }
-        Node::Bridge(_) => command = install.command(["bridge"]),
+        Node::Bridge(number) => {
+            command = install.command(["bridge"]);
+            command.args(["--listen", &layout.bridge(number).to_string()]);
+            command.args(["--threads", "1"]);
+        }
         Node::Backend(number) => {
-            let fleet = &plan.scenario.fleet;
-            let hot_factor = if number < fleet.hot_backends {
-                fleet.hot_factor
-            } else {
-                1.0
-            };
+            let hot_factor = plan.scenario.fleet.heat(number);
             command = install.command(["backend"]);
             command.args(["--threads", "1"]);
             settings.extend([
@@ -297,16 +296,18 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
                 let publics = Vec::from_iter(publics.collect::<BTreeSet<_>>());
                 settings.push(format!("backend.direct_return={publics:?}"));
             }
-            // An operator sets the drain to end within the time that the supervisor allows.
-            let graces = hits.iter().filter_map(|hit| match hit.kind {
-                FaultKind::Stop { grace, .. } if hit.node == node => Some(grace),
-                _ => None,
-            });
-            let drain = graces
-                .min()
-                .map(|grace| super::schedule::drain_within(grace).as_millis());
-            settings.extend(drain.map(|millis| format!("backend.drain={millis}ms")));
         }
+    }
+    // An operator sets the drain to end within the time that the supervisor allows.
+    let graces = hits.iter().filter_map(|hit| match hit.kind {
+        FaultKind::Stop { grace, .. } if hit.node == node => Some(grace),
+        _ => None,
+    });
+    let drain = graces
+        .min()
+        .map(|grace| super::schedule::drain_within(grace).as_millis());
+    for role in ["backend", "bridge"] {
+        settings.extend(drain.map(|millis| format!("{role}.drain={millis}ms")));
     }
     command.args(["--tunnel", &layout.tunnel(node).to_string()]);
     command.args(["--admin", &layout.admin(node).to_string()]);

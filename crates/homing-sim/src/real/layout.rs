@@ -22,6 +22,7 @@ const BALANCER_PUBLIC_PORT: u16 = 4700;
 const BACKEND_TUNNEL_PORT: u16 = 5000;
 const BALANCER_ADMIN_PORT: u16 = 9500;
 const BACKEND_ADMIN_PORT: u16 = 9800;
+const BRIDGE_PUBLIC_PORT: u16 = 4700;
 const BRIDGE_TUNNEL_PORT: u16 = 5300;
 const BRIDGE_ADMIN_PORT: u16 = 10_100;
 const LANE_PORT: u16 = 11_000;
@@ -150,6 +151,11 @@ impl Layout {
             public.set_ip(Ipv4Addr::LOCALHOST);
         }
         public
+    }
+
+    /// Where a bridge takes phones' connections.
+    pub fn bridge(&self, number: u32) -> SocketAddrV4 {
+        deal(&self.bridge_hosts, number, BRIDGE_PUBLIC_PORT)
     }
 
     /// The machine that plays a shard, as an index into `phone_hosts`.

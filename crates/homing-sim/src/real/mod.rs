@@ -5,6 +5,7 @@
 
 mod alias;
 mod blame;
+mod bridges;
 mod bundle;
 mod clock;
 mod conductor;
@@ -48,6 +49,7 @@ pub use layout::Layout;
 pub use share::{Share, Verdict, merge};
 
 use self::alias::Aliases;
+use self::bridges::Bridges;
 use self::clock::Clock;
 use self::conductor::Conductor;
 use self::edge::Edge;
@@ -176,6 +178,7 @@ impl Plan {
             Phones {
                 shard,
                 link: Link::open(self, index, trunk)?,
+                bridges: Bridges::new(&install.client()?)?,
                 aliases,
                 notices,
             },
@@ -241,6 +244,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let (phones, checkers): (Vec<_>, Vec<_>) = shards.collect::<anyhow::Result<_>>()?;
     let progress: Vec<_> = phones.iter().map(|_| Mutex::default()).collect();
     let (clock, service) = (&Clock::default(), &Service::new(plan.layout.balancers));
+    let tcp_service = &Service::new(plan.layout.bridges);
     let stocked = &Barrier::new(phones.len() + 1);
 
     let mut receipts = Vec::new();
@@ -255,6 +259,10 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
             let admin = plan.layout.admin(Node::Balancer(number));
             scope.spawn(move || service.watch(number, admin, scenario.fleet.failover, clock));
         }
+        for number in 0..plan.layout.bridges {
+            let admin = plan.layout.admin(Node::Bridge(number));
+            scope.spawn(move || tcp_service.watch(number, admin, scenario.fleet.failover, clock));
+        }
         let start_edge = |edge: Edge| spawn(scope, "edge", move || edge.run(clock));
         let edges: Vec<_> = edges.into_iter().map(start_edge).collect();
         let trunk = trunk.map(|trunk| spawn(scope, "trunk", move || trunk.run(clock)));
@@ -265,7 +273,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
                 memory::reserve_for(phones.shard.phones());
                 phones.shard.size_tables();
                 stocked.wait();
-                phones.run(clock, service, progress)
+                phones.run(clock, &plan.layout, [service, tcp_service], progress)
             })
         });
         let shards: Vec<_> = shards.collect();

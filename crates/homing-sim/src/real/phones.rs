@@ -7,14 +7,16 @@ use std::thread;
 use std::time::Duration;
 
 use super::alias::Aliases;
+use super::bridges::Bridges;
 use super::clock::{Clock, TICK};
 use super::health::Service;
+use super::layout::Layout;
 use super::link::{Link, Traffic};
 use super::progress::Progress;
 use super::schedule::Notice;
 use crate::check::{Receipt, Results};
 use crate::router;
-use crate::world::Shard;
+use crate::world::{Shard, ToBridge};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// The most batches taken before the shard's own work has a turn.
@@ -25,6 +27,7 @@ const LOOK_AHEAD: usize = 64;
 pub struct Phones {
     pub shard: Shard,
     pub link: Link,
+    pub bridges: Bridges,
     pub aliases: Aliases,
     pub notices: Receiver<Notice>,
 }
@@ -44,15 +47,21 @@ struct Arrivals {
 }
 
 impl Phones {
-    /// Plays from time 0 until the shard is done or the run stops.
-    pub fn run(mut self, clock: &Clock, service: &Service, progress: &Mutex<Progress>) -> Played {
+    /// Plays from time 0 until the shard is done or the run stops. `services` are those of the balancers and the bridges.
+    pub fn run(
+        mut self,
+        clock: &Clock,
+        layout: &Layout,
+        services: [&Service; 2],
+        progress: &Mutex<Progress>,
+    ) -> Played {
         let (mut in_service, mut arrivals) = (Vec::new(), Arrivals::default());
         let mut progress_due = Duration::ZERO;
         clock.sleep_until(Duration::ZERO);
         while !clock.is_stopped() && !self.shard.is_done(clock.now()) {
             self.read_notices();
             let more = (0..BATCHES_A_TURN).all(|_| self.receive(clock.now(), &mut arrivals));
-            service.list(&mut in_service);
+            services[0].list(&mut in_service);
             let now = clock.now();
             self.shard.advance(now, &mut |source, datagram| {
                 let balancer = router::pick(source, &in_service)?;
@@ -60,6 +69,7 @@ impl Phones {
                 Some(balancer)
             });
             self.link.flush();
+            self.serve_bridges(now, layout, services[1]);
             if now >= progress_due {
                 progress_due = now + PROGRESS_EVERY;
                 *progress.lock().expect("no holder panics") =
@@ -74,6 +84,24 @@ impl Phones {
             receipts: self.shard.receipts(),
             results: self.shard.finish(now),
             traffic: self.link.finish(),
+        }
+    }
+
+    fn serve_bridges(&mut self, now: Duration, layout: &Layout, service: &Service) {
+        for (phone, said) in self.shard.take_for_bridges() {
+            match said {
+                ToBridge::Connect => {
+                    let mut in_service = Vec::new();
+                    service.list(&mut in_service);
+                    let bridge = router::pick(phone, &in_service).map(|it| layout.bridge(it));
+                    self.bridges.connect(phone, self.aliases.ip(phone), bridge);
+                }
+                ToBridge::Datagram(datagram) => self.bridges.send(phone, datagram),
+                ToBridge::Close => self.bridges.close(phone),
+            }
+        }
+        for (phone, said) in self.bridges.receive() {
+            self.shard.hear_bridge(now, phone, said);
         }
     }
 

@@ -179,5 +179,5 @@ fn a_late_simulator_says_that_it_proves_nothing() {
     };
     assert!(summary(19).ends_with("No promise was broken.\n"));
     assert!(summary(21).contains("P8 Handover                unproven"));
-    assert!(summary(21).contains("This run proves nothing about P2 and P8"));
+    assert!(summary(21).contains("This run proves nothing about P2, P8 and P12"));
 }

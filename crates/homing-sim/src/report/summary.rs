@@ -39,7 +39,7 @@ impl Report {
             )
         } else if offered.late {
             format!(
-                "{verdict} This run proves nothing about P2 and P8: the simulator itself ran {} ms late at p99.9.",
+                "{verdict} This run proves nothing about P2, P8 and P12: the simulator itself ran {} ms late at p99.9.",
                 millis(offered.lateness_ms.p999)
             )
         } else {
@@ -54,7 +54,10 @@ impl Report {
                 "untested",
                 "nothing in this run put it to the test".to_owned(),
             ),
-            (0, _) if self.offered.late && matches!(promise, Promise::P2 | Promise::P8) => {
+            (0, _)
+                if self.offered.late
+                    && matches!(promise, Promise::P2 | Promise::P8 | Promise::P12) =>
+            {
                 ("unproven", "the simulator ran late".to_owned())
             }
             (0, checks) => ("kept", format!("checks: {}", grouped(checks))),

@@ -104,6 +104,15 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    /// How many times as often as usual this backend's phones get updates and send photos.
+    pub fn heat(&self, backend: u32) -> f64 {
+        if backend < self.hot_backends {
+            self.hot_factor
+        } else {
+            1.0
+        }
+    }
+
     pub fn count(&self, role: Role) -> u32 {
         match role {
             Role::Balancer => self.balancers,

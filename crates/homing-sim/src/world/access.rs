@@ -8,10 +8,13 @@ use super::dice::{Dice, Purpose};
 use super::link::{Arrivals, Link};
 use super::since_start;
 use super::stage::Stage;
-use crate::check::Loss;
+use crate::check::{Loss, PathRecord};
 use crate::scenario::{GroupId, NetworkId, Radio, Recording, Stalls};
 
 const IP_AND_UDP_HEADERS: u64 = 28;
+
+/// A packet that waits longer than this in a queue or a stall shows that its path is not sound.
+const HELD_UP: Duration = Duration::from_millis(50);
 
 /// Each phone begins a trace at its own point within this time.
 const TRACE_OFFSETS: Duration = Duration::from_secs(24 * 3600);
@@ -37,18 +40,23 @@ pub(super) struct Access {
     group: u32,
     network: u32,
     pub rtt: Duration,
+    longest_rtt: Duration,
+    /// It is never from a trouble until a packet next reaches the phone.
+    sound_since: Time,
     links: [Link; 2],
     /// When its radio was last ready, or will be, and when it next sleeps.
     awake: (Time, Time),
 }
 
 impl Access {
-    pub fn new(phone: u32, group: GroupId, network: NetworkId, rtt: Duration) -> Self {
+    pub fn new(phone: u32, group: GroupId, network: NetworkId, rtt: Duration, now: Time) -> Self {
         Self {
             phone,
             group: group as u32,
             network: network as u32,
             rtt,
+            longest_rtt: rtt,
+            sound_since: now,
             links: Default::default(),
             awake: (Time::ZERO, Time::ZERO),
         }
@@ -56,6 +64,27 @@ impl Access {
 
     pub fn network(&self) -> NetworkId {
         self.network as NetworkId
+    }
+
+    pub fn set_rtt(&mut self, rtt: Duration) {
+        (self.rtt, self.longest_rtt) = (rtt, rtt.max(self.longest_rtt));
+    }
+
+    /// It has lost a packet or an address.
+    pub fn note_trouble(&mut self) {
+        self.sound_since = Time::NEVER;
+    }
+
+    pub fn record(&self, stage: &Stage) -> PathRecord {
+        let is_sound = self.sound_since != Time::NEVER;
+        let jitter = stage.networks[self.network()].conditions.jitter;
+        let radio = stage.scenario.networks[self.network()].radio;
+        let usual_jitter = stage.scenario.networks[self.network()].conditions.jitter;
+        PathRecord {
+            sound_since: is_sound.then(|| since_start(self.sound_since)),
+            rtt: self.longest_rtt + 2 * if is_sound { jitter } else { usual_jitter },
+            wake: radio.map_or(Duration::ZERO, |it| it.wake + it.paging),
+        }
     }
 
     /// Decides the fate of a datagram of `len` bytes, in a flow that has had `passed` packets.
@@ -69,11 +98,13 @@ impl Access {
         let ip_bytes = len as u64 + IP_AND_UDP_HEADERS;
         // The firewall lies beyond the radio, so the phone pays for what it sends there in vain.
         if way == Way::Down {
-            self.pass_firewall((now, way), ip_bytes, passed, stage)?;
+            self.pass_firewall((now, way), ip_bytes, passed, stage)
+                .inspect_err(|_| self.note_trouble())?;
         }
         let arrivals = self.carry((now, way), ip_bytes, stage)?;
         if way == Way::Up {
-            self.pass_firewall((arrivals.first, way), ip_bytes, passed, stage)?;
+            self.pass_firewall((arrivals.first, way), ip_bytes, passed, stage)
+                .inspect_err(|_| self.note_trouble())?;
         }
         Ok(arrivals)
     }
@@ -122,11 +153,23 @@ impl Access {
             }
             Some((Recording::Chances(chances), offset)) => {
                 let at = since_start(free) + offset;
-                free += link.await_chance(at, ip_bytes, chances, conditions.queue)?;
+                let wait = link.await_chance(at, ip_bytes, chances, conditions.queue);
+                free += wait.inspect_err(|_| self.sound_since = Time::NEVER)?;
             }
             None => {}
         }
-        link.carry(free, ip_bytes, self.rtt, conditions, &mut stage.dice)
+        let fate = link.carry(free, ip_bytes, self.rtt, conditions, &mut stage.dice);
+        let due = now.max(self.awake.0) + self.rtt / 2 + conditions.jitter + HELD_UP;
+        match &fate {
+            Ok(it) if it.first <= due && way == Way::Down => {
+                self.sound_since = self.sound_since.min(it.first)
+            }
+            Ok(it) if it.first <= due => {}
+            // These test the path's size.
+            Err(Loss::TooBig) if conditions.mtu >= network.conditions.mtu => {}
+            _ => self.note_trouble(),
+        }
+        fate
     }
 
     fn pass_firewall(

@@ -266,9 +266,8 @@ impl Shard {
             self.stage.agenda.add(due, task);
         }
         schedule::count_backlog(Time::ZERO + now, &self.phones, &mut self.stage);
-        for phone in self.phones.iter().filter(|it| it.awaits_first_update()) {
-            self.stage.judge.first_update_never_came(phone.group());
-        }
+        self.stage.now = Time::ZERO + now;
+        (self.phones.iter_mut()).for_each(|phone| phone.give_up(&mut self.stage));
         self.stage.judge.finish(now)
     }
 

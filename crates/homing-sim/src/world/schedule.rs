@@ -194,10 +194,7 @@ pub(super) fn photo(due: Time, phone: &mut Phone, stage: &mut Stage) {
     repeat(due, chances, &mut dice, Task::Photo(phone.index()), stage);
     let size = dice.size(flow.size);
     let fleet = &stage.scenario.fleet;
-    let is_hot = phone
-        .owner()
-        .is_some_and(|owner| owner < fleet.hot_backends);
-    let rate = if is_hot { fleet.hot_factor } else { 1.0 } / flow.every.as_secs_f64();
+    let rate = phone.owner().map_or(1.0, |it| fleet.heat(it)) / flow.every.as_secs_f64();
     if dice.chance(rate / chances) {
         stage.offered(Load::Photos, due);
         phone.take_photo(size, stage);

@@ -166,6 +166,33 @@ impl Run {
         self
     }
 
+    /// An update of this size is written now and read `millis` later, beside a dead path and this one.
+    pub fn update(
+        &mut self,
+        bytes: u64,
+        millis: u64,
+        path: PathRecord,
+        standby_is_cold: bool,
+    ) -> &mut Self {
+        let (written, sound_since) = (self.now, None);
+        let paths = &[
+            PathRecord {
+                sound_since,
+                ..path
+            },
+            path,
+        ];
+        let wait = Wait {
+            written,
+            bytes,
+            paths,
+            standby_is_cold,
+        };
+        self.wait(millis);
+        self.judge.update_awaited(self.now, PHONE, &wait);
+        self
+    }
+
     pub fn issue(&mut self, sequence: u8, id: [u8; 17]) -> &mut Self {
         self.reply(
             HOME,

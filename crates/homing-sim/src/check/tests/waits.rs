@@ -77,3 +77,72 @@ fn every_handover_counts_but_one_on_a_network_that_loses_everything() {
     };
     assert_eq!([Loss::Random, Loss::Blackout].map(counted), [1, 0]);
 }
+
+const SOUND: PathRecord = PathRecord {
+    sound_since: Some(Duration::ZERO),
+    rtt: Duration::from_millis(40),
+    wake: Duration::ZERO,
+};
+
+#[test]
+fn a_late_update_beside_a_sound_path_breaks_p12() {
+    let wake = Duration::from_secs(1);
+    let asleep = PathRecord { wake, ..SOUND };
+    for (path, is_cold, limit) in [
+        (SOUND, false, 320),
+        (asleep, false, 1320),
+        (SOUND, true, 2400),
+    ] {
+        let broken = |wait| {
+            Run::new()
+                .wait(5000)
+                .update(1000, wait, path, is_cold)
+                .broken()
+        };
+        assert_eq!(
+            (broken(limit), broken(limit + 1)),
+            (vec![], vec![Promise::P12])
+        );
+    }
+}
+
+#[test]
+fn p12_is_for_small_updates_settled_paths_and_healthy_nodes() {
+    let is_broken =
+        |run: &mut Run, bytes, path| run.update(bytes, 900, path, false).broken() == [Promise::P12];
+    let sound_since = None;
+    assert!(!is_broken(
+        Run::new().wait(5000),
+        1000,
+        PathRecord {
+            sound_since,
+            ..SOUND
+        }
+    ));
+    assert!(!is_broken(Run::new().wait(5000), 4001, SOUND));
+    assert!(!is_broken(Run::new().wait(2000), 1000, SOUND));
+    for (since, is_excused) in [(24_000, true), (26_000, false)] {
+        let mut run = Run::new();
+        run.begin(Node::Bridge(1), Fault::Paused);
+        run.judge
+            .fault_ended(run.now, Node::Bridge(1), Fault::Paused);
+        assert_ne!(is_broken(run.wait(since), 1000, SOUND), is_excused);
+    }
+}
+
+#[test]
+fn where_udp_is_blocked_p8_counts_from_the_opening_of_tcp() {
+    let broken = |is_blocked: bool, wait| {
+        let mut run = Run::new();
+        run.move_away();
+        if is_blocked {
+            run.lose(Loss::Firewall);
+        }
+        run.wait(500);
+        run.judge.tcp_opened(run.now, 0, 1);
+        run.hand_over(wait, 0).broken()
+    };
+    assert_eq!(broken(true, 200), []);
+    assert_eq!(broken(true, 230), [Promise::P8]);
+    assert_eq!(broken(false, 0), [Promise::P8]);
+}

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use homing_courier::Name;
 use homing_courier::protocol::{
-    Contents, End, Event, LoadPlan, Outgoing, Owner, PhoneEvent, PlannedUpdate, UpdateFlow,
+    Contents, End, Event, LoadPlan, Outgoing, Owner, PhoneEvent, PlannedUpdate, Schedule,
+    UpdateFlow,
 };
 use homing_quic::dialer::{DialerEvent, SessionNumber};
 use homing_quic::{CloseReason, Connection, ErrorCode, Event as Transport};
 
 use super::Phone;
-use crate::check::{Ending, NewPath, SessionId};
+use crate::check::{Ending, NewPath, SessionId, Wait};
 use crate::world::dice::Purpose;
 use crate::world::stage::Stage;
 use crate::world::trace::trace;
@@ -26,7 +27,8 @@ pub(super) struct Session {
     /// Our clock less the owner's, in microseconds.
     clock_offset: i64,
     updates_read: u32,
-    awaits_updates: bool,
+    /// Until its updates have ended: the plan, and about when the backend read it.
+    plan: Option<Box<(LoadPlan, Duration)>>,
 }
 
 impl Phone {
@@ -55,7 +57,39 @@ impl Phone {
         self.drive(stage);
     }
 
-    pub fn awaits_first_update(&self) -> bool {
+    /// The run is over. Updates that have not come are counted as if they came now.
+    pub fn give_up(&mut self, stage: &mut Stage) {
+        if self.awaits_first_update() {
+            stage.judge.first_update_never_came(self.group());
+        }
+        let Some(session) = self.sessions.last_mut() else {
+            return;
+        };
+        let (Some(owner), Some(plan)) = (session.owner, session.plan.take()) else {
+            return;
+        };
+        let ((plan, read_at), serial) = (*plan, session.number.0);
+        let planned = Schedule::new(plan, stage.scenario.fleet.heat(owner)).zip(0..);
+        for (update, sequence) in planned.skip(session.updates_read as usize) {
+            let written = read_at + Duration::from_micros(update.after_us);
+            let id = self.session_id(SessionNumber(serial));
+            stage.judge.update_read(stage.at(), id, sequence, written);
+            self.judge_wait(serial, (written, update.bytes.into()), stage);
+        }
+    }
+
+    fn judge_wait(&mut self, serial: u32, (written, bytes): (Duration, u64), stage: &mut Stage) {
+        let wait = Wait {
+            written,
+            bytes,
+            paths: &self.path_records(stage),
+            standby_is_cold: stage.scenario.groups[self.group()].standby_is_cold,
+        };
+        let id = self.session_id(SessionNumber(serial));
+        stage.judge.update_awaited(stage.at(), id, &wait);
+    }
+
+    fn awaits_first_update(&self) -> bool {
         self.waiting_since.is_some()
     }
 
@@ -66,7 +100,7 @@ impl Phone {
     pub(super) fn is_waiting(&self) -> bool {
         self.awaits_first_update()
             || self.courier.awaits_answer()
-            || self.sessions.iter().any(|it| it.awaits_updates)
+            || self.sessions.iter().any(|it| it.plan.is_some())
     }
 
     pub(super) fn write_probe(&mut self, onto_standby: bool, stage: &mut Stage) -> Option<()> {
@@ -122,12 +156,14 @@ impl Phone {
         (self.courier)
             .open(&mut self.dialer, number.0, &token, Some(&plan))
             .expect("the token was just signed");
+        let has_updates = plan.updates.is_some() || !plan.extra_updates.is_empty();
+        let read_at = stage.at() + self.base_rtt() / 2;
         self.sessions.push(Session {
             number,
             owner: None,
             clock_offset: 0,
             updates_read: 0,
-            awaits_updates: plan.updates.is_some() || !plan.extra_updates.is_empty(),
+            plan: has_updates.then(|| Box::new((plan, read_at))),
         });
     }
 
@@ -171,8 +207,10 @@ impl Phone {
                     let (time, rtt) = (stage.now - since, self.base_rtt());
                     stage.judge.first_update_took(self.group(), time, rtt);
                 }
-                if let Some(session) = self.sessions.iter_mut().find(|it| it.number.0 == serial) {
-                    session.report(id(serial), event, stage);
+                if let Some(session) = self.sessions.iter_mut().find(|it| it.number.0 == serial)
+                    && let Some(update) = session.report(id(serial), event, stage)
+                {
+                    self.judge_wait(serial, update, stage);
                 }
             }
             PhoneEvent::UpdateArrived(serial) => {
@@ -247,7 +285,13 @@ impl Phone {
 }
 
 impl Session {
-    fn report(&mut self, id: SessionId, event: Event, stage: &mut Stage) {
+    /// Gives the time of writing and the size, if it is an update.
+    fn report(
+        &mut self,
+        id: SessionId,
+        event: Event,
+        stage: &mut Stage,
+    ) -> Option<(Duration, u64)> {
         let at = stage.at();
         match event {
             Event::Welcomed(Some(Owner {
@@ -257,15 +301,16 @@ impl Session {
                 self.clock_offset = stage.clock_offset(backend, clock_us);
                 stage.judge.session_started(at, id, backend);
             }
-            Event::TestUpdate { written_us, .. } => {
+            Event::TestUpdate { written_us, bytes } => {
                 let written = written_us.saturating_add_signed(self.clock_offset);
                 let written = Duration::from_micros(written).min(at);
                 stage
                     .judge
                     .update_read(at, id, self.updates_read.into(), written);
                 self.updates_read += 1;
+                return Some((written, bytes.into()));
             }
-            Event::UpdatesEnded => self.awaits_updates = false,
+            Event::UpdatesEnded => self.plan = None,
             Event::Echo { number, .. } => stage.judge.probe_echoed(at, id, probe_name(id, number)),
             Event::WrongByte { flow, offset } => {
                 stage.judge.wrong_data(
@@ -276,6 +321,7 @@ impl Session {
             }
             _ => stage.judge.wrong_data(at, id, UNPLANNED.into()),
         }
+        None
     }
 }
 

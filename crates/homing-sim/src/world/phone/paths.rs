@@ -12,7 +12,7 @@ use homing_quic::{Direction, Kind, Time, path_of};
 use smallvec::{SmallVec, smallvec};
 
 use super::Phone;
-use crate::check::{Load, Loss, Note};
+use crate::check::{Load, Loss, Note, PathRecord};
 use crate::scenario::{Conditions, MoveKind, NetworkId};
 use crate::world::access::{Access, Way};
 use crate::world::address::Holder;
@@ -91,6 +91,7 @@ impl Path {
             port.release(Binding::Revoked, stage);
         }
         self.lapse = Some(Binding::Revoked);
+        self.access.note_trouble();
     }
 
     /// Timeouts have no timer: they are applied when a binding is next needed.
@@ -100,6 +101,7 @@ impl Path {
         for port in &mut self.ports {
             if port.is_held() && stage.now >= port.last_used + timeout {
                 port.release(Binding::TimedOut, stage);
+                self.access.note_trouble();
             }
         }
         if was_bound && !self.ports.iter().any(Port::is_held) {
@@ -169,7 +171,8 @@ impl Phone {
             .filter(|path| path.network() == network)
         {
             path.apply_timeout(earlier.nat_timeout, stage);
-            path.access.rtt = draw_rtt(self.number, path.name, network, stage);
+            path.access
+                .set_rtt(draw_rtt(self.number, path.name, network, stage));
         }
     }
 
@@ -225,6 +228,20 @@ impl Phone {
         })
     }
 
+    /// Of its current path and its standby.
+    pub(super) fn path_records(&mut self, stage: &mut Stage) -> SmallVec<[PathRecord; 2]> {
+        let names = [self.current, self.standby];
+        let paths = self
+            .paths
+            .iter_mut()
+            .filter(|path| names.contains(&Some(path.name)));
+        let record = |path: &mut Path| {
+            path.apply_timeout(stage.networks[path.network()].conditions.nat_timeout, stage);
+            path.access.record(stage)
+        };
+        paths.map(record).collect()
+    }
+
     /// Closes the sockets of the further ports that the client has done with.
     pub(super) fn close_unused_ports(&mut self, stage: &mut Stage) {
         for path in self.paths.iter_mut().filter(|path| path.ports.spilled()) {
@@ -254,7 +271,7 @@ impl Phone {
         let rtt = draw_rtt(self.number, name, network, stage);
         self.paths.push(Path {
             name,
-            access: Access::new(self.number, self.group(), network, rtt),
+            access: Access::new(self.number, self.group(), network, rtt, stage.now),
             ports: smallvec![Port::new(name, Binding::Revoked, stage.now)],
             lapse: None,
         });
@@ -329,6 +346,7 @@ impl Phone {
         let rebound = lapse.is_some() && path.lapse.is_none();
         if self.expose_to_attacker(holder, note, datagram, stage) {
             fate = Err(Loss::Rewritten);
+            (self.path_mut(name).into_iter()).for_each(|path| path.access.note_trouble());
         }
         trace!(
             self,
