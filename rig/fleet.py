@@ -129,6 +129,7 @@ class Fleet:
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
         self.balancers: list[Node] = []
         self.backends: list[Node] = []
+        self.bridges: list[Node] = []
         # A second fleet has the same addresses, on other ports.
         self.port = 4434 if name == "fleet" else 4435
         if isinstance(seeds, int):
@@ -161,7 +162,7 @@ class Fleet:
 
     @property
     def nodes(self) -> list[Node]:
-        return self.balancers + self.backends
+        return self.balancers + self.backends + self.bridges
 
     def homing(
         self, *words: str, check: bool = True
@@ -187,6 +188,16 @@ class Fleet:
             config.put(node.config, "courier.ledger", self.ledger.url(n))
         self.backends.append(node)
         return node
+
+    def bridge(self, *more: str) -> Node:
+        """Bridge N is 127.0.2.N, and listens there on port 443."""
+        n = len(self.bridges) + 1
+        ip = f"127.0.2.{n}"
+        argv = HOMING, "bridge", "--listen", f"{ip}:443", *more
+        self.bridges.append(
+            Node(self.home, f"bridge{n}", f"{ip}:{self.port}", *argv, admin_ip=ip)
+        )
+        return self.bridges[-1]
 
     def start(
         self,

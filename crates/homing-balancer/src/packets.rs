@@ -62,17 +62,20 @@ pub(crate) struct PacketThread {
     control: SyncSender<Input>,
     crowd: Crowd,
     meter: Meter,
-    shedding: Shedding,
     received: RecvBatch,
     stride: Stride,
 }
 
-/// A socket, and what is waiting to leave by it.
+/// A socket, what is waiting to leave by it, and what it turns away.
 struct Outlet {
     socket: Arc<Socket>,
     batch: SendBatch,
     /// Since the last flush.
     sent: Sent,
+    /// Of phones' datagrams, which come to the tunnel's socket from bridges.
+    shedding: Shedding,
+    /// This turn has left it unemptied.
+    is_behind: bool,
 }
 
 impl PacketThread {
@@ -100,7 +103,6 @@ impl PacketThread {
             control,
             crowd: Crowd::default(),
             meter: Meter::default(),
-            shedding: Shedding::of_balancer(),
             stride: Stride::default(),
             received: RecvBatch::resident(RECV_SLOTS),
         }
@@ -121,7 +123,7 @@ impl PacketThread {
                 PollFd::new(&*self.tunnel.socket, PollFlags::IN),
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
-            let has_chores = sightings_due.is_some() || self.shedding.sieve().is_some();
+            let has_chores = sightings_due.is_some() || self.public.sheds() || self.tunnel.sheds();
             let [public, tunnel, waker] = match sleeps {
                 0 => match poll(&mut waiting, has_chores.then_some(&timeout)) {
                     Ok(_) | Err(Errno::INTR) => waiting.map(|fd| fd.revents()),
@@ -141,18 +143,19 @@ impl PacketThread {
             let mut bytes = 0;
             if !tunnel.is_empty() {
                 bytes += self.read_tunnel(now, &lane.tally);
+                self.tunnel.is_behind = self.received.is_full();
                 self.flush(&lane.tally);
             }
-            let mut is_behind = false;
             if !public.is_empty() {
                 bytes += self.read_public(now, &lane.tally);
-                is_behind = self.received.is_full();
+                self.public.is_behind = self.received.is_full();
                 self.flush(&lane.tally);
             }
 
             self.stride.end_turn(shared.now() - now);
-            self.review_load(is_behind, &lane.tally);
-            self.meter.look(&shared, self.shedding.sieve().is_some());
+            self.review_load(&lane.tally);
+            self.meter
+                .look(&shared, self.public.sheds() || self.tunnel.sheds());
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
                 sightings_due = None;
@@ -172,22 +175,20 @@ impl PacketThread {
         Ok(())
     }
 
-    fn review_load(&mut self, is_behind: bool, tally: &Tally) {
-        let socket = &self.public.socket;
-        // A thread that empties its socket is not past its capacity, however long it was stalled.
-        let is_queue = is_behind || self.shedding.sieve().is_some();
-        let wait = || socket.last_wait().unwrap_or_default() * u32::from(is_queue);
-        if self
-            .shedding
-            .review(self.shared.now() - homing_fleet::Time::ZERO, wait)
-        {
-            let sieve = self.shedding.sieve();
-            // Without its sieve the thread still forwards, from a longer queue.
-            let _ = self.shedding.apply(socket, Framing::Bare);
-            tally.set_shedding(&self.shedding);
-            if sieve.is_some() && wait() > STALE {
-                self.drop_backlog(tally);
-            }
+    fn review_load(&mut self, tally: &Tally) {
+        let now = self.shared.now() - Time::ZERO;
+        let public_changed = self.public.review_load(now, Framing::Bare);
+        if self.tunnel.review_load(now, Framing::Tunnel) || public_changed {
+            let shown = if self.public.sheds() {
+                &self.public
+            } else {
+                &self.tunnel
+            };
+            tally.set_shedding(&shown.shedding);
+        }
+        let is_stale = || self.public.socket.last_wait().is_ok_and(|it| it > STALE);
+        if public_changed && self.public.sheds() && is_stale() {
+            self.drop_backlog(tally);
         }
     }
 
@@ -205,7 +206,9 @@ impl PacketThread {
                 .filter(|_| is_read)
                 .unwrap_or_default();
         }
-        self.shedding.resume(self.shared.now() - Time::ZERO, wait);
+        self.public
+            .shedding
+            .resume(self.shared.now() - Time::ZERO, wait);
     }
 
     fn take_up_changes(&mut self, tally: &Tally) {
@@ -273,7 +276,9 @@ impl PacketThread {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 self.crowd.note(datagram.from);
-                self.shedding.took(datagram.bytes, || datagram.from.into());
+                self.public
+                    .shedding
+                    .took(datagram.bytes, || datagram.from.into());
                 let len = HEADER_LEN + datagram.bytes.len();
                 let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);
@@ -327,6 +332,12 @@ impl PacketThread {
         while burst.take(&self.tunnel.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
+                if !Framing::Tunnel.is_between_nodes(datagram.bytes)
+                    && let Some(packet) = datagram.bytes.get(HEADER_LEN..)
+                {
+                    let sender = || Framing::Tunnel.sender(datagram.from, datagram.bytes);
+                    self.tunnel.shedding.took(packet, sender);
+                }
                 match self
                     .forwarder
                     .fleet_packet(now, datagram.from, datagram.bytes)
@@ -449,7 +460,26 @@ impl Outlet {
             socket,
             batch: SendBatch::with_room(room),
             sent: Sent::default(),
+            shedding: Shedding::of_balancer(),
+            is_behind: false,
         }
+    }
+
+    fn sheds(&self) -> bool {
+        self.shedding.sieve().is_some()
+    }
+
+    /// Gives whether its sieve has changed.
+    fn review_load(&mut self, now: Duration, framing: Framing) -> bool {
+        // A thread that empties its socket is not past its capacity, however long it was stalled.
+        let is_queue = std::mem::take(&mut self.is_behind) || self.sheds();
+        let wait = || self.socket.last_wait().unwrap_or_default() * u32::from(is_queue);
+        let has_changed = self.shedding.review(now, wait);
+        if has_changed {
+            // Without its sieve the thread still forwards, from a longer queue.
+            let _ = self.shedding.apply(&self.socket, framing);
+        }
+        has_changed
     }
 
     /// The batch, with room for one more datagram.

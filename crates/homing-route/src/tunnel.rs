@@ -34,12 +34,12 @@ pub enum Kind {
     Control = 3,
     /// A test of the way to a node, passed from node to node. The MAC covers all of it.
     Probe = 4,
-    /// A phone's datagram, from a bridge to a balancer.
-    FromBridge = 5,
     /// A balancer's own reset or doubt, for a bridge to pass to its phone.
-    Verdict = 6,
+    Verdict = 5,
+    /// A phone's datagram, from a bridge to a balancer. It differs from `ToBackend` by one bit, which a sieve ignores.
+    FromBridge = 8,
     /// As `ToBackend`, but the balancer has answered it with a doubt, so it earns its source no
-    /// amplification credit. It differs by one bit, which a worker's sieve ignores.
+    /// amplification credit. A sieve ignores this bit too.
     Doubted = 32,
 }
 
@@ -50,8 +50,8 @@ impl Kind {
         Self::Relayed,
         Self::Control,
         Self::Probe,
-        Self::FromBridge,
         Self::Verdict,
+        Self::FromBridge,
         Self::Doubted,
     ];
 }
@@ -221,8 +221,8 @@ impl Header<Endpoint> {
             (VERSION, 2) => Kind::Relayed,
             (VERSION, 3) => Kind::Control,
             (VERSION, 4) => Kind::Probe,
-            (VERSION, 5) => Kind::FromBridge,
-            (VERSION, 6) => Kind::Verdict,
+            (VERSION, 5) => Kind::Verdict,
+            (VERSION, 8) => Kind::FromBridge,
             (VERSION, 32) => Kind::Doubted,
             _ => return None,
         };

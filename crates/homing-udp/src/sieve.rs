@@ -25,9 +25,9 @@ const LONG_HEADER: u8 = 0x80;
 const ID_LEN_AT: u32 = 5;
 const ISSUED_ID_LEN: u32 = 17;
 
-/// The parts of the tunnel's header that a sieve reads. The kind is 0 for a phone's datagram.
+/// The parts of the tunnel's header that a sieve reads. These bits of the kind are 0 for a phone's datagram.
 const TUNNEL_HEADER_LEN: usize = 50;
-const TUNNEL_KIND: (u32, u32) = (1, 0x3c);
+const TUNNEL_KIND: (u32, u32) = (1, 0x1c);
 const TUNNEL_CLIENT_PORT_AT: u32 = 6;
 const TUNNEL_CLIENT_IP_END_AT: u32 = 20;
 

@@ -1,4 +1,6 @@
 use homing_bridge::wire::{Ending, MAX_DATAGRAM, Message, Reader, proxy_header};
+use homing_route::tunnel::{Header, Kind, TunnelKey};
+use homing_udp::Framing;
 
 use crate::clients::{frame, request};
 
@@ -71,4 +73,24 @@ fn a_proxys_header_is_awaited_whole_in_both_versions() {
         assert_eq!((found.client, len), (client.parse().ok(), header.len()));
     }
     assert_eq!(proxy_header(&[0x16, 3, 1]), Err(Ending::Proxy));
+}
+
+#[test]
+fn a_sieve_can_shed_a_bridges_phones_and_nothing_else_that_comes_to_a_balancer() {
+    for (kind, bridged) in Kind::ALL
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
+        let header = Header {
+            kind,
+            bridged,
+            ..Header::control(0)
+        };
+        let is_spared =
+            Framing::Tunnel.is_between_nodes(&header.seal(&TunnelKey::new([0; 16]), &[]));
+        assert_eq!(
+            !is_spared,
+            matches!(kind, Kind::ToBackend | Kind::Doubted | Kind::FromBridge)
+        );
+    }
 }
