@@ -75,6 +75,10 @@ pub async fn run(args: CheckArgs) -> Result<String> {
                 lines.extend(report);
                 lack = lack.or(doubt);
             }
+            if let Some(table) = config.served_courier().and_then(|it| it.jwt) {
+                table.check(&config).await?;
+                lines.push("JWTs          their keys can be fetched".into());
+            }
             if let Some(table) = &config.dispatch {
                 lines.push(log_in(&config, table).await?);
                 lines.extend(streams(&config, table).await?);

@@ -6,6 +6,8 @@
 #[cfg(feature = "client")]
 mod client;
 mod item;
+#[cfg(feature = "server")]
+mod jwt;
 mod name;
 pub mod protocol;
 #[cfg(feature = "server")]
@@ -19,6 +21,8 @@ mod token;
 #[cfg(feature = "client")]
 pub use client::*;
 pub use item::{Headers, HeadersTooLarge, Item, ItemId, Priority, SMALL_ITEM_BYTES};
+#[cfg(feature = "server")]
+pub use jwt::JwtVerifier;
 pub use name::{InvalidName, Name};
 pub use protocol::{
     ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Progress, Refusal,

@@ -1,14 +1,19 @@
 //! Signed driver tokens: `v1.DRIVER.EXPIRY.MAC`.
+//!
+//! A company's JWT travels as `jwt.DRIVER.JWT`. Only the backend knows which claim names the driver,
+//! so it checks that the phone has taken the token for the same one.
 
 use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use serde_json::Value;
 use zeroize::Zeroizing;
 
 use crate::Name;
 
 /// A token with the longest name has 154 bytes. A much longer one would not fit in a hello.
 const MAX_TOKEN_BYTES: usize = 500;
+pub(crate) const MAX_JWT_BYTES: usize = 8192;
 
 /// Signs and verifies driver tokens. The company's login service and the backends share it.
 #[derive(Clone, Debug)]
@@ -75,6 +80,44 @@ impl TokenKey {
 pub(crate) fn claim(token: &str) -> Option<(Name, u64)> {
     let (claim, _) = token.rsplit_once('.')?;
     parse_claim(claim).filter(|_| token.len() <= MAX_TOKEN_BYTES)
+}
+
+/// The driver whom a token in a hello names, whoever signed it.
+pub(crate) fn bearer(token: &str) -> Option<Name> {
+    split_jwt(token).0.or_else(|| Some(prepare(token, None)?.0))
+}
+
+/// Gives the driver whom an app's token names, and the token as a hello carries it. A JWT names
+/// `expected` if any of its claims does, and otherwise its subject.
+pub(crate) fn prepare(token: &str, expected: Option<&Name>) -> Option<(Name, String)> {
+    if let Some((driver, _)) = claim(token) {
+        return Some((driver, token.into()));
+    }
+    let [_, claims, _] = Vec::from_iter(token.split('.')).try_into().ok()?;
+    let claims: Value = serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()?;
+    let mut names = claims.as_object()?.values().filter_map(name_in);
+    let driver = (names.find(|it| Some(it) == expected)).or_else(|| name_in(&claims["sub"]))?;
+    let carried = format!("jwt.{}.{token}", BASE64.encode(driver.as_bytes()));
+    (token.len() <= MAX_JWT_BYTES).then_some((driver, carried))
+}
+
+/// Takes off the driver that [`prepare`] has put before a JWT, if it has.
+pub(crate) fn split_jwt(token: &str) -> (Option<Name>, &str) {
+    let split = || {
+        let (driver, jwt) = token.strip_prefix("jwt.")?.split_once('.')?;
+        Some((
+            Some(Name::from_bytes(&BASE64.decode(driver).ok()?).ok()?),
+            jwt,
+        ))
+    };
+    split().unwrap_or((None, token))
+}
+
+pub(crate) fn name_in(claim: &Value) -> Option<Name> {
+    match claim {
+        Value::String(text) => text.parse().ok(),
+        _ => claim.as_u64()?.to_string().parse().ok(),
+    }
 }
 
 fn parse_claim(claim: &str) -> Option<(Name, u64)> {

@@ -16,7 +16,7 @@ pub enum HomingError {
     /// The fleet does not take the driver's token, and the provider will be asked for another.
     #[error("the token was refused")]
     TokenRefused { expired: bool },
-    #[error("the token is not of the form v1.DRIVER.EXPIRY.MAC")]
+    #[error("{}", homing_courier::ClientError::MalformedToken)]
     MalformedToken,
     #[error("the photo was refused: {refusal:?}")]
     PhotoRefused { refusal: PhotoRefusal },

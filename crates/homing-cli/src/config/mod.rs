@@ -147,6 +147,7 @@ impl Default for Backend {
 #[serde(default, deny_unknown_fields)]
 pub struct Courier {
     pub token_key: PathBuf,
+    pub jwt: Option<crate::node::Jwt>,
     pub photos: PathBuf,
     pub s3: crate::photos::S3,
     pub ledger: Option<crate::photos::LedgerUrl>,
@@ -167,6 +168,7 @@ pub struct CourierLoad {
 impl Default for Courier {
     fn default() -> Self {
         Self {
+            jwt: None,
             token_key: "token.key".into(),
             photos: "photos".into(),
             s3: Default::default(),

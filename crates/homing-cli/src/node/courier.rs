@@ -4,12 +4,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use arc_swap::ArcSwapOption;
 use homing::{Server, Session};
 use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
 use homing_dispatch::{BackendId, Dispatch, Follower, Hold, Membership};
 
 use super::applications::REFUSED;
+use super::jwks::Fetcher;
 use super::{Role, dispatch};
 use crate::Program;
 use crate::config::{self, Config};
@@ -21,6 +23,7 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct CourierSlot {
     service: OnceLock<Arc<CourierService>>,
+    jwks: ArcSwapOption<Fetcher>,
     pub photos: crate::photos::Keeper,
 }
 
@@ -33,7 +36,13 @@ pub struct CourierService {
 impl CourierSlot {
     /// Starts the courier, or gives the running one these settings.
     pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
-        let settings = courier_settings(config, table)?;
+        let mut settings = courier_settings(config, table)?;
+        let jwks = match (&table.jwt, self.jwks.load_full()) {
+            (Some(jwt), Some(running)) if running.table == *jwt => Some(running),
+            (Some(jwt), _) => Some(Arc::new(Fetcher::start(config, jwt)?)),
+            (None, _) => None,
+        };
+        settings.jwt = jwks.as_ref().map(|it| it.verifier.clone());
         let setup = &Program::running().courier;
         let has_gateway = config.forward.is_some() || config.http3.is_some();
         let hold = match setup {
@@ -51,6 +60,7 @@ impl CourierSlot {
             .map(|table| dispatch::settings(config, table))
             .transpose()?;
         let store = self.photos.store(config)?;
+        self.jwks.store(jwks);
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
             service.follower.iter().for_each(|it| it.set_hold(hold));
@@ -87,14 +97,17 @@ impl CourierSlot {
         }
     }
 
-    /// A backend is unready while it holds its sessions to learn who is revoked.
+    /// A backend is unready while it holds its sessions to learn who is revoked, or lacks the keys of JWTs.
     pub fn is_dispatch_ready(&self) -> bool {
-        self.service
-            .get()
-            .is_none_or(|service| match &service.dispatch {
-                Some(dispatch) => dispatch.is_ready(),
-                None => service.courier.is_serving(),
-            })
+        let has_keys = self.jwks.load().iter().all(|it| it.verifier.has_keys());
+        has_keys
+            && self
+                .service
+                .get()
+                .is_none_or(|service| match &service.dispatch {
+                    Some(dispatch) => dispatch.is_ready(),
+                    None => service.courier.is_serving(),
+                })
     }
 
     /// Gives up the backend's lease. Call it once every session is closed.

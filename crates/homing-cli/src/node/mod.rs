@@ -8,6 +8,7 @@ pub mod bridge;
 mod courier;
 pub mod dispatch;
 mod identity;
+mod jwks;
 mod metrics;
 mod overload;
 mod reload;
@@ -30,6 +31,7 @@ use admin::Verdict;
 pub use admin::is_ready;
 pub use courier::courier_settings;
 pub use identity::Identity;
+pub use jwks::Jwt;
 pub use metrics::Metrics;
 pub use tls::Tls;
 

@@ -4,6 +4,7 @@ mod courier;
 mod dispatch;
 mod files;
 mod interop;
+mod jwts;
 mod lifecycle;
 mod new_fleet;
 mod observing;

@@ -123,7 +123,7 @@ impl Credentials {
     /// The first token that names a driver makes the client that driver's. A token that is not taken
     /// leaves the present one in use.
     pub fn set(&mut self, token: String) -> Result<(), ClientError> {
-        let Some((named, _)) = token::claim(&token) else {
+        let Some((named, token)) = token::prepare(&token, self.driver.as_ref()) else {
             self.refusal = Some(ClientError::MalformedToken);
             return Err(ClientError::MalformedToken);
         };
@@ -164,7 +164,7 @@ impl Credentials {
         let answer = fetching.await;
         (self.fetching, self.awaits_source) = (None, false);
         if let Some(token) = answer {
-            let named = token::claim(&token).map(|(named, _)| named);
+            let named = token::prepare(&token, self.driver.as_ref()).map(|(named, _)| named);
             if self.set(token).is_ok() {
                 return true;
             }

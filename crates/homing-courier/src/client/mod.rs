@@ -81,7 +81,9 @@ pub enum ClientError {
     /// No more sessions are opened until [`CourierClient::set_token`] or the source gives a token.
     #[error("the session was refused: {0}")]
     Rejected(#[from] Fault),
-    #[error("the token is not of the form v1.DRIVER.EXPIRY.MAC")]
+    #[error(
+        "the token is not of the form v1.DRIVER.EXPIRY.MAC, nor a JWT of up to 8,192 bytes that names a driver"
+    )]
     MalformedToken,
     /// TLS failed. A server that is only out of reach is waited for.
     #[error("cannot open a session: {0}")]
@@ -269,7 +271,10 @@ impl CourierClient {
         options: ClientOptions,
     ) -> io::Result<(Self, Updates)> {
         let (token, source) = (options.token, options.token_source);
-        let bearer = token.as_deref().and_then(token::claim).map(|(it, _)| it);
+        let bearer = token
+            .as_deref()
+            .and_then(|it| token::prepare(it, driver.as_ref()))
+            .map(|(it, _)| it);
         if let (Some(driver), Some(bearer)) = (&driver, &bearer) {
             check_driver(driver, bearer)?;
         }

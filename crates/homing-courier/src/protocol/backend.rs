@@ -37,6 +37,9 @@ const REPORTS_AT_ONCE: usize = 256;
 pub struct Config {
     /// A token signed with any of these is accepted, so that the key can be replaced gradually.
     pub token_keys: Vec<TokenKey>,
+    /// Accepts a company's own tokens too.
+    #[cfg(feature = "server")]
+    pub jwt: Option<std::sync::Arc<crate::JwtVerifier>>,
     pub max_photo_bytes: u64,
     /// Lets phones ask for load tests.
     pub load: Option<Load>,
@@ -56,21 +59,40 @@ impl Config {
     pub fn new(token_key: TokenKey) -> Self {
         Self {
             token_keys: vec![token_key],
+            #[cfg(feature = "server")]
+            jwt: None,
             max_photo_bytes: 32_000_000,
             load: None,
         }
     }
 
-    /// Returns the token's driver and expiry, and the key that signed it.
-    fn verify(&self, token: &str, now_us: u64) -> Result<((Name, u64), KeyId), Fault> {
+    /// Returns the token's driver and expiry, and which of `token_keys` signed it.
+    fn verify(&self, token: &str, now_us: u64) -> Result<((Name, u64), Option<KeyId>), Fault> {
         for key in &self.token_keys {
             match key.verify(token, now_us / 1_000_000) {
-                Ok(_) => return Ok((token::claim(token).ok_or(Fault::InvalidToken)?, key.id())),
+                Ok(_) => {
+                    return Ok((
+                        token::claim(token).ok_or(Fault::InvalidToken)?,
+                        Some(key.id()),
+                    ));
+                }
                 Err(TokenError::Expired) => return Err(Fault::ExpiredToken),
                 Err(TokenError::Malformed | TokenError::WrongSignature) => {}
             }
         }
+        #[cfg(feature = "server")]
+        if let Some(jwt) = &self.jwt {
+            return Ok((jwt.verify(token, now_us / 1_000_000)?, None));
+        }
         Err(Fault::InvalidToken)
+    }
+
+    fn max_hello_bytes(&self) -> usize {
+        #[cfg(feature = "server")]
+        if self.jwt.is_some() {
+            return MAX_HELLO_BYTES + token::MAX_JWT_BYTES;
+        }
+        MAX_HELLO_BYTES
     }
 }
 
@@ -523,7 +545,8 @@ impl BackendSession {
                 self.accept_streams(session, desk, config, now_us);
             }
             (_, None)
-                if config.load.is_none() && self.deframer.awaited_bytes() > MAX_HELLO_BYTES =>
+                if config.load.is_none()
+                    && self.deframer.awaited_bytes() > config.max_hello_bytes() =>
             {
                 return Err(Fault::Malformed);
             }
@@ -580,7 +603,7 @@ impl BackendSession {
                     && named == *driver
                     && expiry_s >= self.lease.expiry_s()
                 {
-                    self.key = Some(key);
+                    self.key = key;
                     self.lease.extend(expiry_s, now_us);
                 }
             }
@@ -610,7 +633,7 @@ impl BackendSession {
     ) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
         let ((driver, expiry_s), key) = config.verify(token, now_us).inspect_err(|_| {
-            self.claimant = token::claim(token).map(|(driver, _)| driver);
+            self.claimant = token::bearer(token);
         })?;
         (desk.admit(&driver, expiry_s)).inspect_err(|_| self.claimant = Some(driver.clone()))?;
         let mut welcome = Vec::new();
@@ -638,7 +661,7 @@ impl BackendSession {
         self.outbox.push_message(kind::WELCOME, &welcome);
         self.started_us = now_us;
         self.lease = Lease::new(expiry_s, now_us);
-        self.key = Some(key);
+        self.key = key;
         self.driver = Some(driver);
         Ok(())
     }

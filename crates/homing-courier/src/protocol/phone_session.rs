@@ -122,7 +122,7 @@ struct Probes {
 impl PhoneSession {
     /// Queues the hello. It is written on `Connected`, or by [`Self::flush`].
     pub fn new(token: &str, plan: Option<&LoadPlan>) -> Result<Self, Fault> {
-        let (driver, _) = token::claim(token).ok_or(Fault::InvalidToken)?;
+        let driver = token::bearer(token).ok_or(Fault::InvalidToken)?;
         let session = plan.map_or(0, |plan| plan.session);
         let pattern = |flow| Pattern::of_session(&driver, session, flow);
         let mut control = Outbox::default();
