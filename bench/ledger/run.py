@@ -1,6 +1,7 @@
 """Receipts a second, their wait and the servers' cores, for a PostgreSQL ledger with a synchronous standby.
 
-Each LOAD is BACKENDS:RATE, and runs on the same ledger. A checkpoint starts with it, so that it pays for
+Each LOAD is BACKENDS:RATE[:SETTING=VALUE...], and runs on the same ledger.
+A checkpoint starts with it, so that it pays for
 writing whole pages. Every answer is checked. Twenty million rows take 12 GB, and the log up to 16 GB more.
 
     cargo build --release -p homing-ledger --examples
@@ -9,6 +10,7 @@ writing whole pages. Every answer is checked. Twenty million rows take 12 GB, an
 
 import argparse
 import contextlib
+import itertools
 import os
 import resource
 import time
@@ -28,6 +30,7 @@ SETTINGS = {
     "shared_buffers": "8GB",
     "min_wal_size": "1GB",
     "max_wal_size": "8GB",
+    "wal_compression": "lz4",
     "maintenance_work_mem": "1GB",
 }
 NAMES = """
@@ -51,7 +54,7 @@ INDEXES = """
 """
 WAITS = """
     SELECT coalesce(string_agg(coalesce(wait_event, 'CPU'), ' '), '') FROM pg_stat_activity
-    WHERE state = 'active' AND application_name LIKE 'homing %' \\watch 0.05
+    WHERE state = 'active' AND application_name LIKE 'homing %' OR backend_type = 'walreceiver' \\watch 0.05
 """
 
 
@@ -79,7 +82,6 @@ def usage(ledgers: list[Ledger]) -> list[float]:
 
 
 def sample_waits(server: Postgres, output: Path) -> Process:
-    Path("waits.sql").write_text(WAITS)
     output.unlink(missing_ok=True)
     login = "-h", server.host, "-p", server.port, "-U", "homing"
     return Process("waits", program("psql"), *login, "-XAtfwaits.sql", output=output)
@@ -87,8 +89,8 @@ def sample_waits(server: Postgres, output: Path) -> Process:
 
 def commonest(samples: list[list[str]]) -> str:
     """How many sessions wait for each thing, on average."""
-    counts = Counter(wait for sample in samples for wait in sample).most_common(5)
-    return ", ".join(f"{wait} {count / len(samples):.1f}" for wait, count in counts)
+    counts = Counter(wait for sample in samples for wait in sample).most_common(3)
+    return ", ".join(f"{wait} {count / len(samples):.3g}" for wait, count in counts)
 
 
 def start(parts: int, rows: int) -> list[Ledger]:
@@ -130,6 +132,7 @@ def measure(ledgers: list[Ledger], backends: str, rate: str, seconds: int) -> No
     expect(load.line(300) == "started", "the load did not start")
     time.sleep(4)
     sampler = sample_waits(ledgers[0].primary, Path("waits"))
+    standby_sampler = sample_waits(ledgers[0].standby, Path("standby-waits"))
     for ledger in ledgers:
         ledger.sql("CHECKPOINT")
     before = usage(ledgers)
@@ -137,15 +140,16 @@ def measure(ledgers: list[Ledger], backends: str, rate: str, seconds: int) -> No
     elapsed, *used = (now - then for now, then in zip(usage(ledgers), before))
     primaries, standbys, log, pages, syncs = (it / elapsed for it in used)
     sampler.kill()
+    standby_sampler.kill()
     verdict = load.line(600)
     print(f"{backends} backends: {timings}; ", end="")
     print(f"cores {primaries:.1f} + {standbys:.1f}; log {log:.0f} MB/s, ", end="")
     print(f"{pages:.0f} pages/s, {syncs:.0f} syncs/s; {verdict}")
-    samples = [it.split() for it in Path("waits").read_text().splitlines()]
-    worst = sorted(samples, key=len)[-len(samples) // 20 :]
-    print(f"  waits: {commonest(samples)}; in the worst 5%: {commonest(worst)}")
-    seconds = (samples[at : at + 20] for at in range(0, len(samples), 20))
-    print("  most at once, by second:", *(max(map(len, it)) for it in seconds))
+    samples, standby = (
+        [line.split() for line in Path(it).read_text().splitlines()]
+        for it in ("waits", "standby-waits")
+    )
+    print(f"  waits: {commonest(samples)}; standby: {commonest(standby)}")
     expect(load.child.wait() == 0, load.log())
 
 
@@ -154,13 +158,17 @@ parser.add_argument("loads", nargs="+", metavar="LOAD")
 parser.add_argument("--rows", type=int, default=20_000_000, help="in all parts")
 parser.add_argument("--parts", type=int, default=1, choices=[1, 2, 4, 8])
 parser.add_argument("--seconds", type=int, default=60)
-parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
 options = parser.parse_args()
-SETTINGS.update(it.split("=") for it in options.set)
+# The rig turns off the offload that any real link to a standby has.
+run("ip", "link", "set", "lo", "gso_max_segs", 65535)
 most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+Path("waits.sql").write_text(WAITS)
 started = start(options.parts, options.rows)
 say("the ledger is filled")
 for asked in options.loads:
-    backends, rate = asked.split(":")
+    backends, rate, *changes = asked.split(":")
+    for ledger, change in itertools.product(started, changes):
+        for server in ledger.servers:
+            server.set(*change.split("="))
     measure(started, backends, rate, options.seconds)

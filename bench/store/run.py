@@ -9,11 +9,11 @@ Each writes one photo at a time, so it takes many to fill a store. The first sec
 
 import argparse
 import os
+import random
 import resource
 import statistics
 import subprocess
 import time
-from collections import defaultdict
 from contextlib import ExitStack, chdir
 from pathlib import Path
 from subprocess import PIPE
@@ -31,14 +31,6 @@ def cpu_seconds(pid: int | None) -> float:
         return usage.ru_utime + usage.ru_stime
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def peak_megabytes(pid: int) -> float:
-    return (
-        int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0])
-        * 1024
-        / 1e6
-    )
 
 
 def measure(argv: list[str], pid: int | None, seconds: int) -> tuple[float, float]:
@@ -59,7 +51,9 @@ def minio() -> bucket.Minio:
     return server.start()
 
 
-def compare(kind: str, writers: int, args: argparse.Namespace) -> None:
+def compare(
+    kind: str, writers: int, args: argparse.Namespace
+) -> dict[str, tuple[float, float]]:
     with ExitStack() as stack:
         stack.enter_context(chdir(stack.enter_context(TemporaryDirectory())))
         nodes: list[bucket.Bucket] = []
@@ -86,21 +80,24 @@ def compare(kind: str, writers: int, args: argparse.Namespace) -> None:
             "backend": (phones, backend),
         }
         if kind == "folder":
+            clients["bare, with a link"] = ([*bare, "--writes=linked"], None)
             clients["the backend's writes alone"] = ([*bare, "--writes=homing"], None)
-        runs = defaultdict(list)
-        for repeat in range(args.repeats):
-            for number, (name, (argv, pid)) in enumerate(clients.items()):
-                series = f"--series={repeat}-{number}-"
-                runs[name].append(measure([*argv, series], pid, args.seconds))
-        bare_rate = statistics.median(rate for rate, _ in runs["bare client"])
-        for name, figures in runs.items():
-            rates, cpus = zip(*figures, strict=True)
-            rate = statistics.median(rates)
-            memory = f"{peak_megabytes(backend):.0f}" if name == "backend" else ""
-            spread = f"{rate:.0f} ({min(rates):.0f} to {max(rates):.0f})"
-            print(
-                f"| {kind} | {writers} | {name} | {spread} | {rate / bare_rate:.2f} | {statistics.median(cpus):.2f} | {memory} |"
-            )
+        turns = enumerate(random.sample([*clients.items()], len(clients)))
+        return {
+            name: measure([*argv, f"--series={number}-"], pid, args.seconds)
+            for number, (name, (argv, pid)) in turns
+        }
+
+
+def report(kind: str, writers: int, args: argparse.Namespace) -> None:
+    runs = [compare(kind, writers, args) for _ in range(args.repeats)]
+    bare_rate = statistics.median(it["bare client"][0] for it in runs)
+    for name in sorted(runs[0]):
+        rates, cpus = zip(*(it[name] for it in runs), strict=True)
+        rate, cpu = statistics.median(rates), statistics.median(cpus)
+        spread = f"{rate:.0f} ({min(rates):.0f} to {max(rates):.0f})"
+        share = f"{rate / bare_rate:.2f}"
+        print(f"| {kind} | {writers} | {name} | {spread} | {share} | {cpu:.2f} |")
 
 
 def main() -> None:
@@ -114,11 +111,11 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
     print(
-        "| Store | Writers | Client | Photos/s | Of bare | CPU, ms a photo | Peak MB |\n|---|---|---|---|---|---|---|"
+        "| Store | Writers | Client | Photos/s | Of bare | CPU, ms a photo |\n|---|---|---|---|---|---|"
     )
     for kind in args.kinds:
         for writers in args.phones:
-            compare(kind, writers, args)
+            report(kind, writers, args)
 
 
 if __name__ == "__main__":

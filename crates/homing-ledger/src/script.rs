@@ -44,6 +44,24 @@ impl<T: Operation> Operation for Vec<T> {
     }
 }
 
+/// One transaction of two operations, in the first one's part.
+impl<A: Operation, B: Operation> Operation for (A, B) {
+    type Output = (A::Output, B::Output);
+
+    fn write(&self, script: &mut Script) {
+        self.0.write(script);
+        self.1.write(script);
+    }
+
+    fn read(&self, results: &mut Results) -> Self::Output {
+        (self.0.read(results), self.1.read(results))
+    }
+
+    fn driver(&self) -> Option<&str> {
+        self.0.driver()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Value {
     Int(i64),

@@ -1,7 +1,7 @@
 //! A store that is a folder. Every call here blocks.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
@@ -124,7 +124,7 @@ impl Folder {
     /// Once this returns, `key` holds the pieces through a power loss. It never holds a part of them.
     pub fn write(&self, key: &str, pieces: &[Bytes]) -> io::Result<()> {
         let mut file = self.new_file()?;
-        (pieces.iter()).try_for_each(|piece| file.as_file_mut().write_all(piece))?;
+        write_all(file.as_file(), pieces)?;
         file.as_file().sync_all()?;
         self.in_parent(key, |parent, name| parent.take(&mut file, name))
     }
@@ -225,6 +225,19 @@ impl Folder {
         }
         outcome
     }
+}
+
+/// One call lets the system use large pages of its cache.
+fn write_all(mut file: &File, pieces: &[Bytes]) -> io::Result<()> {
+    let pieces = pieces.iter().filter(|it| !it.is_empty());
+    let mut rest = &mut Vec::from_iter(pieces.map(|it| IoSlice::new(it)))[..];
+    while !rest.is_empty() {
+        match file.write_vectored(rest)? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(())
 }
 
 /// A link that leads nowhere is not absent: its target may be on a disk that is not mounted.

@@ -146,10 +146,9 @@ impl Fleet {
         loop {
             let last_round = self.answered.load(Relaxed);
             let round = async {
-                ledger.run_on(part, &NumberEvents { limit: 2000 }).await?;
-                let EventPage { events, cursor } = ledger
-                    .run_on(part, &ReadEvents { after, limit: 2000 })
-                    .await?;
+                let limit = 8192;
+                let both = (NumberEvents { limit }, ReadEvents { after, limit });
+                let (_, EventPage { events, cursor }) = ledger.run_on(part, &both).await?;
                 after = events.last().map_or(after, |event| event.number);
                 self.record
                     .lock()

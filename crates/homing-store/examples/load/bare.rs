@@ -1,10 +1,13 @@
 //! A client that goes straight to a store. Only `Writes::Homing` uses any of Homing's code.
 
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use homing_store::PhotoStore;
@@ -38,6 +41,8 @@ pub struct WriteArgs {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Writes {
     Put,
+    /// Also takes the digest and durably makes a second name, as a folder's readers expect.
+    Linked,
     /// What a backend does once it holds a photo. It takes a folder.
     Homing,
 }
@@ -49,7 +54,7 @@ impl Store {
                 LocalFileSystem::new_with_prefix(&self.place)?.with_fsync(true),
             ));
         };
-        let keys = std::fs::read_to_string(keys)?;
+        let keys = fs::read_to_string(keys)?;
         let (id, secret) = keys.trim().split_once(' ').context("expected two words")?;
         let service = AmazonS3Builder::new()
             .with_checksum_algorithm(Checksum::SHA256)
@@ -70,14 +75,28 @@ pub async fn write(args: WriteArgs) -> Result<()> {
     let end = Instant::now() + Duration::from_secs(args.seconds);
     let writer = |writer| {
         let (store, series, driver) = (store.clone(), args.series.clone(), format!("w{writer}"));
-        let ours = ours.clone();
+        let (ours, root) = (ours.clone(), PathBuf::from(&args.store.place));
         tokio::spawn(async move {
+            if matches!(args.writes, Writes::Linked) {
+                fs::create_dir_all(root.join(format!("links/{driver}")))?;
+            }
             for number in (0..).take_while(|_| Instant::now() < end) {
                 let delivery = format!("{series}{number}");
                 let key = Path::from(format!("bare/{driver}/{delivery}"));
                 let photo = PutPayload::from(crate::photo(&driver, &delivery, 0));
                 match args.writes {
                     Writes::Put => _ = store.put(&key, photo).await?,
+                    Writes::Linked => {
+                        store.put(&key, photo.clone()).await?;
+                        let file = root.join(key.as_ref());
+                        let links = root.join(format!("links/{driver}"));
+                        let link = move || {
+                            digest(&SHA256, &Bytes::from(photo));
+                            fs::hard_link(&file, links.join(key.filename().unwrap_or_default()))?;
+                            fs::File::open(links)?.sync_all()
+                        };
+                        tokio::task::spawn_blocking(link).await??;
+                    }
                     Writes::Homing => {
                         let ours = ours.as_ref().context("no folder")?;
                         ours.put(&driver, &delivery, photo.into()).await?;

@@ -16,7 +16,8 @@ const WATCH_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How often it records its progress. Its successor repeats what was published since.
 const MARK_EVERY: Duration = Duration::from_millis(200);
-const PAGE: u64 = 2048;
+/// A page and a mark take two commits, so this keeps up with the target while a commit takes under half a second.
+const PAGE: u64 = 8192;
 
 /// Returns once the backend is finishing, and has no more to do here.
 pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: impl Fn() -> bool) {
@@ -122,12 +123,13 @@ impl<L: Parts> Relay<'_, L> {
     async fn step(&self, turn: &mut Turn, may_relay: bool) -> Result<Step, Error> {
         let is_finishing = *self.events.finishing.borrow();
         let has_room = self.events.room(Class::Photos) > 0;
-        if turn.is_busy && has_room {
-            let number = NumberEvents { limit: PAGE };
-            self.ledger.run_on(self.part, &number).await?;
-        }
         let after = turn.mark.skip_published(turn.queued);
-        let EventPage { events, cursor } = self.read(after, PAGE * u64::from(has_room)).await?;
+        let limit = PAGE * u64::from(has_room);
+        let both = (NumberEvents { limit }, ReadEvents { after, limit });
+        let EventPage { events, cursor } = match turn.is_busy && has_room {
+            true => self.ledger.run_on(self.part, &both).await?.1,
+            false => self.read(after, limit).await?,
+        };
         let stored = Mark::of(&cursor);
         if stored.relay != turn.mark.relay || cursor.epoch != turn.epoch || cursor.numbered < after
         {
