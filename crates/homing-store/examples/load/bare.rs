@@ -91,7 +91,7 @@ pub async fn write(args: WriteArgs) -> Result<()> {
                         let file = root.join(key.as_ref());
                         let links = root.join(format!("links/{driver}"));
                         let link = move || {
-                            digest(&SHA256, &Bytes::from(photo));
+                            std::hint::black_box(digest(&SHA256, &Bytes::from(photo)));
                             fs::hard_link(&file, links.join(key.filename().unwrap_or_default()))?;
                             fs::File::open(links)?.sync_all()
                         };
