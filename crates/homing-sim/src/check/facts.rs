@@ -29,7 +29,7 @@ pub struct NewPath {
     pub mid_upload: bool,
 }
 
-/// Why the network did not deliver a datagram.
+/// Why the network did not deliver a datagram in its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     /// Drawn from the network's `loss`.
@@ -39,6 +39,8 @@ pub enum Loss {
     /// UDP is blocked or its flow is cut, or a NAT has forgotten its TCP connection.
     Firewall,
     QueueFull,
+    /// A stall, a trace or a sleeping radio holds it. It arrives, but excuses as much as a loss.
+    Held,
     TooBig,
     /// Its path or address was gone.
     PathGone,

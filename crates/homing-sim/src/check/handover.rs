@@ -216,7 +216,7 @@ impl Handover {
 
     pub fn lost(&mut self, why: Loss, has_probe: bool) {
         match why {
-            Loss::Random | Loss::QueueFull | Loss::Rewritten => self.losses += 1,
+            Loss::Random | Loss::QueueFull | Loss::Held | Loss::Rewritten => self.losses += 1,
             Loss::Blackout => self.blackout = true,
             Loss::Firewall => self.needs_tcp = true,
             // Most are tests of the path's size, which must cost a handover nothing.

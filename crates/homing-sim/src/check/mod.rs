@@ -10,7 +10,7 @@
 //! | P5 | An ID issued twice, or two IDs in a row of one session that agree in 7 of their 16 hidden bytes. |
 //! | P6 | A datagram that takes the bytes sent to an unvalidated address past 3 times the bytes from it. |
 //! | P7 | Any frame but a probe, padding or an acknowledgement, sent to an address that has not answered a challenge. |
-//! | P8 | A late handover, or a pause of a photo after one, that met no loss, full queue or failed node. Its round trip is the longest that its own packets met. |
+//! | P8 | A late handover, or a pause of a photo after one, that met no loss, stall, full queue or failed node. Its round trip is the longest that its own packets met. |
 //! | P9 | An ID sent on two paths or ports, or a session that runs out of IDs before 17 paths in a row have been silent. |
 //! | P10 | A photo with a receipt that the store does not hold whole at the end. |
 //! | P12 | A small update that is late or never read, though one of its phone's paths was sound and no node had failed lately. |
@@ -102,7 +102,7 @@ struct Phone {
     /// A second one is open only while a backend drains or is silent.
     sessions: SmallVec<[Session; 1]>,
     /// Serials only rise, so the late packets of a session that has ended cannot open it again.
-    last_opened: Option<u32>,
+    opened: u32,
     /// A move whose probe has not been written yet.
     moving: Option<MoveKind>,
     /// When it last moved on purpose.
@@ -164,7 +164,7 @@ impl Judge {
             number,
             group,
             sessions: SmallVec::new(),
-            last_opened: None,
+            opened: 0,
             moving: None,
             last_move: Duration::ZERO,
             handover: None,
@@ -488,15 +488,13 @@ impl Judge {
 }
 
 impl Phone {
-    /// Says whether the connection is new.
-    fn open(&mut self, at: Duration, serial: u32, shallow_pool: bool) -> bool {
-        let is_new = self.last_opened < Some(serial);
-        if is_new {
-            self.last_opened = Some(serial);
-            self.sessions
-                .push(Session::new(at, self.number, serial, shallow_pool));
-        }
-        is_new
+    /// Says how many connections are new. Of those that begin together, any may send first.
+    fn open(&mut self, at: Duration, serial: u32, shallow_pool: bool) -> u64 {
+        let new = self.opened..serial + 1;
+        self.opened = self.opened.max(new.end);
+        let session = |serial| Session::new(at, self.number, serial, shallow_pool);
+        self.sessions.extend(new.clone().map(session));
+        new.len() as u64
     }
 
     /// A handshake has begun. Says whether it is the first in a silence that no failed node explains.

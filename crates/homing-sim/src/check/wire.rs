@@ -62,8 +62,8 @@ impl Judge {
         };
         let phone = &mut self.phones[id.phone as usize];
         self.results.traffic.datagrams_sent += 1;
-        if phone.open(at, id.serial, self.shallow_pool) {
-            self.results.traffic.handshakes += 1;
+        if let new @ 1.. = phone.open(at, id.serial, self.shallow_pool) {
+            self.results.traffic.handshakes += new;
             let is_false = phone.raises_false_alarm(at, &self.faults);
             self.results.group(phone.group).false_alarms += u64::from(is_false);
         }

@@ -169,7 +169,8 @@ impl Access {
             Err(Loss::TooBig) if conditions.mtu >= network.conditions.mtu => {}
             _ => self.note_trouble(),
         }
-        fate
+        let was_held = free > now + HELD_UP;
+        fate.map(|it| Arrivals { was_held, ..it })
     }
 
     fn pass_firewall(

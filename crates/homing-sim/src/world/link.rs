@@ -27,6 +27,8 @@ pub(super) struct Link {
 pub(super) struct Arrivals {
     pub first: Time,
     pub duplicate: Option<Time>,
+    /// It waited before it came to the link.
+    pub was_held: bool,
 }
 
 impl Link {
@@ -53,6 +55,7 @@ impl Link {
         let twice = dice.chance(conditions.duplicate);
         Ok(Arrivals {
             first: self.arrive(departure, rtt, conditions, dice),
+            was_held: false,
             duplicate: twice.then(|| self.arrive(departure, rtt, conditions, dice)),
         })
     }

@@ -330,6 +330,9 @@ impl Phone {
         let (phone, sent) = (holder.phone, stage.now);
         match path.access.carry_tcp((sent, way), ip_bytes, stage) {
             Ok(arrivals) => {
+                if arrivals.was_held {
+                    stage.judge.lost(stage.at(), note, Loss::Held);
+                }
                 let segment = Segment {
                     phone,
                     address,

@@ -9,10 +9,8 @@ use crate::world::stage::Stage;
 impl Phone {
     /// The dialer starts handshakes unannounced, and their datagrams give them away.
     pub(super) fn notice_connection(&mut self, number: SessionNumber) {
-        if number.0 >= self.connections_seen {
-            self.connections_seen = number.0 + 1;
-            self.handshakes.push(number);
-        }
+        (self.handshakes).extend((self.connections_seen..=number.0).map(SessionNumber));
+        self.connections_seen = self.connections_seen.max(number.0 + 1);
     }
 
     /// Ends those that have dropped out of the race. Call it when the dialer has no more events.

@@ -419,6 +419,9 @@ fn launch(
     task: fn(Box<Packet>) -> Task,
     stage: &mut Stage,
 ) {
+    if arrivals.was_held {
+        (stage.judge).lost(since_start(packet.sent), packet.note, Loss::Held);
+    }
     if let Some(again) = arrivals.duplicate {
         stage.agenda.add(again, task(packet.clone()));
     }
