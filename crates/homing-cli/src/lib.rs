@@ -15,6 +15,7 @@ mod operator;
 mod pem;
 mod photos;
 mod program;
+mod shell;
 mod signals;
 mod token;
 mod up;
@@ -31,9 +32,11 @@ use homing_sim::command::{self as simulator, DemoArgs, SimArgs};
 use operator::NotYet;
 pub use program::Program;
 
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("HOMING_COMMIT"), ")");
+
 /// A QUIC transport and a stateless balancer fleet that keep sessions alive as phones change network
 #[derive(Parser)]
-#[command(name = "homing", version)]
+#[command(name = "homing", version = VERSION)]
 enum Command {
     /// Watch a local fleet carry phones through a storm, an attack and a crash
     #[cfg(feature = "simulator")]
@@ -68,6 +71,10 @@ enum Command {
     Token(token::TokenArgs),
     /// Create the photo store, or list, read or import photos
     Photos(photos::PhotosArgs),
+    /// Print the script that completes commands in a shell
+    Completions { shell: clap_complete::Shell },
+    /// Write the man pages into a folder
+    Man { dir: std::path::PathBuf },
 }
 
 fn run_command() -> ExitCode {
@@ -89,6 +96,8 @@ fn run_command() -> ExitCode {
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),
         Command::Token(args) => token::run(&args).and_then(print),
         Command::Photos(args) => block_on(photos::run(args)),
+        Command::Completions { shell } => shell::completions(shell).and_then(print),
+        Command::Man { dir } => shell::write_man_pages(&dir),
     };
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;

@@ -49,7 +49,7 @@ impl Metrics {
     }
 
     /// As a gauge, since parsers of the older text format refuse the `info` type.
-    pub fn info(&mut self, name: &str, help: &str, labels: [(&'static str, &'static str); 2]) {
+    pub fn info(&mut self, name: &str, help: &str, labels: [(&'static str, &'static str); 3]) {
         let family = Family::<_, Gauge>::default();
         family.get_or_create(&labels).set(1);
         self.0.register(name, help, family);

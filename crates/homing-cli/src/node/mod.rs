@@ -12,6 +12,7 @@ mod jwks;
 mod metrics;
 mod overload;
 mod reload;
+mod renewal;
 mod tls;
 
 use std::net::SocketAddr;
@@ -33,6 +34,7 @@ pub use courier::courier_settings;
 pub use identity::Identity;
 pub use jwks::Jwt;
 pub use metrics::Metrics;
+use renewal::CertificateFiles;
 pub use tls::Tls;
 
 use crate::config::{Config, ConfigArgs, Override};
@@ -40,6 +42,7 @@ use crate::host::{raise_file_limit, unix_time};
 use crate::logging::Logger;
 use crate::signals::{Request, Signals};
 
+const LOOK_AT_CERTIFICATE: Duration = Duration::from_secs(5);
 const LOOK_UP_SEEDS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
@@ -144,6 +147,7 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
         )
     })?;
     let mut settings = reload::Settings::new(args, config).await?;
+    let certificate = CertificateFiles::new(&settings.config, S::ROLE);
     let node = Arc::new(Node {
         service: S::start(
             &settings.config,
@@ -155,9 +159,9 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
         failed_reloads: 0.into(),
     });
     tokio::spawn(admin::serve(listener, Arc::clone(&node)));
-    tracing::info!(role = S::ROLE.name(), %tunnel, %admin, version = env!("CARGO_PKG_VERSION"), "started");
+    tracing::info!(role = S::ROLE.name(), %tunnel, %admin, version = env!("CARGO_PKG_VERSION"), commit = env!("HOMING_COMMIT"), "started");
 
-    node.serve(&mut settings, &mut signals).await?;
+    node.serve(&mut settings, &mut signals, certificate).await?;
     let _ = sd_notify::notify(&[NotifyState::Stopping]);
     tracing::info!(%tunnel, "draining");
     let config = settings.config.clone();
@@ -186,27 +190,48 @@ async fn put_off_the_stop_timeout() {
 
 impl<S: Service> Node<S> {
     /// Returns when the node is to drain.
-    async fn serve(&self, settings: &mut reload::Settings, signals: &mut Signals) -> Result<()> {
+    async fn serve(
+        &self,
+        settings: &mut reload::Settings,
+        signals: &mut Signals,
+        mut certificate: CertificateFiles,
+    ) -> Result<()> {
         let mut look_up = interval(LOOK_UP_SEEDS);
         look_up.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // Not tied to readiness: that waits on other nodes, which a service manager may start later.
         let _ = sd_notify::notify(&[NotifyState::Ready]);
+        let mut look_at_files = interval(LOOK_AT_CERTIFICATE);
+        look_at_files.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut lookups = tokio::task::JoinSet::new();
         loop {
             tokio::select! {
-                request = signals.next() => match request {
-                    Request::Reload => {
-                        lookups = tokio::task::JoinSet::new();
-                        self.reload(settings).await;
-                    }
-                    Request::Stop => return Ok(()),
-                },
-                outcome = self.service.dismissed() => return outcome,
-                _ = look_up.tick(), if lookups.is_empty() => {
-                    let config = settings.config.clone();
-                    lookups.spawn(async move { config.seeds().await });
-                }
-                Some(seeds) = lookups.join_next() => settings.set_seeds(seeds?, &self.service),
+                            request = signals.next() => match request {
+                                Request::Reload => {
+                                    lookups = tokio::task::JoinSet::new();
+            certificate = CertificateFiles::new(&settings.config, S::ROLE);
+                                    self.reload(settings).await;
+                                }
+                                Request::Stop => return Ok(()),
+                            },
+                            outcome = self.service.dismissed() => return outcome,
+                            _ = look_up.tick(), if lookups.is_empty() => {
+                                let config = settings.config.clone();
+                                lookups.spawn(async move { config.seeds().await });
+                            }
+                            _ = look_at_files.tick() => if certificate.have_changed(&settings.config, S::ROLE) {
+                                self.renew_certificate(&settings.config);
+                            },
+                            Some(seeds) = lookups.join_next() => settings.set_seeds(seeds?, &self.service),
+                        }
+        }
+    }
+
+    /// The settings' own file is not read, since an operator may be in the middle of a change.
+    fn renew_certificate(&self, config: &Config) {
+        match self.service.reconfigure(config) {
+            Ok(()) => tracing::info!("loaded a new certificate"),
+            Err(error) => {
+                tracing::error!(cause = format!("{error:#}"), "the old certificate stays")
             }
         }
     }
@@ -282,6 +307,7 @@ impl<S: Service> admin::Observed for Node<S> {
             [
                 ("role", S::ROLE.name()),
                 ("version", env!("CARGO_PKG_VERSION")),
+                ("commit", env!("HOMING_COMMIT")),
             ],
         );
         metrics.gauge(

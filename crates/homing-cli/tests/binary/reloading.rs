@@ -30,6 +30,21 @@ async fn a_reload_brings_in_a_new_certificate_and_keeps_sessions() {
 }
 
 #[tokio::test]
+async fn a_renewed_certificate_is_loaded_with_no_signal() {
+    let fleet = Fleet::echoing(&["--backends", "1", "--no-bridge"]).await;
+    let (session, renewed) = (stock::session(&fleet).await, another_fleets_files().await);
+    for name in ["ca.pem", "server.pem", "server.key"] {
+        fs::copy(renewed.path().join(name), fleet.dir().join(name)).unwrap();
+    }
+    until("the renewal", async || {
+        fleet.log().contains("loaded a new certificate")
+    })
+    .await;
+    echo(&session, 100_000).await;
+    stock::session(&fleet).await;
+}
+
+#[tokio::test]
 async fn a_reload_keeps_the_old_certificate_if_the_new_one_is_out_of_date() {
     let fleet = Fleet::echoing(&["--balancers", "1", "--backends", "1"]).await;
     let backend = &fleet.nodes(Role::Backend)[0];

@@ -1,0 +1,50 @@
+//! Notices a renewed certificate, so that its issuer need send no signal.
+
+use super::Role;
+use crate::config::Config;
+
+/// The contents of the chain's file and the key's.
+type Digests = Vec<Option<Vec<u8>>>;
+
+pub struct CertificateFiles {
+    loaded: Digests,
+    seen: Digests,
+}
+
+impl CertificateFiles {
+    /// Call it before the files are loaded.
+    pub fn new(config: &Config, role: Role) -> Self {
+        let seen = read(config, role);
+        Self {
+            loaded: seen.clone(),
+            seen,
+        }
+    }
+
+    /// True once for each change, when two looks agree, since an issuer writes the files one at a time.
+    pub fn have_changed(&mut self, config: &Config, role: Role) -> bool {
+        let before = std::mem::replace(&mut self.seen, read(config, role));
+        before == self.seen && std::mem::replace(&mut self.loaded, before) != self.seen
+    }
+}
+
+fn read(config: &Config, role: Role) -> Digests {
+    let (backend, bridge) = (&config.backend, &config.bridge);
+    let paths = match role {
+        Role::Balancer => vec![],
+        Role::Backend => vec![&backend.certificate, &backend.key],
+        Role::Bridge => vec![
+            bridge.certificate.as_ref().unwrap_or(&backend.certificate),
+            bridge.key.as_ref().unwrap_or(&backend.key),
+        ],
+    };
+    let digest = |path| {
+        let file = zeroize::Zeroizing::new(std::fs::read(config.origin.path(path)).ok()?);
+        Some(
+            aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &file)
+                .as_ref()
+                .to_vec(),
+        )
+    };
+    paths.into_iter().map(digest).collect()
+}
