@@ -8,22 +8,12 @@ const OPEN: &[(&str, &str)] = &[
     ("failures/depot-fade", "P12"),
     ("fades/cold-fade", "P12"),
     ("fades/edge-of-wifi", "P12"),
-    ("failures/depot-fade", "update_delay_ms.p99"),
-    ("failures/depot-fade", "ping_ms.all.p99"),
     ("failures/depot-fade", "photo_ms.p99"),
     (
         "fades/cold-start",
         "groups.starting.first_update_round_trips.p99",
     ),
     ("fades/edge-of-wifi", "photo_ms.p99"),
-    (
-        "fades/healthy-wifi",
-        "groups.quiet.networks.cell.radio_wakes",
-    ),
-    (
-        "fades/healthy-wifi",
-        "groups.working.networks.cell.bytes_per_phone_hour",
-    ),
     ("fades/large-update", "update_delay_ms.p99"),
     ("fades/stalls", "groups.traced.bytes_per_phone_hour"),
     ("fades/stalls", "groups.stalling.bytes_per_phone_hour"),

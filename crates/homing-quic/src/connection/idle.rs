@@ -95,14 +95,17 @@ impl Idle {
         self.since + self.timeout.max(3 * probe_timeout)
     }
 
-    /// `load` gives what was known of the fleet's load at a time.
-    pub fn ping_at(&self, load: impl Fn(Time) -> Load) -> Time {
+    /// `load` gives what was known of the fleet's load at a time. A `quick` keep-alive yields to it.
+    pub fn ping_at(&self, quick: Option<Duration>, load: impl Fn(Time) -> Load) -> Time {
         // A packet that is unanswered has timers of its own, which back off.
         let gap = match self.awaits_answer && !self.sent_since_receive {
             true if load(self.last_sent) == Load::Normal => AWAITING_GAP,
             true => LOADED_AWAITING_GAP,
             false => Duration::MAX,
         };
+        let is_wanted = self.keep_alive != Duration::MAX && !self.sent_since_receive;
+        let quick = quick.filter(|_| is_wanted && load(self.last_sent) == Load::Normal);
+        let gap = gap.min(quick.unwrap_or(Duration::MAX));
         (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check)
     }
 

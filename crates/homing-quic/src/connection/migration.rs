@@ -20,6 +20,11 @@ impl Connection {
         self.amend_choice(now, None, |choice| choice.set_standby(path.into()));
     }
 
+    /// Client: see [`Dialer::set_standby_warm`](crate::Dialer::set_standby_warm).
+    pub fn set_standby_warm(&mut self, now: Time, is_warm: bool) {
+        self.amend_choice(now, None, |choice| choice.is_standby_cold = !is_warm);
+    }
+
     /// Client: this path carries nothing any more.
     pub fn path_lost(&mut self, now: Time, name: u32) {
         self.amend_choice(now, Some(name), |choice| choice.lose(name));
@@ -110,6 +115,8 @@ impl Connection {
             ids: &mut self.peer_ids,
             events: &mut self.streams.events,
             rtt: self.recovery.rtt(),
+            least_rtt: self.recovery.least_rtt(),
+            next_number: self.data.sent.next_number,
             ack_wait: self.recovery.ack_wait(),
             in_flight: !self.data.sent.packets.is_empty(),
             busy: load > Load::Normal,

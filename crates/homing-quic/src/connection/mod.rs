@@ -1,6 +1,7 @@
 //! A session. It owns its parts and passes things between them; the decisions are theirs.
 
 mod closing;
+mod delivery;
 mod drain;
 mod establish;
 #[cfg(all(test, feature = "server"))]

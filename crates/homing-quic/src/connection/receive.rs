@@ -413,22 +413,20 @@ impl Connection {
         self.note_full_packets(now, &settled);
         if space == Space::Data {
             self.data.sent.strays.on_ack(now, ack, &mut settled);
-            let is_delivery = |it: &_| matches!(it, (SentFrame::Stream { .. }, Fate::Acked));
-            if settled.iter().any(is_delivery) {
-                self.paths.on_data_delivered();
-                if !self.data.sent.packets.is_empty() {
-                    self.paths.on_data_sent(now, self.recovery.least_rtt());
-                }
-            }
         }
+        let ends_wait = self.ends_lateness(&settled);
         settled
             .into_iter()
             .for_each(|(frame, fate)| self.settle(space, frame, fate));
+        if space == Space::Data {
+            self.follow_delivery(now, ack, ends_wait);
+        }
         Ok(())
     }
 
     /// Tells a frame's owner what became of it.
     pub(super) fn settle(&mut self, space: Space, frame: SentFrame, fate: Fate) {
+        self.measure(frame, fate);
         match frame {
             SentFrame::Crypto { offset, len } => {
                 if let Some(handshake) = &mut self.handshake {

@@ -67,6 +67,7 @@ impl Connection {
         if let Some(transmit) = self.transmit_by_standby(now, buffer) {
             return Some(transmit);
         }
+        self.follow_upload(now);
         loop {
             let (outlet, probe) = self.with_paths(now, Paths::take_other_probe)?;
             if let Some(transmit) =
@@ -298,7 +299,7 @@ impl Connection {
         if plan.small || plan.bulk {
             self.streams.write_frames(out, &mut frames, plan.bulk);
         }
-        if has_stream_data(&frames) {
+        if has_stream_data(&frames) && (plan.small || self.paths.is_server()) {
             self.paths.on_data_sent(now, self.recovery.least_rtt());
         }
         if plan.small && has_stream_data(&frames) {

@@ -161,6 +161,13 @@ impl Dialer {
         self.advance(now);
     }
 
+    /// A warm standby, which is the default, is kept validated, and that keeps its radio awake. A cold
+    /// one sends nothing until the active path is late or slow, and that path gets quick keep-alives.
+    pub fn set_standby_warm(&mut self, now: Time, is_warm: bool) {
+        self.choice.is_standby_cold = !is_warm;
+        self.pass_on_choice(now, None);
+    }
+
     /// This path carries nothing any more, by any of its ports.
     pub fn path_lost(&mut self, now: Time, name: u32) {
         let was_dialed = self.is_dialing_on(name);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::challenge::{Purpose, WANTS_NO_IDS};
 use super::gate::Budget;
+use super::lateness::Lateness;
 use super::repeats::back_off;
-use super::standby::Lateness;
 use super::way_back::WayBack;
 use super::{Arrival, Context, ProbeData};
 use crate::wire::header::MIN_DATAGRAM;
@@ -64,7 +64,7 @@ pub(super) struct Candidate {
     pub mere_replay: bool,
     /// Its last packet came from a port that Homing's client is trying among others.
     pub only_checks: bool,
-    /// Its last packet held no data, so the client is not moving there.
+    /// Its last packet held no data, or only copies beside a check, so the client is not moving there.
     pub only_probes: bool,
     pub way: WayBack,
     pub lateness: Lateness,
@@ -112,10 +112,10 @@ impl Candidate {
         (self.id, self.last_heard) = (arrival.id, now);
         let is_check = |data| Purpose::of(data) == Purpose::Check;
         self.only_checks = homing && arrival.challenges.iter().any(is_check);
-        self.only_probes = !arrival.non_probing;
+        self.only_probes = !arrival.non_probing || self.only_checks;
         self.budget.earn(arrival.len);
         self.original |= arrival.fresh;
-        if arrival.non_probing && self.claim.is_none_or(|claim| claim.number < arrival.number) {
+        if !self.only_probes && self.claim.is_none_or(|claim| claim.number < arrival.number) {
             if self.claim.is_none() {
                 (self.first_heard, self.hurried) = (now, false);
             }

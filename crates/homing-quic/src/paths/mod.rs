@@ -8,13 +8,12 @@ mod candidate;
 mod challenge;
 mod client;
 mod gate;
+mod lateness;
 mod repeats;
 #[cfg(feature = "server")]
 mod reply_ids;
 #[cfg(feature = "server")]
 mod server;
-#[cfg(feature = "server")]
-mod standby;
 #[cfg(feature = "server")]
 mod way_back;
 mod width;
@@ -152,8 +151,8 @@ impl PathFrames {
         if self.with_ping {
             out.try_varints(&[kind::PING]);
         }
-        // The request must show even if data fills the packet.
-        if self.with_ids && self.padded {
+        // The request must show even if data fills the packet, and no packet may be empty.
+        if self.padded && (self.with_ids || self.is_empty()) {
             out.try_varints(&[kind::PADDING]);
         }
     }
@@ -191,6 +190,9 @@ pub(crate) struct Context<'a> {
     pub ids: &'a mut PeerIds,
     pub events: &'a mut EventQueue,
     pub rtt: Duration,
+    pub least_rtt: Duration,
+    /// The number of the next packet to leave.
+    pub next_number: u64,
     /// How long an acknowledgement takes at most, on a steady path.
     pub ack_wait: Duration,
     /// Packets on the active path await acknowledgement.
@@ -309,22 +311,15 @@ impl Paths {
         }
     }
 
-    /// Server: stream data has left by the active path, whose round trip is `least_rtt` at best.
+    /// Data that a standby path would copy is on the active one, whose round trip is `least_rtt` at best.
     #[inline]
-    #[cfg_attr(not(feature = "server"), allow(unused_variables))]
     pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
-        #[cfg(feature = "server")]
-        if let Self::Server(paths) = self {
-            paths.on_data_sent(now, least_rtt);
-        }
+        either!(self, paths => paths.on_data_sent(now, least_rtt))
     }
 
     #[inline]
     pub fn on_data_delivered(&mut self) {
-        #[cfg(feature = "server")]
-        if let Self::Server(paths) = self {
-            paths.end_lateness();
-        }
+        either!(self, paths => paths.end_lateness())
     }
 
     /// A full packet of stream data has arrived, or has been given up.

@@ -137,8 +137,9 @@ impl Recovery {
         Duration::from_micros(self.rtt.smoothed)
     }
 
+    /// Of recent samples, since a path may grow longer for good.
     pub fn least_rtt(&self) -> Duration {
-        Duration::from_micros(self.rtt.least().min(self.rtt.smoothed))
+        Duration::from_micros(self.congestion.base_rtt().min(self.rtt.smoothed))
     }
 
     pub fn window(&self) -> u64 {

@@ -27,6 +27,7 @@ pub(crate) use self::footprint::Footprint;
 #[cfg(feature = "server")]
 pub(crate) use self::holds::Leeway;
 pub use self::id::{Dir, StreamId};
+pub(crate) use self::outgoing::Transfer;
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
 pub(crate) use self::uploads::HEAD_START;

@@ -3,7 +3,7 @@
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::uploads::Turn;
-use super::{Dir, Stream, Streams};
+use super::{Dir, Stream, StreamId, Streams};
 use crate::Event;
 use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
 use crate::wire::frame::kind;
@@ -15,6 +15,15 @@ pub(crate) struct Backlog {
     /// Control frames or small messages.
     pub small: bool,
     pub bulk: bool,
+}
+
+/// Bulk data that only the network holds back.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Transfer {
+    /// What has been written and is not acknowledged.
+    pub bytes: u64,
+    /// A writer may add more.
+    pub is_open: bool,
 }
 
 impl Streams {
@@ -45,6 +54,33 @@ impl Streams {
     pub fn has_unacknowledged(&self) -> bool {
         let mut sends = self.table.iter().map(|it| &it.send);
         sends.any(|it| it.is_live() && !it.buffer.outstanding().is_empty())
+    }
+
+    pub fn has_messages_in_flight(&self) -> bool {
+        let mut sends = self.table.iter().map(|it| &it.send);
+        sends.any(|it| it.is_live() && it.is_small() && !it.buffer.outstanding().is_empty())
+    }
+
+    pub fn is_message(&self, id: StreamId) -> bool {
+        (self.find(id)).is_some_and(|index| self.table[index].send.is_small())
+    }
+
+    /// A stream that waits for its writer or for credit says nothing of the network.
+    pub fn transfer(&self) -> Option<Transfer> {
+        let sends = self.table.iter().map(|it| &it.send);
+        let each = sends
+            .filter(|it| it.is_live() && !it.is_small())
+            .filter_map(|it| {
+                let is_open = it.state == SendState::Open;
+                let is_all_sent = !is_open && !it.held && it.buffer.unsent() == 0;
+                let bytes = it.buffer.unacknowledged();
+                (is_all_sent || it.is_ready(self.send_credit))
+                    .then_some(Transfer { bytes, is_open })
+            });
+        each.reduce(|one, other| Transfer {
+            bytes: one.bytes + other.bytes,
+            is_open: one.is_open || other.is_open,
+        })
     }
 
     /// Whether `frame` is of a transfer that could send new bytes now.

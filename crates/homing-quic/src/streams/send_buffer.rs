@@ -56,6 +56,11 @@ impl SendBuffer {
         self.base + self.bytes.len() as u64
     }
 
+    pub fn unacknowledged(&self) -> u64 {
+        let beyond_gaps: u64 = self.acked.iter().map(|it| it.end - it.start).sum();
+        self.bytes.len() as u64 - beyond_gaps
+    }
+
     pub fn unsent(&self) -> u64 {
         self.end() - self.sent
     }

@@ -78,6 +78,8 @@ pub(crate) struct Choice {
     pub chosen: Option<Path>,
     /// The path to keep validated whenever the session is on another.
     pub standby: Option<Path>,
+    /// That path is left untouched until the active one shows trouble.
+    pub is_standby_cold: bool,
     /// The path that last carried a session, if it has not been lost since.
     proven: Option<Path>,
     /// The path that was chosen before, if it has not been lost since.

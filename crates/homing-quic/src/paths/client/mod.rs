@@ -3,8 +3,10 @@
 
 mod choice;
 mod leg;
+mod meter;
 mod questions;
 mod search;
+mod standby;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,8 +14,10 @@ use std::time::Duration;
 pub(crate) use self::choice::Choice;
 pub use self::choice::{Kind, Path, path_of};
 use self::leg::Leg;
+use self::meter::Meter;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
+use self::standby::{Reserve, swapped};
 use super::challenge::Purpose;
 use super::width::Tests;
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
@@ -49,6 +53,8 @@ pub(crate) struct ClientPaths {
     /// The chosen path, until it answers.
     next: Option<Leg>,
     standby: Option<Leg>,
+    reserve: Reserve,
+    pub meter: Meter,
     /// Legs that take over if they answer: further ports, and a move that the next one overtook.
     trials: Vec<Leg>,
     /// A move that was overtaken. It sends nothing, and keeps its ID until the next answer in case its
@@ -103,6 +109,8 @@ impl ClientPaths {
             active: Some(first),
             next: None,
             standby: None,
+            reserve: Reserve::new(),
+            meter: Meter::default(),
             trials: Vec::new(),
             set_aside: None,
             shown: path.name,
@@ -134,6 +142,10 @@ impl ClientPaths {
 
     /// What the application wants, with what this session has found to work.
     pub fn choice(&self) -> Choice {
+        swapped(self.proven_choice(), self.reserve.is_away())
+    }
+
+    fn proven_choice(&self) -> Choice {
         let mut choice = self.choice;
         if let Some((path, is_wide)) = self.working_path() {
             choice.on_carried(path, is_wide);
@@ -144,13 +156,15 @@ impl ClientPaths {
     /// Moves towards what the application now wants.
     pub fn follow(&mut self, choice: Choice, context: &mut Context<'_>) {
         self.may_have_moved = context.now;
+        let choice = self.take_wish(choice);
         let before = std::mem::replace(&mut self.choice, choice);
         if let Some(path) = choice.chosen.filter(|&path| before.chosen != Some(path)) {
             self.begin_move(path, context);
         }
-        if choice.standby != before.standby {
+        if (choice.standby, choice.is_standby_cold) != (before.standby, before.is_standby_cold) {
             let old = self.standby.take_if(|leg| Some(leg.path) != choice.standby);
             if let Some(path) = choice.standby
+                && !self.is_standby_asleep(context.now)
                 && ![&self.active, &self.next, &self.standby]
                     .into_iter()
                     .any(|slot| is_on(slot, path))
@@ -347,9 +361,11 @@ impl ClientPaths {
             return self.switch(leg, context);
         }
         if arrival.challenges.is_empty() && arrival.responses.is_empty() {
-            return Change::default();
+            let better = self.take_standby(context);
+            return better.map_or(Change::default(), |leg| self.switch(leg, context));
         }
         let change = self.on_active_frames(arrival, context);
+        let mut standby_rtt = None;
         let others = [&mut self.next, &mut self.standby].into_iter().flatten();
         for leg in others.chain(&mut self.trials) {
             let is_first = leg.rtt.is_none() || leg.challenged.is_none();
@@ -365,12 +381,16 @@ impl ClientPaths {
                     false => self.standby_refresh,
                 };
                 leg.rest(context.now + wait);
-                if is_first {
+                standby_rtt = news.rtt;
+                if is_first && !self.reserve.is_away() {
                     let local = leg.path.name;
                     let event = PathEvent::StandbyReady { local };
                     context.events.push(Event::Path(event));
                 }
             }
+        }
+        if let Some(rtt) = standby_rtt {
+            self.on_standby_answer(rtt, context);
         }
         let asked = self.legs().map(|leg| leg.answered_for).max();
         self.challenges.on_response(asked.unwrap_or(Time::ZERO));
@@ -403,7 +423,8 @@ impl ClientPaths {
         }
         self.divert_last_chance(context);
         self.search(context);
-        if let Some(leg) = self.take_relief(context) {
+        let relief = self.take_relief(context);
+        if let Some(leg) = relief.or_else(|| self.take_standby(context)) {
             return self.switch(leg, context);
         }
         Change {
@@ -437,6 +458,7 @@ impl ClientPaths {
         let now = context.now;
         // This ends every bout of sending, so the packets that have just left are counted.
         self.await_acknowledgement(context);
+        self.plan_waking(context);
         // The old path may be slow or dying. Another server would take data as a move.
         let with_copies = context.homing;
         let is_cut_off =
@@ -463,6 +485,10 @@ impl ClientPaths {
                 leg.id,
                 probe.with_copies(with_copies && is_worth_it),
             )
+        } else if !self.standby.as_ref()?.is_due(now) {
+            let probe = self.take_standby_probe(context)?;
+            let leg = self.standby.as_ref()?;
+            (leg.local, leg.id, probe)
         } else {
             self.move_standby_port(context);
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
@@ -480,12 +506,13 @@ impl ClientPaths {
 
     pub(super) fn deadline(&self) -> Time {
         let others = self.id_deadline().min(self.search_deadline());
+        let others = others.min(self.standby_deadline());
         self.legs().map(Leg::deadline).fold(others, Time::min)
     }
 
     /// A path that was taken without proof of its width gives that once the move is over.
     fn note_working_path(&mut self, context: &Context<'_>) {
-        self.choice = self.choice();
+        self.choice = self.proven_choice();
         if let Some(active) = self.active.as_mut().filter(|leg| leg.rtt.is_some())
             && !(self.choice.is_proven(active.path) || context.crowded)
             && !std::mem::replace(&mut active.width.is_on_trial, true)
@@ -500,10 +527,16 @@ impl ClientPaths {
     fn take_called_standby(&mut self, arrival: &Arrival, context: &Context<'_>) -> Option<Leg> {
         let is_call =
             arrival.has_data && arrival.is_newest && context.homing && self.active.is_some();
-        let mut leg = self.standby.take_if(|leg| {
-            let is_ready = leg.id.is_some() && leg.rtt.is_some() && leg.challenged.is_some();
-            is_call && is_ready && leg.local == arrival.route.local
-        })?;
+        if !is_call || self.standby.as_ref()?.local != arrival.route.local {
+            return None;
+        }
+        if !self.heeds_calls(context) {
+            self.active.as_mut()?.challenge_by(context.now);
+            return None;
+        }
+        let is_ready =
+            |leg: &mut Leg| leg.id.is_some() && leg.rtt.is_some() && leg.challenged.is_some();
+        let mut leg = self.standby.take_if(is_ready)?;
         leg.since = context.now;
         Some(leg)
     }
@@ -617,9 +650,24 @@ impl ClientPaths {
         }
         self.switched_at = now;
         let same_path = is_on(&self.active, path);
+        let is_same_kind = |old: &Leg| Kind::of(old.local) == Kind::of(leg.local);
+        let rate = self.meter.rate();
+        if !(same_path && self.active.as_ref().is_some_and(is_same_kind)) {
+            self.meter = Meter::default();
+        }
+        self.end_lateness();
         match self.active.replace(leg) {
             Some(old) if same_path => old.abandon(context),
-            // The standby path has taken over. The search of the chosen one goes on.
+            Some(mut old)
+                if (self.choice.chosen, self.choice.standby) == (Some(old.path), Some(path))
+                    && self.next.is_none()
+                    && old.rtt.is_some() =>
+            {
+                self.change_roles(now, rate);
+                old.width.is_on_trial = true;
+                self.leave(old, now + rtt.unwrap_or_default(), context);
+            }
+            // Another path has overtaken the chosen one, whose search goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
                 (old.rtt, old.challenged) = (None, None);
                 if old.search.is_some_and(|search| search.is_late()) {

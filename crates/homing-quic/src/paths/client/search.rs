@@ -223,6 +223,12 @@ impl ClientPaths {
         }
     }
 
+    /// Since when the active port's answer has been awaited, or never.
+    pub(super) fn awaited_since(&self) -> Time {
+        let search = self.active.as_ref().and_then(|leg| leg.search);
+        search.map_or(Time::NEVER, |it| it.since)
+    }
+
     /// Whether the active port's answer is overdue.
     pub(super) fn is_overdue(&self, now: Time) -> bool {
         let search = self.active.as_ref().and_then(|leg| leg.search);

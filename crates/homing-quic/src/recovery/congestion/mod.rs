@@ -100,6 +100,10 @@ impl Congestion {
         model.map_or(self.first_window.into(), |it| it.window())
     }
 
+    pub fn base_rtt(&self) -> u64 {
+        self.signs.delay.base()
+    }
+
     /// The path loses packets though it has room for more.
     pub fn is_lossy(&self) -> bool {
         let signs = &self.signs;

@@ -117,7 +117,9 @@ impl Phone {
         let group = &stage.scenario.groups[self.group()];
         self.waiting_since = group.first_update.map(|_| stage.now);
         (self.dialer).set_networks_without_udp(group.known_without_udp.map(|it| it as u32));
-        self.attach(group.networks[0], stage);
+        let (network, is_warm) = (group.networks[0], !group.standby_is_cold);
+        self.client(stage).set_standby_warm(stage.now, is_warm);
+        self.attach(network, stage);
         self.client(stage).dial(stage.now);
         self.drive(stage);
     }

@@ -1,4 +1,4 @@
-//! A server's copies of late data, by a path that its client holds in reserve.
+//! When either end copies late data to the path that the client holds in reserve.
 //!
 //! A phone that has nothing to send cannot notice that its path has died. Its standby path has
 //! answered a challenge, so it may be sent data (P7), and that tells the phone to move there.
@@ -15,6 +15,12 @@ const ACK_DELAYS: Duration = Duration::from_millis(50);
 /// Copies that go while nothing is acknowledged. Each waits twice as long as the last.
 const MAX_COPIES: u8 = 5;
 
+/// How long an acknowledgement may take. It goes by the path's least round trip, since a path that is
+/// failing grows slow, and must not be given longer for that.
+pub(super) fn wait_for(least_rtt: Duration) -> Duration {
+    SHORTEST_WAIT.max(2 * least_rtt + ACK_DELAYS)
+}
+
 /// When data counts as late.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lateness {
@@ -28,13 +34,10 @@ impl Lateness {
         copies: 0,
     };
 
-    /// Starts the wait, unless one is running. It goes by the path's least round trip, since a path
-    /// that is failing grows slow, and must not be given longer for that.
+    /// Starts the wait, unless one is running.
     pub fn await_acknowledgement(&mut self, now: Time, least_rtt: Duration) {
         if self.copies == 0 {
-            self.due = self
-                .due
-                .min(now + SHORTEST_WAIT.max(2 * least_rtt + ACK_DELAYS));
+            self.due = self.due.min(now + wait_for(least_rtt));
         }
     }
 

@@ -1,0 +1,330 @@
+//! When a phone wakes its standby path, copies messages there, leaves for it, and comes back.
+//!
+//! When the standby takes over, the two paths change roles inside the session. So the same rules
+//! watch either one, and only the terms differ: the chosen network is the cheaper.
+//! `docs/paths.md` gives the rules, and `journal/leaving-a-poor-path.md` the reasons.
+
+mod probation;
+mod train;
+
+use std::time::Duration;
+
+use self::probation::{FAR_QUICKER, Probation};
+use self::train::Train;
+use super::leg::Leg;
+use super::{Choice, ClientPaths, is_on};
+use crate::Time;
+use crate::frame::Ack;
+use crate::paths::challenge::{PRECISION, Purpose};
+use crate::paths::lateness::{Lateness, wait_for};
+use crate::paths::{Context, PathFrames};
+
+/// Beside a cold standby, the active path is never quiet for longer than this.
+const QUICK_KEEP_ALIVE: Duration = Duration::from_millis(1850);
+/// A cold standby stays warm for this long after the last sign of trouble.
+const WARM_SPELL: Duration = Duration::from_secs(25);
+/// An upload is worth a costlier network only below this many bytes a second, 2 Mbit/s.
+const POOR_RATE: u64 = 250_000;
+/// A move and the start on the new path cost an upload about so many round trips.
+const ROUND_TRIPS_TO_MOVE: u32 = 2;
+/// A measure is acted on for this long. The radio that gave it is still awake.
+const FRESH: Duration = Duration::from_secs(1);
+/// A standby that has proved no better is measured again after the first of these, and then four
+/// times as long each time. The chosen network costs nothing to measure, so it has shorter times.
+const REMEASURE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(1024));
+const REMEASURE_CHOSEN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
+
+/// What a session knows of the path that it is not on.
+#[derive(Debug)]
+pub(super) struct Reserve {
+    /// The session is on the application's standby, and holds the chosen path in reserve.
+    is_away: bool,
+    probation: Probation,
+    /// When a cold standby is woken if the active path has not answered, and when it cools again.
+    wake_at: Time,
+    warm_until: Time,
+    /// The round trips of its last two answers.
+    rtts: [Option<Duration>; 2],
+    gauge: Gauge,
+    late_messages: Lateness,
+}
+
+/// The measuring of its rate.
+#[derive(Debug, Default)]
+struct Gauge {
+    train: Option<Box<Train>>,
+    /// When it was last measured, and the bytes a second.
+    latest: Option<(Time, u64)>,
+    trains: u8,
+}
+
+impl Reserve {
+    pub fn new() -> Self {
+        Self {
+            is_away: false,
+            probation: Probation::default(),
+            wake_at: Time::NEVER,
+            warm_until: Time::ZERO,
+            rtts: [None; 2],
+            gauge: Gauge::default(),
+            late_messages: Lateness::NONE,
+        }
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.is_away
+    }
+
+    /// A first answer may have waited for the radio to wake.
+    fn rtt(&self) -> Option<Duration> {
+        Some(self.rtts[0]?.min(self.rtts[1]?))
+    }
+}
+
+/// `choice` with its two paths' roles changed, if `is_away`.
+pub(super) fn swapped(mut choice: Choice, is_away: bool) -> Choice {
+    if is_away {
+        std::mem::swap(&mut choice.chosen, &mut choice.standby);
+    }
+    choice
+}
+
+impl ClientPaths {
+    /// What the session makes of the application's `wish`. Any other pair of paths ends an absence.
+    pub(super) fn take_wish(&mut self, wish: Choice) -> Choice {
+        let before = swapped(self.choice, self.reserve.is_away);
+        if (before.chosen, before.standby) != (wish.chosen, wish.standby) {
+            self.reserve = Reserve {
+                late_messages: self.reserve.late_messages,
+                ..Reserve::new()
+            };
+        }
+        swapped(wish, self.reserve.is_away)
+    }
+
+    /// The session is leaving the chosen path for the standby, or the other way round. An upload
+    /// had this `rate` on the path that it leaves.
+    pub(super) fn change_roles(&mut self, now: Time, rate: Option<u64>) {
+        let reserve = &mut self.reserve;
+        self.choice = swapped(self.choice, true);
+        reserve.is_away ^= true;
+        match reserve.is_away {
+            true => reserve
+                .probation
+                .on_left(now, rate.is_some_and(|it| it < POOR_RATE)),
+            false => reserve.probation.on_returned(now),
+        }
+        reserve.warm_until = now + WARM_SPELL;
+        reserve.rtts = [None; 2];
+        reserve.gauge = Gauge {
+            latest: rate.map(|rate| (now, rate)),
+            ..Gauge::default()
+        };
+    }
+
+    /// Takes the standby leg, if the session should move there now.
+    pub(super) fn take_standby(&mut self, context: &mut Context<'_>) -> Option<Leg> {
+        self.choice.standby?;
+        self.tend_warmth(context);
+        let is_better = self.is_standby_better(context);
+        let mut leg = self.standby.take_if(|_| is_better)?;
+        leg.since = context.now;
+        let is_late = context.now >= self.awaited_since() + wait_for(context.least_rtt);
+        if let Some(active) = self.active.as_mut().filter(|_| is_late) {
+            active.report_unresponsive(context);
+        }
+        Some(leg)
+    }
+
+    fn is_standby_better(&mut self, context: &Context<'_>) -> bool {
+        let may_judge = context.homing && !context.busy && self.next.is_none();
+        if !(may_judge && self.is_answered() && self.has_standby_leg()) {
+            self.reserve.gauge.train = None;
+            return false;
+        }
+        self.read_train(context.now);
+        if self.meter.is_uploading() {
+            return self.would_speed_upload(context);
+        }
+        let answered = self.standby.as_ref().filter(|leg| leg.rtt.is_some());
+        let Some(asked) = answered.map(|leg| leg.answered_for) else {
+            return false;
+        };
+        match self.reserve.is_away {
+            true => self.reserve.probation.is_passed() && self.refresh_standby(context.now),
+            // The standby has been asked a whole wait later, and has answered first.
+            false => asked + PRECISION > self.awaited_since() + wait_for(context.least_rtt),
+        }
+    }
+
+    /// Measures the standby if that could change the answer, and says whether it is the better path.
+    fn would_speed_upload(&mut self, context: &Context<'_>) -> bool {
+        let (now, reserve) = (context.now, &self.reserve);
+        let is_barred = reserve.is_away && now < reserve.probation.begins;
+        let Some(own_rate) = self.meter.rate() else {
+            return false;
+        };
+        if reserve.gauge.train.is_some() || !self.is_worth_moving(own_rate, u64::MAX) {
+            return false;
+        }
+        if let Some((at, rate)) = reserve.gauge.latest {
+            let (first, longest) = match reserve.is_away {
+                true => REMEASURE_CHOSEN,
+                false => REMEASURE,
+            };
+            let lasts = first * 4u32.pow(reserve.gauge.trains.clamp(1, 8) as u32 - 1);
+            match self.is_worth_moving(own_rate, rate) {
+                true if now < at + FRESH => return self.refresh_standby(now),
+                false if now < at + lasts.min(longest) || is_barred => return false,
+                _ => {}
+            }
+        }
+        if self.refresh_standby(now)
+            && let Some(base) = self.reserve.rtt()
+        {
+            self.reserve.gauge.train = Some(Box::new(Train::new(now, base, own_rate)));
+        }
+        false
+    }
+
+    /// Whether an upload that runs at `own_rate` should move to a standby of this `rate`.
+    fn is_worth_moving(&self, own_rate: u64, rate: u64) -> bool {
+        let bytes = self.meter.bytes_left().saturating_mul(1_000_000);
+        let time_at = |rate: u64| Duration::from_micros(bytes / rate.max(1));
+        let rtt = self.reserve.rtt().unwrap_or_default();
+        let (staying, moving) = (time_at(own_rate), time_at(rate) + ROUND_TRIPS_TO_MOVE * rtt);
+        match self.reserve.is_away {
+            true if self.reserve.probation.is_passed() => moving < staying || rate >= POOR_RATE,
+            _ => own_rate < POOR_RATE && moving * 3 / 2 < staying,
+        }
+    }
+
+    /// Whether the standby has just answered, and has been timed. If not, it is asked.
+    fn refresh_standby(&mut self, now: Time) -> bool {
+        let Some(leg) = &mut self.standby else {
+            return false;
+        };
+        let is_fresh = |rtt| now < leg.answered_for + rtt + FRESH;
+        let is_ready = leg.rtt.is_some_and(is_fresh) && self.reserve.rtt().is_some();
+        if !is_ready && !leg.awaits_response() {
+            leg.challenge_by(now);
+        }
+        is_ready
+    }
+
+    fn read_train(&mut self, now: Time) {
+        let gauge = &mut self.reserve.gauge;
+        if let (Some(train), Some(leg)) = (&gauge.train, &self.standby)
+            && let Some(rate) = train.result(now, leg)
+        {
+            (gauge.train, gauge.latest) = (None, Some((now, rate)));
+            gauge.trains = gauge.trains.saturating_add(1);
+        }
+    }
+
+    /// The standby has answered a challenge after `rtt`.
+    pub(super) fn on_standby_answer(&mut self, rtt: Duration, context: &Context<'_>) {
+        let (now, reserve) = (context.now, &mut self.reserve);
+        reserve.rtts = [reserve.rtts[1], Some(rtt)];
+        if let Some(leg) = self.standby.as_mut().filter(|_| reserve.is_away) {
+            let next = (reserve.probation).on_answer(now, leg.answered_for, context.rtt);
+            leg.challenge_by(if context.crowded { Time::NEVER } else { next });
+        }
+    }
+
+    /// Whether data from the server by the standby path means that the active one is the worse.
+    /// If not, the active one is asked first.
+    pub(super) fn heeds_calls(&self, context: &Context<'_>) -> bool {
+        let rtt = self.standby.as_ref().and_then(|leg| leg.rtt);
+        let is_quick = rtt.is_some_and(|rtt| rtt <= context.rtt + FAR_QUICKER);
+        is_quick && !self.reserve.is_away && !self.meter.is_uploading()
+    }
+
+    pub fn on_ack(&mut self, ack: &Ack<'_>) {
+        if let Some(train) = &mut self.reserve.gauge.train {
+            train.on_ack(ack);
+        }
+    }
+
+    pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
+        (self.reserve.late_messages).await_acknowledgement(now, least_rtt);
+    }
+
+    pub fn end_lateness(&mut self) {
+        self.reserve.late_messages = Lateness::NONE;
+    }
+
+    /// A copy of late messages, or a packet of a train. Neither moves the server.
+    pub(super) fn take_standby_probe(&mut self, context: &Context<'_>) -> Option<PathFrames> {
+        let may_copy = context.homing && !context.busy && self.is_answered();
+        let leg = self.standby.as_mut().filter(|leg| leg.id.is_some())?;
+        let late = &mut self.reserve.late_messages;
+        if late.due <= context.now && may_copy {
+            late.on_copy(context.now, leg.rtt.unwrap_or_default());
+            let mut probe = PathFrames::default();
+            leg.ask(Purpose::Check, &mut probe, context);
+            return Some(probe.with_copies(true));
+        } else if late.due <= context.now {
+            *late = Lateness::NONE;
+        }
+        self.reserve.gauge.train.as_mut()?.take_probe(leg, context)
+    }
+
+    pub(super) fn standby_deadline(&self) -> Time {
+        let reserve = &self.reserve;
+        match &self.standby {
+            None => return reserve.wake_at,
+            Some(leg) if leg.id.is_none() => return Time::NEVER,
+            Some(_) => {}
+        }
+        let train = reserve.gauge.train.as_ref();
+        let train = train.map_or(Time::NEVER, |train| train.deadline());
+        train.min(reserve.late_messages.due)
+    }
+
+    fn has_standby_leg(&self) -> bool {
+        self.standby.as_ref().is_some_and(|leg| leg.id.is_some())
+    }
+
+    /// How long the active path may be quiet. With a cold standby, the server has no other way to the phone.
+    pub fn keep_alive(&self) -> Option<Duration> {
+        self.has_cold_standby().then_some(QUICK_KEEP_ALIVE)
+    }
+
+    fn has_cold_standby(&self) -> bool {
+        let is_idle = |path| !is_on(&self.active, path) && !is_on(&self.next, path);
+        self.choice.is_standby_cold
+            && !self.reserve.is_away
+            && self.choice.standby.is_some_and(is_idle)
+    }
+
+    /// Whether the standby path is to have no leg, and so send nothing.
+    pub(super) fn is_standby_asleep(&self, now: Time) -> bool {
+        self.choice.is_standby_cold && !self.reserve.is_away && now >= self.reserve.warm_until
+    }
+
+    /// A single loss is mended sooner, so it wakes no radio.
+    pub(super) fn plan_waking(&mut self, context: &Context<'_>) {
+        self.reserve.wake_at = match self.has_cold_standby() && !context.crowded {
+            true => self.awaited_since() + wait_for(context.least_rtt) * 3 / 2,
+            false => Time::NEVER,
+        };
+    }
+
+    fn tend_warmth(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        self.plan_waking(context);
+        let Some(path) = self.choice.standby.filter(|_| self.has_cold_standby()) else {
+            return;
+        };
+        let is_slow = |rate| self.is_worth_moving(rate, u64::MAX);
+        let may_cool = now >= self.reserve.warm_until && self.is_answered() && !self.silent;
+        if now >= self.reserve.wake_at || self.meter.rate().is_some_and(is_slow) {
+            self.reserve.warm_until = now + WARM_SPELL;
+            self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
+        } else if let Some(leg) = self.standby.take_if(|_| may_cool) {
+            leg.abandon(context);
+            (self.reserve.rtts, self.reserve.gauge.train) = ([None; 2], None);
+        }
+    }
+}
