@@ -5,15 +5,10 @@ use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet, by scenario and figure.
 const OPEN: &[(&str, &str)] = &[
-    ("failures/depot-fade", "P12"),
-    ("fades/cold-fade", "P12"),
-    ("fades/edge-of-wifi", "P12"),
-    ("failures/depot-fade", "photo_ms.p99"),
     (
         "fades/cold-start",
         "groups.starting.first_update_round_trips.p99",
     ),
-    ("fades/edge-of-wifi", "photo_ms.p99"),
     ("fades/large-update", "update_delay_ms.p99"),
     ("fades/stalls", "groups.traced.bytes_per_phone_hour"),
     ("fades/stalls", "groups.stalling.bytes_per_phone_hour"),

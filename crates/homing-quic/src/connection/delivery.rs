@@ -1,7 +1,6 @@
 //! Tells the paths what the active one delivers, so that they can judge it.
 
 use super::Connection;
-use crate::frame::Ack;
 use crate::recovery::{Fate, SentFrame, Settled};
 use crate::{Load, Time};
 
@@ -26,14 +25,11 @@ impl Connection {
         })
     }
 
-    /// Comes after the frames that `ack` covers have been settled.
-    pub(super) fn follow_delivery(&mut self, now: Time, ack: &Ack<'_>, ends_lateness: bool) {
-        let awaits_more = match self.paths.client() {
-            Some(paths) => {
-                paths.on_ack(ack);
-                self.streams.has_messages_in_flight()
-            }
-            None => !self.data.sent.packets.is_empty(),
+    /// Comes after an acknowledgement's frames have been settled.
+    pub(super) fn follow_delivery(&mut self, now: Time, ends_lateness: bool) {
+        let awaits_more = match self.paths.is_server() {
+            false => self.streams.has_messages_in_flight(),
+            true => !self.data.sent.packets.is_empty(),
         };
         if ends_lateness || !(awaits_more || self.paths.is_server()) {
             self.paths.on_data_delivered();

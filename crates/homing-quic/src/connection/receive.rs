@@ -342,6 +342,9 @@ impl Connection {
                     self.with_client_paths(now, |paths, context| paths.on_progress(local, context));
                 }
                 if space == Space::Data {
+                    if let Some(paths) = self.paths.client() {
+                        paths.on_ack(envelope.route.local, &ack);
+                    }
                     self.on_receipt(|sent| ack.ranges().any(|range| range.contains(&sent.number)));
                 }
             }
@@ -419,7 +422,7 @@ impl Connection {
             .into_iter()
             .for_each(|(frame, fate)| self.settle(space, frame, fate));
         if space == Space::Data {
-            self.follow_delivery(now, ack, ends_wait);
+            self.follow_delivery(now, ends_wait);
         }
         Ok(())
     }

@@ -108,7 +108,8 @@ impl Connection {
     /// nothing to send would not otherwise notice.
     pub(super) fn on_ping(&mut self, now: Time) {
         let load = self.fleet_load(now);
-        let is_sign_of_loss = self.homing && self.confirmed && load < Load::Full;
+        let is_sign_of_loss =
+            self.homing && self.confirmed && load < Load::Full && !self.paths.is_reliable();
         if let Some(paths) = self.paths.client().filter(|_| is_sign_of_loss) {
             paths.on_sign_of_loss(now);
             self.ping_owed |= load == Load::Normal && paths.search_at_once(now);

@@ -256,7 +256,9 @@ impl Connection {
         }
         // A server that has probed in vain may have thousands of sessions doing the same, behind a
         // link that is full. A bare packet's acknowledgement shows what to send again.
-        let is_bare = self.paths.is_server() && self.recovery.is_backing_off();
+        // Through a bridge a packet is seldom lost, and more likely waits for TCP's own repair.
+        let is_bare =
+            self.paths.is_reliable() || (self.paths.is_server() && self.recovery.is_backing_off());
         self.recovery.on_probe_timeout();
         if space == Space::Data {
             if is_bare {

@@ -172,7 +172,7 @@ impl Connection {
         // A bare acknowledgement must not use up the copy that a greeting's repeat may need.
         let is_awaited = !self.confirmed || plan.small || plan.bulk || plan.ping;
         probe.repeated |= is_awaited && self.gate.take_urgent();
-        let repeat = self.repeat_last(now, repeated || probe.repeated, &probe);
+        let repeat = self.repeat_last(now, active.route, repeated || probe.repeated, &probe);
         self.gate.pass(
             now,
             &mut self.paths,
@@ -185,9 +185,12 @@ impl Connection {
     fn plan(&mut self, now: Time, route: Route, probe: &PathFrames) -> Plan {
         self.recovery
             .set_pressed(self.fleet_load(now) > Load::Normal);
+        let is_bridged = self.paths.is_bridged(route);
+        self.recovery
+            .set_bridged(is_bridged, self.paths.is_server());
         self.recovery.watch_peer(&self.data.received);
         let mut backlog = self.streams.backlog();
-        while !(backlog.small || backlog.bulk)
+        while !(backlog.small || backlog.bulk || is_bridged)
             && let Some(frames) = self.recovery.take_spare(&mut self.data.sent)
         {
             for frame in frames {
@@ -199,6 +202,7 @@ impl Connection {
         // The IDs that lead off a narrow path must cross it, so they go in a small packet.
         backlog.bulk &= !(self.paths.is_losing_full_packets()
             && (self.issued_ids.has_unsent() || self.peer_ids.has_unsent()));
+        backlog.bulk &= self.paths.is_writable();
         if self.data.sent.probes_owed > 0 {
             // RFC 9002 §7.5: a probe is never held back.
             return Plan {
@@ -224,10 +228,12 @@ impl Connection {
     }
 
     fn may_send_bulk(&mut self, now: Time) -> bool {
-        if self.paths.is_answered() {
+        if !self.paths.is_answered() {
+            if self.recovery.in_flight() >= UNANSWERED_WINDOW {
+                return false;
+            }
+        } else if !self.paths.is_reliable() {
             self.recovery.use_network(now, self.paths.network());
-        } else if self.recovery.in_flight() >= UNANSWERED_WINDOW {
-            return false;
         }
         let silence = Duration::from_micros(self.data.received.silence(now));
         let is_silent = silence > self.recovery.ack_wait();
@@ -253,7 +259,7 @@ impl Connection {
         let probe = self
             .recovery
             .mtu_probe_size(now)
-            .filter(|_| plan.bulk && !plan.small);
+            .filter(|_| plan.bulk && !plan.small && !self.paths.is_reliable());
         probe.unwrap_or(self.recovery.mtu())
     }
 
@@ -303,7 +309,7 @@ impl Connection {
             self.paths.on_data_sent(now, self.recovery.least_rtt());
         }
         if plan.small && has_stream_data(&frames) {
-            self.recovery.owes_message_copy = true;
+            self.recovery.owes_message_copy = !self.paths.is_reliable();
             self.note_messages_sent(now);
             if let Some(paths) = self.paths.client().filter(|_| self.homing) {
                 paths.on_small_sent(now);
@@ -390,7 +396,7 @@ impl Connection {
         } else {
             Cargo::Probes
         };
-        let repeat = self.repeat_last(now, probe.repeated, probe);
+        let repeat = self.repeat_last(now, to.route, probe.repeated, probe);
         self.gate.pass(
             now,
             &mut self.paths,

@@ -280,14 +280,19 @@ impl Paths {
     }
 
     /// Whether the active path is a TCP connection, which mends its own losses.
-    #[allow(dead_code)]
     pub fn is_reliable(&self) -> bool {
-        let port = self.as_client().and_then(ClientPaths::active_port);
-        port.is_some_and(|(_, local)| Kind::of(local) == Kind::Tcp)
+        self.active().is_some_and(|it| self.is_bridged(it.route))
+    }
+
+    #[inline]
+    pub fn is_bridged(&self, route: Route) -> bool {
+        match self.is_server() {
+            true => route.is_reliable(),
+            false => Kind::of(route.local) == Kind::Tcp,
+        }
     }
 
     /// False while bulk data would only wait in the active port's buffer, ahead of messages.
-    #[allow(dead_code)]
     pub fn is_writable(&self) -> bool {
         self.as_client().is_none_or(|paths| {
             (paths.active_port()).is_none_or(|(_, local)| !paths.full_ports.contains(&local))

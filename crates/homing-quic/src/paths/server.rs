@@ -381,6 +381,10 @@ impl ServerPaths {
         let last_chance =
             last_chance(rtt, context.crowded).filter(|_| context.homing && drawn.is_some());
         let (responses, with_ids) = candidate.take_responses(context.homing);
+        let answers_check = context.homing
+            && responses
+                .iter()
+                .any(|data| Purpose::of(data) == Purpose::Check);
         let pads = match context.homing {
             true => candidate.tests_width,
             false => candidate.original,
@@ -392,7 +396,7 @@ impl ServerPaths {
             repeated: drawn != Some(false) && candidate.take_hurry(now, last_chance),
             // A client whose window is full may be unable to respond until it is acknowledged.
             // One that changes its port needs to know what to send again.
-            with_ack: candidate.claim.is_some() || candidate.only_checks,
+            with_ack: candidate.claim.is_some() || candidate.only_checks || answers_check,
             with_copies: false,
             with_ids,
             with_ping: false,

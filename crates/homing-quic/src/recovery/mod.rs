@@ -46,6 +46,11 @@ const FULL_LOG: usize = 1024;
 /// No acknowledgement takes this long, so an older packet with nothing to send again is forgotten.
 const PROBE_LIFETIME: Duration = Duration::from_secs(20);
 
+/// What goes unpaced through a bridge. TCP holds a client back, so its limit is only the log's. Nothing
+/// holds a server back, so its limit is half of a bridge's queue, and the controller rules past that.
+const CLIENT_BRIDGED_WINDOW: u32 = 1_100_000;
+const SERVER_BRIDGED_WINDOW: u32 = 64 << 10;
+
 pub(crate) type Settled = SmallVec<[(SentFrame, Fate); 16]>;
 
 /// Both directions of one packet number space.
@@ -83,6 +88,8 @@ pub(crate) struct Recovery {
     bulk: Option<Box<Bulk>>,
     /// Of 1-RTT packets. A handshake is bounded by its own size.
     in_flight: u64,
+    /// So much may be in flight whatever the controller says. It is 0 except through a bridge.
+    free_window: u32,
     /// When the pacer lets waiting data go.
     pub paced_until: Time,
     /// Runs ahead by one interval for each small packet that passes a full window.
@@ -109,6 +116,7 @@ impl Recovery {
             mtu: Mtu::new(MIN_DATAGRAM as u16),
             bulk: None,
             in_flight: 0,
+            free_window: 0,
             paced_until: Time::NEVER,
             trickle_clock: Time::ZERO,
             owes_message_copy: false,
@@ -143,7 +151,7 @@ impl Recovery {
     }
 
     pub fn window(&self) -> u64 {
-        self.congestion.window() + SMALL_RESERVE
+        self.congestion.window().max(self.free_window.into()) + SMALL_RESERVE
     }
 
     pub fn in_flight(&self) -> u64 {
@@ -199,6 +207,16 @@ impl Recovery {
         self.congestion.signs.is_pressed = is_pressed;
     }
 
+    /// Comes after `set_pressed`. TCP cannot see a busy fleet's queues, nor that the backend is silent.
+    pub fn set_bridged(&mut self, is_bridged: bool, is_server: bool) {
+        let is_free = is_bridged && !self.congestion.signs.is_pressed && self.timeouts < 2;
+        self.free_window = match is_server {
+            _ if !is_free => 0,
+            true => SERVER_BRIDGED_WINDOW,
+            false => CLIENT_BRIDGED_WINDOW,
+        };
+    }
+
     pub fn may_send_small(&mut self, now: Time) -> bool {
         let open = self.has_room();
         if !open {
@@ -243,6 +261,9 @@ impl Recovery {
 
     /// Only `percent_of_window` is used while the link may be a slow one.
     pub fn may_send_bulk(&mut self, now: Time, percent_of_window: u64) -> bool {
+        if self.in_flight + MIN_DATAGRAM as u64 <= self.free_window.into() {
+            return true;
+        }
         let percent = if self.congestion.window() <= WINDOW_AFTER_MOVE {
             percent_of_window
         } else {

@@ -34,6 +34,8 @@ const FRESH: Duration = Duration::from_secs(1);
 const REMEASURE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(1024));
 const REMEASURE_CHOSEN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
 
+const LONGEST_RTT: Duration = Duration::from_secs(60);
+
 /// What a session knows of the path that it is not on.
 #[derive(Debug)]
 pub(super) struct Reserve {
@@ -43,6 +45,8 @@ pub(super) struct Reserve {
     /// When a cold standby is woken if the active path has not answered, and when it cools again.
     wake_at: Time,
     warm_until: Time,
+    /// The least round trip that the chosen path has had.
+    best_rtt: Duration,
     /// The round trips of its last two answers.
     rtts: [Option<Duration>; 2],
     gauge: Gauge,
@@ -65,6 +69,7 @@ impl Reserve {
             probation: Probation::default(),
             wake_at: Time::NEVER,
             warm_until: Time::ZERO,
+            best_rtt: LONGEST_RTT,
             rtts: [None; 2],
             gauge: Gauge::default(),
             late_messages: Lateness::NONE,
@@ -153,7 +158,7 @@ impl ClientPaths {
         match self.reserve.is_away {
             true => self.reserve.probation.is_passed() && self.refresh_standby(context.now),
             // The standby has been asked a whole wait later, and has answered first.
-            false => asked + PRECISION > self.awaited_since() + wait_for(context.least_rtt),
+            false => asked + PRECISION > self.awaited_since() + self.wait(context.least_rtt),
         }
     }
 
@@ -214,9 +219,7 @@ impl ClientPaths {
 
     fn read_train(&mut self, now: Time) {
         let gauge = &mut self.reserve.gauge;
-        if let (Some(train), Some(leg)) = (&gauge.train, &self.standby)
-            && let Some(rate) = train.result(now, leg)
-        {
+        if let Some(rate) = gauge.train.as_ref().and_then(|train| train.result(now)) {
             (gauge.train, gauge.latest) = (None, Some((now, rate)));
             gauge.trains = gauge.trains.saturating_add(1);
         }
@@ -227,7 +230,11 @@ impl ClientPaths {
         let (now, reserve) = (context.now, &mut self.reserve);
         reserve.rtts = [reserve.rtts[1], Some(rtt)];
         if let Some(leg) = self.standby.as_mut().filter(|_| reserve.is_away) {
-            let next = (reserve.probation).on_answer(now, leg.answered_for, context.rtt);
+            let next = (reserve.probation).on_answer(
+                now,
+                leg.answered_for,
+                (reserve.best_rtt, context.rtt),
+            );
             leg.challenge_by(if context.crowded { Time::NEVER } else { next });
         }
     }
@@ -240,14 +247,32 @@ impl ClientPaths {
         is_quick && !self.reserve.is_away && !self.meter.is_uploading()
     }
 
-    pub fn on_ack(&mut self, ack: &Ack<'_>) {
-        if let Some(train) = &mut self.reserve.gauge.train {
+    /// An acknowledgement has come to port `local`.
+    pub fn on_ack(&mut self, local: u32, ack: &Ack<'_>) {
+        if let Some(train) = &mut self.reserve.gauge.train
+            && self.standby.as_ref().is_some_and(|leg| leg.local == local)
+        {
             train.on_ack(ack);
         }
     }
 
     pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
-        (self.reserve.late_messages).await_acknowledgement(now, least_rtt);
+        let rtt = self.fair_rtt(least_rtt);
+        self.reserve.late_messages.await_acknowledgement(now, rtt);
+    }
+
+    /// The round trip that the active path is held to. One that has grown longer is excused only as far
+    /// as the standby is no quicker.
+    fn fair_rtt(&self, least_rtt: Duration) -> Duration {
+        let reserve = &self.reserve;
+        match reserve.is_away {
+            true => least_rtt,
+            false => least_rtt.min(reserve.best_rtt.max(reserve.rtts[1].unwrap_or_default())),
+        }
+    }
+
+    fn wait(&self, least_rtt: Duration) -> Duration {
+        wait_for(self.fair_rtt(least_rtt))
     }
 
     pub fn end_lateness(&mut self) {
@@ -305,8 +330,15 @@ impl ClientPaths {
 
     /// A single loss is mended sooner, so it wakes no radio.
     pub(super) fn plan_waking(&mut self, context: &Context<'_>) {
+        if !self.reserve.is_away
+            && self.is_answered()
+            && is_on(&self.active, self.choice.chosen)
+            && self.confirmed
+        {
+            self.reserve.best_rtt = self.reserve.best_rtt.min(context.least_rtt);
+        }
         self.reserve.wake_at = match self.has_cold_standby() && !context.crowded {
-            true => self.awaited_since() + wait_for(context.least_rtt) * 3 / 2,
+            true => self.awaited_since() + self.wait(context.least_rtt) * 3 / 2,
             false => Time::NEVER,
         };
     }
@@ -321,10 +353,13 @@ impl ClientPaths {
         let may_cool = now >= self.reserve.warm_until && self.is_answered() && !self.silent;
         if now >= self.reserve.wake_at || self.meter.rate().is_some_and(is_slow) {
             self.reserve.warm_until = now + WARM_SPELL;
-            self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
+            let leg = self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
+            if self.may_move {
+                leg.acquire_id(context);
+            }
         } else if let Some(leg) = self.standby.take_if(|_| may_cool) {
             leg.abandon(context);
-            (self.reserve.rtts, self.reserve.gauge.train) = ([None; 2], None);
+            self.reserve.gauge.train = None;
         }
     }
 }

@@ -37,7 +37,7 @@ pub(super) struct Probation {
     pub begins: Time,
     pause: Duration,
     asked: Time,
-    least_rtt: Duration,
+    has_answered: bool,
     run: u8,
 }
 
@@ -53,7 +53,6 @@ impl Probation {
             absences: (earlier + 1).min(ABSENCES.len() as u8 - 1),
             begins: now + ABSENCES[usize::from(earlier)],
             pause: PAUSES.0,
-            least_rtt: Duration::MAX,
             ..Self::default()
         };
     }
@@ -62,15 +61,16 @@ impl Probation {
         self.returned = now;
     }
 
-    /// Takes the answer to a challenge that was `sent` then, and gives the time for the next. Any
-    /// answer is prompt that beats `rtt_in_use`, the round trip of the path that the session is on.
-    pub fn on_answer(&mut self, now: Time, sent: Time, rtt_in_use: Duration) -> Time {
-        let ends_outage = self.least_rtt == Duration::MAX && now >= self.begins + OUTAGE;
-        self.least_rtt = self.least_rtt.min(now - sent);
+    /// Takes the answer to a challenge that was `sent` then, and gives the time for the next. It is
+    /// judged by this network's best round trip, and by that of the path which the session is on.
+    pub fn on_answer(&mut self, now: Time, sent: Time, rtts: (Duration, Duration)) -> Time {
+        let (best_rtt, rtt_in_use) = rtts;
+        let ends_outage = !self.has_answered && now >= self.begins + OUTAGE;
+        self.has_answered = true;
         if now < self.asked {
             return self.asked;
         }
-        let is_prompt = sent < self.asked + FIRST_TRY && now - sent <= wait_for(self.least_rtt);
+        let is_prompt = sent < self.asked + FIRST_TRY && now - sent <= wait_for(best_rtt);
         let is_far_quicker = !self.was_slow && now - sent + FAR_QUICKER < rtt_in_use;
         if is_far_quicker || (ends_outage && self.is_first) {
             (self.run, self.asked) = (RUN, now + PAUSES.1);

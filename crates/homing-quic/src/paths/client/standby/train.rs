@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::frame::Ack;
-use crate::paths::challenge::{PRECISION, Purpose};
+use crate::paths::challenge::Purpose;
 use crate::paths::client::leg::Leg;
 use crate::paths::client::meter::rate;
 use crate::paths::{Context, PathFrames};
@@ -29,6 +29,9 @@ pub(super) struct Train {
     packets: u64,
     /// The numbers of those that have left and are not acknowledged.
     missing: Vec<u64>,
+    /// The number of the first challenge behind them, and whether an acknowledgement has reached it.
+    tail: Option<u64>,
+    is_tail_acked: bool,
     /// Packets that have left, challenges included.
     sent: u64,
     left_at: Time,
@@ -40,6 +43,8 @@ impl Train {
             base,
             packets: (rate_to_beat / 8 / MIN_DATAGRAM as u64).clamp(PACKETS.0, PACKETS.1),
             missing: Vec::new(),
+            tail: None,
+            is_tail_acked: false,
             sent: 0,
             left_at: now,
         }
@@ -68,18 +73,21 @@ impl Train {
             self.missing.push(context.next_number);
             probe.padded = true;
         } else {
+            self.tail.get_or_insert(context.next_number);
             leg.ask(Purpose::Check, &mut probe, context);
         }
         Some(probe)
     }
 
+    /// Takes an acknowledgement that came by the path that is measured.
     pub fn on_ack(&mut self, ack: &Ack<'_>) {
+        self.is_tail_acked |= self.tail.is_some_and(|tail| tail <= ack.largest);
         (self.missing).retain(|number| !ack.ranges().any(|range| range.contains(number)));
     }
 
     /// Bytes a second, once it is known.
-    pub fn result(&self, now: Time, leg: &Leg) -> Option<u64> {
-        if self.sent <= self.packets || leg.answered_for + PRECISION <= self.left_at {
+    pub fn result(&self, now: Time) -> Option<u64> {
+        if !self.is_tail_acked {
             return (now >= self.left_at + self.base + PATIENCE).then_some(0);
         }
         let lost = self.missing.len() as u64;
