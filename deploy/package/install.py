@@ -1,4 +1,4 @@
-"""Tries the Debian package, the image and the chart: rig/run deploy/package/trial.py
+"""Tries the Debian package, the image and the chart: rig/run deploy/package/install.py
 
 A real kube-apiserver admits the chart's pods under the `restricted` policy. No kubelet runs, so this
 starts each admitted container with runc, with its own arguments and files, on an address of loopback.
