@@ -56,6 +56,8 @@ impl Load {
 pub(super) struct LoadNews {
     load: Load,
     until: Time,
+    /// Server: what the last LOAD frame said.
+    told: Load,
     /// Client: how long its recent sending would take at one go in each interval, in milliseconds
     /// from the clock's origin. It wraps, and counts only while it lies just ahead.
     paid_until_ms: u32,
@@ -85,10 +87,12 @@ impl LoadNews {
     }
 
     /// The frame rides on packets that leave anyway. The next one makes good its loss.
-    pub fn write_frame(&self, now: Time, out: &mut Writer<'_>) {
+    pub fn write_frame(&mut self, now: Time, out: &mut Writer<'_>) {
         if self.is_understood && now < self.until {
             let code = u64::from(self.queue_steps) << 2 | self.load as u64;
-            out.try_varints(&[kind::LOAD, code]);
+            if out.try_varints(&[kind::LOAD, code]) {
+                self.told = self.load;
+            }
         }
     }
 }
@@ -161,6 +165,12 @@ impl Connection {
     /// ends must call it, as soon as they have opened or accepted the stream.
     pub fn mark_upload(&mut self, id: crate::StreamId) {
         self.streams.mark_upload(id);
+    }
+
+    /// The load may have passed, with no packet since to say so.
+    #[cfg(feature = "server")]
+    pub(crate) fn has_told_of_load(&self, now: Time) -> bool {
+        self.load.told > Load::Normal && now < self.load.until
     }
 
     #[cfg(feature = "server")]

@@ -415,7 +415,8 @@ impl Connection {
         self.recovery.on_ack(now, space, log, ack, &mut settled)?;
         self.note_full_packets(now, &settled);
         if space == Space::Data {
-            self.data.sent.strays.on_ack(now, ack, &mut settled);
+            let needless = self.data.sent.strays.on_ack(now, ack, &mut settled);
+            self.recovery.on_needless_repeats(needless);
         }
         let ends_wait = self.ends_lateness(&settled);
         settled

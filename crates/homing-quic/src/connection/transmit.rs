@@ -348,11 +348,12 @@ impl Connection {
         let Paths::Server(paths) = &mut self.paths else {
             return None;
         };
-        let is_late = || may_copy && self.streams.has_unacknowledged();
-        let to = paths.take_standby(now, &mut self.peer_ids, is_late)?;
+        let late = || u64::from(may_copy) * self.streams.outstanding_bytes();
+        let (to, late_bytes) = paths.take_standby(now, &mut self.peer_ids, late)?;
         let copies = PathFrames {
             with_copies: true,
-            with_ping: true,
+            with_ping: late_bytes.start == 0,
+            late_bytes,
             ..PathFrames::default()
         };
         self.transmit_probe(now, buffer, to, &copies, None)
@@ -383,7 +384,10 @@ impl Connection {
                 None => {}
             }
             if probe.with_copies {
-                let frames = session.streams.write_copies(out);
+                let frames = match probe.late_bytes.clone() {
+                    late if late.is_empty() => session.streams.write_copies(out),
+                    late => session.streams.write_late(out, late),
+                };
                 let log = &mut session.data.sent;
                 log.strays.on_doubled(now, log.next_number, frames);
             }

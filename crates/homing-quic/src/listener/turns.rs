@@ -122,7 +122,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn take_requests(&mut self, now: Time, key: u32) {
         let load = self.load();
         // A client that is told of any load holds its upload, and then needs a turn.
-        let is_busy = self.slots[key as usize].standing.load(now, load) > Load::Normal;
+        let slot = &self.slots[key as usize];
+        let is_busy =
+            slot.standing.load(now, load) > Load::Normal || slot.session.has_told_of_load(now);
         while let Some(stream) =
             (self.slots[key as usize].session.streams).poll_turn_wanted(is_busy)
         {

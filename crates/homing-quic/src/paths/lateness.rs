@@ -14,6 +14,9 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(150);
 const ACK_DELAYS: Duration = Duration::from_millis(50);
 /// Copies that go while nothing is acknowledged. Each waits twice as long as the last.
 const MAX_COPIES: u8 = 5;
+/// A server's copy takes this many packets at most, each with so many bytes. The rest follows the move.
+#[cfg(feature = "server")]
+const PARTS: (u8, u64) = (4, 1100);
 
 /// How long an acknowledgement may take. It goes by the path's least round trip, since a path that is
 /// failing grows slow, and must not be given longer for that.
@@ -26,12 +29,17 @@ pub(super) fn wait_for(least_rtt: Duration) -> Duration {
 pub(super) struct Lateness {
     pub due: Time,
     copies: u8,
+    /// The packets of the present copy that have left.
+    #[cfg(feature = "server")]
+    parts: u8,
 }
 
 impl Lateness {
     pub const NONE: Self = Self {
         due: Time::NEVER,
         copies: 0,
+        #[cfg(feature = "server")]
+        parts: 0,
     };
 
     /// Starts the wait, unless one is running.
@@ -39,6 +47,18 @@ impl Lateness {
         if self.copies == 0 {
             self.due = self.due.min(now + wait_for(least_rtt));
         }
+    }
+
+    /// Which of the `late` bytes the next packet of a server's copy takes.
+    #[cfg(feature = "server")]
+    pub fn take_part(&mut self, now: Time, rtt: Duration, late: u64) -> std::ops::Range<u64> {
+        let start = u64::from(self.parts) * PARTS.1;
+        self.parts += 1;
+        if self.parts == PARTS.0 || start + PARTS.1 >= late {
+            self.parts = 0;
+            self.on_copy(now, rtt);
+        }
+        start..start + PARTS.1
     }
 
     /// A copy is leaving by a path with this round trip.

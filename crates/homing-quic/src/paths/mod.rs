@@ -121,6 +121,8 @@ pub(crate) struct PathFrames {
     pub with_ids: bool,
     /// Add a PING, which from Homing's server is a sign of loss.
     pub with_ping: bool,
+    /// If not empty, the copies are these of all the bytes in flight, whether of messages or not.
+    pub late_bytes: std::ops::Range<u64>,
 }
 
 impl PathFrames {

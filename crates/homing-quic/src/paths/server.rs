@@ -186,30 +186,30 @@ impl ServerPaths {
         (self.candidates.iter_mut()).for_each(|it| it.lateness = Lateness::NONE);
     }
 
-    /// The standby path that is due a copy of late data, if `is_late` says that there still is some.
+    /// The standby path that is due a copy of late data, and which of the `late_bytes` it takes.
     pub fn take_standby(
         &mut self,
         now: Time,
         ids: &mut PeerIds,
-        is_late: impl Fn() -> bool,
-    ) -> Option<Outlet> {
+        late_bytes: impl Fn() -> u64,
+    ) -> Option<(Outlet, Range<u64>)> {
         for candidate in self
             .candidates
             .iter_mut()
             .filter(|it| it.lateness.due <= now)
         {
-            let Some(proof) = candidate.live_proof(now).filter(|_| is_late()) else {
+            let late = late_bytes();
+            let Some(proof) = candidate.live_proof(now).filter(|_| late > 0) else {
                 candidate.lateness = Lateness::NONE;
                 continue;
             };
-            candidate
-                .lateness
-                .on_copy(now, proof.answered - proof.asked);
-            return Some(Outlet {
+            let rtt = proof.answered - proof.asked;
+            let outlet = Outlet {
                 route: candidate.route,
                 id: self.reply_ids.choose(proof.id, ids),
                 allowance: usize::MAX,
-            });
+            };
+            return Some((outlet, candidate.lateness.take_part(now, rtt, late)));
         }
         None
     }
@@ -296,6 +296,10 @@ impl ServerPaths {
         let answers_check = self.take_answers(arrival, context);
         if let Some(index) = self.winner(now) {
             return self.switch(index, context);
+        }
+        // A standby that has only now answered serves the data that is already in flight.
+        if context.in_flight && !arrival.responses.is_empty() {
+            self.on_data_sent(now, context.least_rtt);
         }
         let contends = from.is_some_and(|index| {
             let candidate = &mut self.candidates[index];
@@ -400,6 +404,7 @@ impl ServerPaths {
             with_copies: false,
             with_ids,
             with_ping: false,
+            late_bytes: 0..0,
             responses,
         };
         let id = self.reply_ids.choose(candidate.id, context.ids);

@@ -40,6 +40,8 @@ const TRICKLE_BURST: u64 = 3;
 const PERSISTENT_TIMEOUTS: u8 = 3;
 /// On a short path they must also take this long, since a narrow link may pass no packet sooner.
 const PERSISTENT_SILENCE: u64 = 1_000_000;
+/// A third of a first window.
+const MAX_REFUND: usize = 3;
 const TIMER_SLACK: u64 = 2_000;
 /// With this many packets in flight, one that the window does not bound replaces the oldest.
 const FULL_LOG: usize = 1024;
@@ -90,6 +92,8 @@ pub(crate) struct Recovery {
     in_flight: u64,
     /// So much may be in flight whatever the controller says. It is 0 except through a bridge.
     free_window: u32,
+    /// Packets that a new path's first window gets back, since it was spent on bytes that had arrived.
+    refund: u8,
     /// When the pacer lets waiting data go.
     pub paced_until: Time,
     /// Runs ahead by one interval for each small packet that passes a full window.
@@ -117,6 +121,7 @@ impl Recovery {
             bulk: None,
             in_flight: 0,
             free_window: 0,
+            refund: 0,
             paced_until: Time::NEVER,
             trickle_clock: Time::ZERO,
             owes_message_copy: false,
@@ -269,7 +274,9 @@ impl Recovery {
         } else {
             100
         };
-        if self.in_flight + MIN_DATAGRAM as u64 > self.congestion.window() * percent / 100 {
+        let refund = u64::from(self.refund) * u64::from(self.congestion.is_cold());
+        let window = self.congestion.window() * percent / 100 + refund * MIN_DATAGRAM as u64;
+        if self.in_flight + MIN_DATAGRAM as u64 > window {
             self.congestion.on_limited(now, self.in_flight);
             return false;
         }
@@ -279,6 +286,10 @@ impl Recovery {
             self.paced_until = next;
         }
         next <= now
+    }
+
+    pub fn on_needless_repeats(&mut self, packets: usize) {
+        self.refund = (usize::from(self.refund) + packets).min(MAX_REFUND) as u8;
     }
 
     /// Notes whether the peer's packets are being lost.
@@ -329,6 +340,7 @@ impl Recovery {
             let free_at = log.last_eliciting.max(self.pacer.next_send(self.rate()));
             if self.in_flight == 0 && packet.time.micros_since(free_at) > 4 * self.rtt.smoothed {
                 self.congestion.on_idle(packet.time);
+                self.refund = 0;
             }
             self.in_flight += u64::from(packet.size);
             self.pacer
@@ -513,7 +525,7 @@ impl Recovery {
         }
         self.mtu.restart();
         self.pacer = Pacer::default();
-        (self.in_flight, self.backoff, self.timeouts) = (0, 0, 0);
+        (self.in_flight, self.backoff, self.timeouts, self.refund) = (0, 0, 0, 0);
     }
 
     /// A challenge has timed a path that no acknowledgement has.

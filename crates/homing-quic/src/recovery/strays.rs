@@ -58,8 +58,10 @@ impl Strays {
         self.tidy();
     }
 
-    pub fn on_ack(&mut self, now: Time, ack: &Ack<'_>, settled: &mut Settled) {
-        let Some(lists) = &mut self.0 else { return };
+    /// Returns how many of the packets that `ack` covers had been sent again, or soon would be.
+    pub fn on_ack(&mut self, now: Time, ack: &Ack<'_>, settled: &mut Settled) -> usize {
+        let Some(lists) = &mut self.0 else { return 0 };
+        let doubled = lists.doubled.len();
         let mut on_acked = |packet: SentPacket| {
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
         };
@@ -71,7 +73,9 @@ impl Strays {
             (lists.undecided).remove(places(&lists.undecided), &mut on_acked);
             (lists.doubled.drain(places(&lists.doubled))).for_each(&mut on_acked);
         }
+        let needless = doubled - lists.doubled.len();
         self.give_up_missing(now, Some(ack.largest), settled);
+        needless
     }
 
     /// The peer has just said what it has. A packet that it lacks is lost if it has had a round trip

@@ -1,5 +1,7 @@
 //! Which stream frames go into a packet, and what their loss or acknowledgement does.
 
+use std::ops::Range;
+
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::uploads::Turn;
@@ -51,9 +53,12 @@ impl Streams {
     }
 
     #[cfg(feature = "server")]
-    pub fn has_unacknowledged(&self) -> bool {
-        let mut sends = self.table.iter().map(|it| &it.send);
-        sends.any(|it| it.is_live() && !it.buffer.outstanding().is_empty())
+    pub fn outstanding_bytes(&self) -> u64 {
+        let sends = self.table.iter().map(|it| &it.send);
+        let ranges = sends
+            .filter(|it| it.is_live())
+            .map(|it| it.buffer.outstanding());
+        ranges.map(|it| it.end - it.start).sum()
     }
 
     pub fn has_messages_in_flight(&self) -> bool {
@@ -123,6 +128,20 @@ impl Streams {
             .iter()
             .filter_map(|stream| stream.send.write_copy(stream.id, out))
             .collect()
+    }
+
+    /// Repeats this `part` of the bytes in flight, which are counted from the most urgent and oldest.
+    pub fn write_late(&self, out: &mut Writer<'_>, mut part: Range<u64>) -> SentFrames {
+        let mut streams: Vec<_> = self.table.iter().filter(|s| s.send.is_live()).collect();
+        streams.sort_by_key(|it| std::cmp::Reverse((it.send.priority, it.send.is_small())));
+        let copies = streams.iter().filter_map(|stream| {
+            let all = stream.send.buffer.outstanding();
+            let len = all.end - all.start;
+            let range = all.start + part.start.min(len)..all.start + part.end.min(len);
+            part = part.start.saturating_sub(len)..part.end.saturating_sub(len);
+            stream.send.write_part(stream.id, range, out)
+        });
+        copies.collect()
     }
 
     /// Repeats the short messages that are in flight.

@@ -137,13 +137,30 @@ impl SendHalf {
         if !self.is_small() || self.buffer.has_lost() || (!fin && range.is_empty()) {
             return None;
         }
+        Some(self.encode_copy(id, range, out))
+    }
+
+    /// The same for as much of `range` as fits, whatever the stream's size.
+    pub fn write_part(
+        &self,
+        id: StreamId,
+        range: Range<u64>,
+        out: &mut Writer<'_>,
+    ) -> Option<SentFrame> {
+        let end = (range.start + payload_room(id, range.start, out)?).min(range.end);
+        (range.start < end).then(|| self.encode_copy(id, range.start..end, out))
+    }
+
+    fn encode_copy(&self, id: StreamId, range: Range<u64>, out: &mut Writer<'_>) -> SentFrame {
+        let fin = range.end == self.buffer.end()
+            && self.state == SendState::Finishing(Delivery::InFlight);
         self.encode(id, range.clone(), fin, out);
-        Some(SentFrame::Stream {
+        SentFrame::Stream {
             id,
             offset: range.start,
             len: (range.end - range.start) as u16,
             fin: false,
-        })
+        }
     }
 
     /// Returns whether the stream has now been delivered whole.

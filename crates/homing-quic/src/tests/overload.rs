@@ -621,3 +621,19 @@ fn an_upload_with_no_head_start_gets_its_next_turn_when_it_is_the_only_one() {
     crowd.served(phone).streams.grant_turn(id, 0);
     assert!(crowd.pour(phone, id, 300) > 200_000);
 }
+
+#[test]
+fn an_upload_goes_on_though_the_load_that_stopped_it_passed_before_it_was_marked() {
+    let mut crowd = Crowd::new();
+    let (phone, hoarder) = (crowd.join(Account::Own), crowd.hoard(MEMORY / 8 * 5));
+    crowd.run(30);
+    let session = &mut crowd.phones[phone].0;
+    let id = session.open(Dir::Bidi).unwrap();
+    session.mark_upload(id);
+    assert!(crowd.pour(phone, id, 50) > 2000);
+    assert_eq!(crowd.phones[phone].0.fleet_load(crowd.now), Load::Busy);
+    crowd.served(hoarder).set_application_bytes(0);
+    assert_eq!(crowd.pour(phone, id, 2000), 0);
+    crowd.served(phone).mark_upload(id);
+    assert!(crowd.pour(phone, id, 300) > 1 << 20);
+}

@@ -1,7 +1,7 @@
 //! Late data takes the standby path, so that it reaches a phone that has nothing to send.
 
 use super::world::*;
-use crate::{Dir, StreamId};
+use crate::{Dir, Event, StreamId};
 
 /// On Wi-Fi with this round trip, beside a validated cellular path. Gives the latter's name.
 fn with_standby(rtt_ms: u64, standby_rtt_ms: u64) -> (World, u32) {
@@ -40,7 +40,13 @@ fn update(world: &mut World, len: usize) -> u64 {
 #[test]
 fn an_update_reaches_a_quiet_phone_whose_path_has_died_or_been_rebound() {
     // A small one takes the wait and half a round trip. Any other needs the move first.
-    for (len, limit) in [(1000, 190), (2400, 300), (20_000, 300), (65_536, 400)] {
+    for (len, limit) in [
+        (1000, 190),
+        (2400, 190),
+        (4000, 190),
+        (20_000, 300),
+        (65_536, 400),
+    ] {
         for is_rebound in [false, true] {
             let (mut world, _) = with_standby(25, 60);
             match is_rebound {
@@ -96,5 +102,114 @@ fn a_standby_gets_a_few_copies_and_none_once_its_answer_is_old() {
         world.run(60_000);
         let sent = world.server.sent_to(world.address(cell), is_stream);
         assert_eq!(sent.len(), copies);
+    }
+}
+
+/// The milliseconds until the server has acknowledged this many bytes on a new stream.
+fn upload(world: &mut World, len: usize) -> u64 {
+    let (id, mut left) = (world.phone.session.open(Dir::Bidi).unwrap(), len);
+    let took = world.run_until(300_000, |world| {
+        let session = &mut world.phone.session;
+        if left > 0 {
+            left -= session
+                .write(id, &[7; 65_536][..left.min(65_536)])
+                .unwrap_or(0);
+            if left == 0 {
+                session.finish(id).unwrap();
+            }
+        }
+        world.phone.events.contains(&Event::Finished(id))
+    });
+    took.unwrap()
+}
+
+/// What the standby path has carried, both ways.
+fn bytes_on(world: &World, cell: u32) -> usize {
+    let totals = world.network.totals.get(&world.address(cell));
+    totals.map_or(0, |(up, down)| up + down)
+}
+
+fn with_rates(is_warm: bool, [wifi_kbit, cell_kbit]: [u64; 2], cell_rtt_ms: u64) -> (World, u32) {
+    let mut world = Setup::new(25).connect();
+    let cell = world.network.add_link(cell_rtt_ms);
+    world.link().kbit = Some(wifi_kbit);
+    world.network.links[cell as usize].kbit = Some(cell_kbit);
+    world.phone.session.set_standby_warm(world.now, is_warm);
+    world.phone.session.set_standby(world.now, cell);
+    world.server.echoes = false;
+    world.run(5000);
+    (world, cell)
+}
+
+#[test]
+fn an_upload_takes_about_as_long_as_on_the_better_link_and_the_phone_then_returns() {
+    for is_warm in [true, false] {
+        for rates @ [wifi, cell] in [
+            [200, 5000],
+            [1000, 20_000],
+            [128, 1000],
+            [1500, 300],
+            [600, 600],
+        ] {
+            let (mut world, name) = with_rates(is_warm, rates, 60);
+            let (took, best) = (upload(&mut world, 1_000_000), 8_000_000 / wifi.max(cell));
+            assert!(took <= best * 9 / 8 + 2000, "{took} ms at {rates:?}");
+            if wifi >= cell {
+                assert_eq!(world.phone.session.stats().moves, 0, "{rates:?}");
+                assert!(bytes_on(&world, name) < 50_000, "{rates:?}");
+            }
+            world.run(15_000);
+            assert!(world.has_followed(), "it has not gone back at {rates:?}");
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_passes_a_burst_and_then_little_is_soon_left() {
+    let (mut world, cell) = with_rates(true, [1000, 128], 60);
+    world.network.links[cell as usize].policed = Some(30_000);
+    let took = upload(&mut world, 2_500_000);
+    assert!(took <= 26_000, "{took} ms, where Wi-Fi alone takes 21,500");
+}
+
+#[test]
+fn a_late_message_is_copied_to_the_standby_and_that_alone_moves_neither_end() {
+    let (mut world, cell) = with_standby(25, 700);
+    world.link().loss = 1.0;
+    world.phone.send(0, 500);
+    let before = bytes_on(&world, cell);
+    world.run(160);
+    world.link().loss = 0.0;
+    world.run(3000);
+    assert!(bytes_on(&world, cell) > before + 500);
+    assert_eq!(world.phone.session.stats().moves, 0);
+    assert_eq!(world.server.session().stats().moves, 0);
+}
+
+#[test]
+fn a_cold_standby_carries_nothing_until_the_path_dies_and_nothing_once_that_is_long_past() {
+    let (mut world, cell) = with_rates(false, [20_000, 5000], 60);
+    upload(&mut world, 1_000_000);
+    world.run(600_000);
+    assert_eq!(bytes_on(&world, cell), 0);
+    world.link().loss = 1.0;
+    assert!(update(&mut world, 1000) <= 2250);
+    world.link().loss = 0.0;
+    world.run(60_000);
+    let before = bytes_on(&world, cell);
+    world.run(600_000);
+    assert!(world.has_followed() && bytes_on(&world, cell) == before);
+}
+
+#[test]
+fn a_network_that_keeps_failing_is_left_for_longer_each_time() {
+    let (mut world, _) = with_standby(25, 60);
+    for least_ms in [1000, 4000, 16_000, 60_000] {
+        world.link().loss = 1.0;
+        update(&mut world, 20_000);
+        world.link().loss = 0.0;
+        let away = world.run_until(120_000, World::has_followed).unwrap();
+        assert!((least_ms..least_ms + 2000).contains(&away), "{away} ms");
+        world.run(3000);
     }
 }

@@ -100,6 +100,10 @@ impl Congestion {
         model.map_or(self.first_window.into(), |it| it.window())
     }
 
+    pub fn is_cold(&self) -> bool {
+        self.model.as_ref().is_none_or(|it| it.is_cold())
+    }
+
     pub fn base_rtt(&self) -> u64 {
         self.signs.delay.base()
     }
@@ -221,8 +225,10 @@ impl Congestion {
     pub fn resume(&mut self, now: Time, lesson: &Lesson) {
         let (base, then) = (self.signs.delay.base(), &lesson.delay);
         let is_alike = then.base() / 4 <= base && base <= 3 * then.unqueued();
-        let is_cold = self.model.as_ref().is_none_or(|it| it.is_cold());
-        if is_cold && is_alike && lesson.is_fresh(now) && !self.signs.is_pressed {
+        let is_cold = self.is_cold();
+        // So low a rate is from a bad spell, unless the link has shown itself to be that narrow.
+        let is_the_links = lesson.search.rate() >= narrow::NARROW || lesson.narrow.is_some();
+        if is_cold && is_alike && is_the_links && lesson.is_fresh(now) && !self.signs.is_pressed {
             (self.signs.loss, self.signs.narrow) = (lesson.loss, lesson.narrow);
             self.signs.delay.recall(then);
             let model = Model::resumed(now, lesson.search, &self.signs);

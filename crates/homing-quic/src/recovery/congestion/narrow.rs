@@ -8,7 +8,7 @@ use super::{PACKET, SECOND, Sample};
 use crate::Time;
 
 /// A link is narrow below this rate, 280 kbit/s.
-const NARROW: u64 = 35_000;
+pub(super) const NARROW: u64 = 35_000;
 /// So many samples in a row, each spread out, make a train.
 const TRAIN_SAMPLES: u8 = 4;
 /// A tally of losses takes this long, and until this many packets have arrived.

@@ -244,7 +244,9 @@ impl ClientPaths {
     pub(super) fn heeds_calls(&self, context: &Context<'_>) -> bool {
         let rtt = self.standby.as_ref().and_then(|leg| leg.rtt);
         let is_quick = rtt.is_some_and(|rtt| rtt <= context.rtt + FAR_QUICKER);
-        is_quick && !self.reserve.is_away && !self.meter.is_uploading()
+        // Until the server has followed a move, its lateness is the old path's.
+        let has_followed = context.now >= self.switched_at + 2 * context.least_rtt;
+        is_quick && has_followed && !self.reserve.is_away && !self.meter.is_uploading()
     }
 
     /// An acknowledgement has come to port `local`.

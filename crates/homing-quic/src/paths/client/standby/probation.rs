@@ -72,7 +72,7 @@ impl Probation {
         }
         let is_prompt = sent < self.asked + FIRST_TRY && now - sent <= wait_for(best_rtt);
         let is_far_quicker = !self.was_slow && now - sent + FAR_QUICKER < rtt_in_use;
-        if is_far_quicker || (ends_outage && self.is_first) {
+        if self.is_first && (is_far_quicker || ends_outage) {
             (self.run, self.asked) = (RUN, now + PAUSES.1);
         } else if now < self.begins {
             self.asked = self.begins;
