@@ -29,6 +29,7 @@ mod streams;
 #[cfg(all(test, feature = "server"))]
 mod tests;
 mod time;
+mod ways;
 mod wire;
 
 pub use compact_keys::provider;

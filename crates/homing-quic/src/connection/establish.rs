@@ -55,13 +55,7 @@ impl Connection {
             remote: config.server,
             local,
         };
-        let first_port = SessionKey(*key).hash("first port") as u8;
-        let paths = ClientPaths::new(
-            now,
-            (path, route),
-            config.transport.standby_refresh,
-            first_port,
-        );
+        let paths = ClientPaths::new(now, (path, route), config.transport.standby_refresh);
         let start = (tls.into(), initial_keys(&original, Side::Client), ids);
         let mut session = Self::new(
             now,

@@ -1,10 +1,16 @@
 //! Moves: the client's calls, and what a change of path does to the rest of the session.
 
+use std::time::Duration;
+
 use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::{Fate, SentFrame};
 use crate::time::micros;
+use crate::ways::{Standing, Ways};
 use crate::{CloseReason, Load, Path, Space, Time};
+
+/// What jitter and delayed acknowledgements add to a steady path's round trip.
+const STEADY_MARGIN: Duration = Duration::from_millis(15);
 
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
@@ -59,16 +65,51 @@ impl Connection {
         paths.is_some_and(|paths| paths.has_validated(name))
     }
 
-    /// Client: whether it has the IDs to search a path's further ports.
-    pub(crate) fn can_try_ports(&mut self, now: Time) -> bool {
-        self.with_client_paths(now, |_, context| ClientPaths::can_try_ports(context))
-            .unwrap_or(false)
+    /// Client: tries the further ports that are due.
+    pub(crate) fn try_ways(&mut self, now: Time, ways: &mut Ways) {
+        if self.closing.is_none() {
+            self.with_client_paths(now, |paths, context| paths.try_ways(ways, context));
+        }
     }
 
-    /// Client: how many ports of a full search of this path it cannot try for itself.
-    pub(crate) fn untried_ports(&mut self, now: Time, path: Path) -> usize {
-        self.with_client_paths(now, |paths, context| paths.untried_ports(path, context))
-            .unwrap_or(0)
+    /// Client: tells the list what the active port has carried.
+    pub(crate) fn report_to(&self, now: Time, ways: &mut Ways) {
+        if let Some((paths, port)) = self.paths.as_client().zip(self.active_port()) {
+            // A fading radio loses packets too, but it also delays them, and a standby is the better cure.
+            let is_steady =
+                self.recovery.rtt() <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN;
+            ways.on_carried(
+                now,
+                port,
+                &paths.meter,
+                is_steady && !paths.has_standby_left(now),
+            );
+        }
+    }
+
+    /// Client: this TCP port has closed.
+    pub(crate) fn lose_port(&mut self, now: Time, local: u32, ways: &mut Ways) {
+        let change = self.with_client_paths(now, |it, context| it.lose_port(local, ways, context));
+        if self.closing.is_none() {
+            self.apply(now, change.unwrap_or_default());
+        }
+    }
+
+    /// Client: how an open session's ports are faring.
+    pub(crate) fn standings(&self) -> impl Iterator<Item = Standing> {
+        let paths = self.paths.as_client().filter(|_| self.closing.is_none());
+        paths.into_iter().flat_map(ClientPaths::standings)
+    }
+
+    /// Client: whether a move waits for a handshake to find it a port.
+    pub(crate) fn awaits_a_port(&self) -> bool {
+        self.paths.as_client().is_some_and(|it| it.awaits_port)
+    }
+
+    /// Client: how many ports of this path it tries for itself.
+    pub(crate) fn ports_on(&self, path: Path) -> usize {
+        let paths = self.paths.as_client();
+        paths.map_or(0, |paths| paths.ports_on(path, self.peer_ids.spare()))
     }
 
     /// Client: whether no datagram has left by the path of this name.
@@ -95,6 +136,12 @@ impl Connection {
     /// Client: the active path, and its port in use.
     pub(crate) fn active_port(&self) -> Option<(Path, u32)> {
         self.paths.as_client()?.active_port()
+    }
+
+    /// Client: the same, if it has answered and is not silent.
+    pub(crate) fn answered_port(&self) -> Option<(Path, u32)> {
+        let is_answered = self.paths.is_answered() && !self.is_silent();
+        self.active_port().filter(|_| is_answered)
     }
 
     pub(super) fn review_paths(&mut self, now: Time) {

@@ -3,6 +3,7 @@
 use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Fate, SentFrame, Settled};
+use crate::ways::Ways;
 use crate::wire::retry::RETRY_REQUEST;
 use crate::{Load, Path, ResetToken, Time};
 
@@ -49,12 +50,9 @@ impl Connection {
             .unwrap_or(false)
     }
 
-    /// Client: challenges from a few more ports of this path, or from many if it is the `last` search.
-    pub(crate) fn check_ports(&mut self, now: Time, path: Path, is_last: bool) {
-        self.with_client_paths(now, |paths, context| match is_last {
-            true => paths.check_last_ports(path, context),
-            false => paths.check_further_ports(path, context),
-        });
+    /// Client: challenges from a few more ports of a path, or from many if it is the last search.
+    pub(crate) fn check_ports(&mut self, now: Time, search: (Path, bool), ways: &mut Ways) {
+        self.with_client_paths(now, |it, context| it.check_ports(search, ways, context));
     }
 
     /// Client: whether a datagram that ends in `tail` is a balancer's doubt about this session's backend.

@@ -14,9 +14,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Silence after which a first handshake is given up: its backend may have died midway.
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
-/// How long a handshake goes unanswered before another joins it, in the first race and the second
-/// after a session.
-const STAGGERS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(800)];
 /// A longer round trip was probably a stall, and says little of the next handshake.
 const LONGEST_RTT: Duration = Duration::from_secs(1);
 /// An answered handshake is given this many round trips for each step, which covers one loss.
@@ -42,8 +39,7 @@ pub(super) struct Backoff {
     /// The session that has just ended did so at a moment of this phone's own.
     ended_alone: bool,
     was_reset: bool,
-    /// How many races have failed in a row.
-    turn: u8,
+    failed_races: u8,
     failures: u8,
     timeouts: u8,
 }
@@ -58,7 +54,7 @@ impl Backoff {
             woke: Time::ZERO,
             ended_alone: false,
             was_reset: false,
-            turn: 0,
+            failed_races: 0,
             failures: 0,
             timeouts: 0,
         }
@@ -74,12 +70,11 @@ impl Backoff {
 
     /// Whether the last race failed.
     pub fn has_failed(&self) -> bool {
-        self.turn > 0
+        self.failed_races > 0
     }
 
-    /// Whose turn it is among the paths. Every failure passes it on.
-    pub fn turn(&self) -> u8 {
-        self.turn
+    pub fn failed_races(&self) -> u8 {
+        self.failed_races
     }
 
     pub fn timeouts(&self) -> u8 {
@@ -101,11 +96,6 @@ impl Backoff {
         self.rtt.is_none()
     }
 
-    /// How long after one handshake the next starts, if this is an early race after a session.
-    pub fn stagger(&self) -> Option<Duration> {
-        Some(self.answer_wait(*STAGGERS.get(usize::from(self.timeouts))?))
-    }
-
     /// How long a handshake's answer should take, and at least this long.
     pub fn answer_wait(&self, least: Duration) -> Duration {
         least.max(self.rtt.unwrap_or_default() * 5 / 4)
@@ -113,12 +103,12 @@ impl Backoff {
 
     pub fn connected(&mut self, now: Time, rtt: Duration) {
         (self.connected_at, self.rtt) = (now, Some(rtt.min(LONGEST_RTT)));
-        (self.timeouts, self.turn) = (0, 0);
+        (self.timeouts, self.failed_races) = (0, 0);
     }
 
     pub fn forgive(&mut self) {
         self.failures = 0;
-        (self.timeouts, self.turn) = (0, 0);
+        (self.timeouts, self.failed_races) = (0, 0);
     }
 
     pub fn on_sent(&mut self, now: Time) {
@@ -149,8 +139,7 @@ impl Backoff {
     }
 
     pub fn pause_after_failure(&mut self, timed_out: bool) -> Duration {
-        // 255 wraps to 4, which keeps the turns of up to four paths.
-        self.turn = self.turn.checked_add(1).unwrap_or(4);
+        self.failed_races = self.failed_races.saturating_add(1);
         self.timeouts = self.timeouts.saturating_add(timed_out.into());
         let half = self.next_pause() / 2;
         half + self.up_to(half)

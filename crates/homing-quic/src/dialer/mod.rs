@@ -1,28 +1,32 @@
 //! A client that outlives its sessions: it remembers the paths, dials, and dials again.
 
 mod backoff;
-mod false_alarms;
 mod race;
-mod scouts;
 mod tcp;
 #[cfg(all(test, feature = "server"))]
 mod tests;
 mod vigil;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use self::backoff::Backoff;
-use self::false_alarms::FalseAlarms;
 use self::race::Goal;
 use self::vigil::Vigil;
 use crate::paths::Choice;
 use crate::recovery::Networks;
+use crate::ways::Ways;
+use crate::ways::budget::FALSE_ALARM;
 use crate::{
-    ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
-    ResetToken, Route, Time, Transmit,
+    ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, Kind, MAX_DATAGRAM, Path,
+    PathEvent, ResetToken, Route, Time, Transmit,
 };
+
+/// After false alarms, a silence must last this much longer before a second session is dialled. A
+/// dead backend does not wait for that, since it draws a doubt.
+const FALSE_ALARM_DELAY: Duration = Duration::from_secs(8);
 
 /// Names one of a dialer's sessions or handshakes. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,25 +58,19 @@ pub struct Dialer {
     /// Oldest first.
     slots: SmallVec<[Dialled; 1]>,
     choice: Choice,
-    /// The port that last carried a session. Its balancer was alive, so the next dial begins there.
-    last_port: Option<(Path, u32)>,
+    ways: Ways,
     backoff: Backoff,
-    /// Paths that won a race and gave no session. Each would win again, so it sits out until the
-    /// others have failed too.
-    false_winners: Vec<u32>,
-    /// A standby path that came while the others were failing. The next handshake goes there.
-    newcomer: Option<Path>,
     goal: Goal,
-    /// Since when the current session has been silent, if that is why another is wanted.
-    silent_since: Option<Time>,
+    /// When the first race for that goal began, or never.
+    dial_began: Time,
+    /// Another session is wanted because the current one is silent.
+    is_for_silence: bool,
     /// A doubt has hastened a dial during this silence, so further failures back off as usual.
     is_doubt_heeded: bool,
-    false_alarms: FalseAlarms,
     next_number: u32,
     failure: Option<Box<CloseReason>>,
     /// The rates that earlier sessions have found.
     networks: Networks,
-    tcp: tcp::Ports,
 }
 
 /// A session or a handshake that the dialer holds.
@@ -103,18 +101,17 @@ impl Dialer {
             config,
             slots: SmallVec::new(),
             choice: Choice::default(),
-            last_port: None,
+            ways: Ways::default(),
             backoff: Backoff::new(seed),
-            false_winners: Vec::new(),
-            newcomer: None,
+
             goal: Goal::Satisfied,
-            silent_since: None,
+            dial_began: Time::NEVER,
+            is_for_silence: false,
             is_doubt_heeded: false,
-            false_alarms: FalseAlarms::default(),
+
             next_number: 0,
             failure: None,
             networks: Networks::default(),
-            tcp: tcp::Ports::default(),
         }
     }
 
@@ -134,7 +131,7 @@ impl Dialer {
     /// Gives up dialling. Open sessions are left alone.
     pub fn stop_dialing(&mut self, now: Time) {
         self.end_race(now, None);
-        (self.goal, self.silent_since) = (Goal::Satisfied, None);
+        self.end_dial();
     }
 
     /// Moves to a new path, or to the standby one. The old path is used, if it is not lost, until
@@ -145,6 +142,7 @@ impl Dialer {
         if self.choice.chosen != before {
             self.pass_on_choice(now, None);
             self.dial_afresh(now);
+            self.advance(now);
         }
     }
 
@@ -155,8 +153,7 @@ impl Dialer {
         self.choice.set_standby(path.into());
         self.pass_on_choice(now, None);
         if self.choice.standby != before {
-            self.give_turn(now, self.choice.standby);
-            self.scout_afresh(now);
+            self.on_other_path(now);
         }
         self.advance(now);
     }
@@ -176,10 +173,10 @@ impl Dialer {
         self.pass_on_choice(now, Some(name));
         if was_dialed {
             self.dial_afresh(now);
+        } else if was_known {
+            self.on_other_path(now);
         }
-        if was_known {
-            self.scout_afresh(now);
-        }
+        self.advance(now);
     }
 
     /// The path of this name is lost, and `path` takes each of its roles, as after a socket's death.
@@ -188,6 +185,7 @@ impl Dialer {
         let is_chosen = self.active_path() == Some(name);
         let was_dialed = self.is_dialing_on(name);
         self.choice.replace(name, path);
+        self.ways.follow(&self.choice);
         for slot in &mut self.slots {
             match slot.is_held() {
                 true => slot.connection.replace_path(now, (name, path), self.choice),
@@ -196,10 +194,10 @@ impl Dialer {
         }
         if was_dialed || is_chosen {
             self.dial_afresh(now);
+        } else if self.choice.standby == Some(path) {
+            self.on_other_path(now);
         }
-        if self.choice.standby == Some(path) {
-            self.give_turn(now, Some(path));
-        }
+        self.advance(now);
     }
 
     /// Says that no datagram has left by the path of this name, as when it has no route. Nobody has
@@ -218,7 +216,7 @@ impl Dialer {
 
     /// False until a race has begun on each path and failed. A failure may be one network's alone.
     pub fn has_failed_on_every_path(&self) -> bool {
-        usize::from(self.backoff.turn()) >= self.choice.for_dials().count()
+        usize::from(self.backoff.failed_races()) >= self.choice.for_dials().count()
     }
 
     /// The application has woken, and `now` counts the sleep. Sessions that have expired close, the
@@ -230,6 +228,7 @@ impl Dialer {
             slot.vigil = slot.vigil.map(|_| Vigil::new(now));
         }
         self.dial_afresh(now);
+        self.advance(now);
     }
 
     /// The path that the application last chose, or what took its place when it was lost.
@@ -240,9 +239,7 @@ impl Dialer {
     /// False once the socket of this path, or of this further port, may be closed.
     pub fn uses_path(&self, local: u32) -> bool {
         let uses = |slot: &Dialled| slot.connection.uses_path(local);
-        let last = self.last_port.filter(|(_, port)| *port == local);
-        let name = last.map_or(local, |(path, _)| path.name);
-        self.choice.find(name).is_some() || self.is_opening(local) || self.slots.iter().any(uses)
+        self.choice.find(local).is_some() || self.ways.uses(local) || self.slots.iter().any(uses)
     }
 
     /// Whether this handshake may still become a session.
@@ -295,7 +292,13 @@ impl Dialer {
     ) -> Result<SessionNumber, DropReason> {
         let tail = datagram.last_chunk().copied();
         let index = self.offer(now, route, ecn, datagram);
-        let index = index.or_else(|reason| self.offer_doubt(now, tail).ok_or(reason));
+        let index = index.or_else(|reason| self.offer_doubt(now, route, tail).ok_or(reason));
+        if let Some(way) = self.ways.of_port(route.local).filter(|_| index.is_ok())
+            && Kind::of(route.local) == Kind::Udp
+        {
+            let network = way.path.network;
+            self.ways.firewalls.on_udp_answer(network);
+        }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
             self.on_handshake_answered(now, number);
@@ -311,6 +314,7 @@ impl Dialer {
         buffer: &mut [u8],
     ) -> Option<(SessionNumber, Transmit)> {
         let transmit = self.slots.iter_mut().rev().find_map(|slot| {
+            slot.connection.try_ways(now, &mut self.ways);
             let transmit = slot.connection.poll_transmit(now, buffer)?;
             Some((slot.number, transmit))
         });
@@ -319,7 +323,10 @@ impl Dialer {
                 self.backoff.on_sent(now);
                 (self.slots.iter_mut()).for_each(|slot| slot.connection.on_phone_sent(now));
             }
-            None => self.drop_drained(),
+            None => {
+                self.drop_drained();
+                self.tend_bridges(now);
+            }
         }
         transmit
     }
@@ -332,7 +339,8 @@ impl Dialer {
             .filter(|slot| slot.role != Role::Listening);
         let sessions = timed.filter_map(|slot| slot.connection.next_timeout());
         let vigils = self.slots.iter().filter_map(|slot| Some(slot.vigil?.due));
-        sessions.chain(vigils).chain(self.goal_deadline()).min()
+        let own = self.goal_deadline().into_iter().chain(self.ways.deadline());
+        sessions.chain(vigils).chain(own).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -356,7 +364,7 @@ impl Dialer {
         match event {
             // The server spreads these requests, so they need no pause here.
             Event::Draining if is_current => {
-                self.silent_since = None;
+                self.is_for_silence = false;
                 if !matches!(self.goal, Goal::Racing(_)) {
                     self.goal = Goal::DialAt(Time::ZERO);
                 }
@@ -366,8 +374,9 @@ impl Dialer {
                 let reason = slot.connection.close_reason();
                 reason.inspect(|reason| self.backoff.on_closed(reason));
                 // The pause before a second session may be long, and `dial` now sets another.
-                if self.silent_since.take().is_some() && matches!(self.goal, Goal::DialAt(_)) {
-                    self.goal = Goal::Satisfied;
+                if std::mem::take(&mut self.is_for_silence) && matches!(self.goal, Goal::DialAt(_))
+                {
+                    self.end_dial();
                 }
             }
             Event::Path(PathEvent::Rebound { local }) if self.is_dialing_on(local) => {
@@ -402,10 +411,11 @@ impl Dialer {
     }
 
     /// A datagram that no session could read may be a balancer's doubt about one of them.
-    fn offer_doubt(&mut self, now: Time, tail: Option<ResetToken>) -> Option<usize> {
+    fn offer_doubt(&mut self, now: Time, route: Route, tail: Option<ResetToken>) -> Option<usize> {
         let tail = tail?;
         let takes = |slot: &mut Dialled| slot.is_held() && slot.connection.take_doubt(now, &tail);
         let index = self.slots.iter_mut().position(takes)?;
+        self.ways.on_fleet_heard(now, route.local);
         let slot = &mut self.slots[index];
         if slot.connection.is_silent() {
             slot.vigil.get_or_insert(Vigil::new(now)).on_doubt(now);
@@ -419,36 +429,41 @@ impl Dialer {
         self.pursue_goal(now);
         self.keep_vigils(now);
         let current = self.slots.iter().find(|slot| slot.role == Role::Current);
-        if let Some((path, is_wide)) = current.and_then(|slot| slot.connection.working_path()) {
+        if let Some(session) = current.map(|slot| &slot.connection)
+            && let Some((path, is_wide)) = session.working_path()
+        {
             self.choice.on_carried(path, is_wide);
-            self.last_port = current.and_then(|slot| slot.connection.active_port());
+            self.ways.follow(&self.choice);
+            session.report_to(now, &mut self.ways);
         }
+        self.tend_bridges(now);
     }
 
     /// Dials a second session when the current one goes silent, and stops if it is heard again.
     fn mind_silence(&mut self, now: Time) {
-        self.is_doubt_heeded &= self.silent_since.is_some();
+        self.is_doubt_heeded &= self.is_for_silence;
         let Some(current) = self.current().and_then(|number| self.session(number)) else {
             return;
         };
-        match (current.is_silent(), self.silent_since, self.goal) {
+        match (current.is_silent(), self.goal) {
             // A doubt shows that the network works, so earlier silences and failures say nothing.
-            (true, _, Goal::Satisfied | Goal::DialAt(_))
+            (true, Goal::Satisfied | Goal::DialAt(_))
                 if current.is_doubted() && !self.is_doubt_heeded =>
             {
                 self.is_doubt_heeded = true;
                 self.backoff.forgive();
-                (self.goal, self.silent_since) = (Goal::DialAt(now), Some(now));
+                (self.goal, self.is_for_silence) = (Goal::DialAt(now), true);
             }
-            (true, None, Goal::Satisfied) => {
-                let due = now + self.false_alarms.delay(now);
-                if !self.false_alarms.any(now) {
-                    self.backoff.forgive();
+            (true, Goal::Satisfied) => {
+                let is_wary = !(self.ways.budget.is_ample() || current.awaits_a_port());
+                self.backoff.forgive();
+                let due = now + FALSE_ALARM_DELAY * u32::from(is_wary);
+                (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);
+            }
+            (false, _) if self.is_for_silence => {
+                if !self.is_doubt_heeded {
+                    self.ways.budget.spend(FALSE_ALARM);
                 }
-                (self.goal, self.silent_since) = (Goal::DialAt(due), Some(now));
-            }
-            (false, Some(_), _) => {
-                self.false_alarms.record(now);
                 self.stop_dialing(now);
             }
             _ => {}
@@ -461,9 +476,7 @@ impl Dialer {
             let slot = &mut self.slots[index];
             let is_former = slot.role == Role::Former;
             if !slot.connection.is_silent() {
-                if slot.vigil.take().is_some() && is_former && slot.connection.is_established() {
-                    self.false_alarms.record(now);
-                }
+                slot.vigil = None;
                 continue;
             }
             if is_former {
@@ -480,12 +493,13 @@ impl Dialer {
             let slot = &mut older[index];
             if let Some(vigil) = &mut slot.vigil {
                 let witness = witness.filter(|witness| witness.is_established());
-                vigil.check(now, &mut slot.connection, witness);
+                vigil.check(now, &mut slot.connection, witness, &mut self.ways);
             }
         }
     }
 
     fn pass_on_choice(&mut self, now: Time, lost: Option<u32>) {
+        self.ways.follow(&self.choice);
         for slot in &mut self.slots {
             if slot.is_held() {
                 slot.connection.follow(now, self.choice, lost);

@@ -1,37 +1,30 @@
 //! Getting a session: handshakes that race, and the pauses between races.
 //!
-//! An unanswered handshake may have met a dead balancer or a dead backend. So instead of sending
-//! it again, the dialer starts another from a new port, under a new first ID. The first that is
-//! answered wins.
+//! A handshake cannot change ports, and an unanswered one may have met a dead network, balancer or
+//! backend. So a race goes down the list of ways, and round it again from new ports, with a new
+//! handshake each time. The first that is answered wins.
 
 use std::time::Duration;
 
 use super::{Dialer, Dialled, Role, SessionNumber};
-use crate::{CloseReason, Connection, ErrorCode, Path, Time, path_of};
+use crate::ways::budget::{Budget, TRY};
+use crate::ways::{Turns, Way};
+use crate::{CloseReason, Connection, ErrorCode, Kind, Time};
 
-/// After a move, a silent session has this long to answer on the new path before a second is dialled.
-pub(super) const FIRST_CLAIM: Duration = Duration::from_millis(350);
-/// A silence that has lasted is probably lost coverage, which the silent session will notice the
-/// end of. So a second is dialled only after as long again, up to this.
-const LONGEST_SILENT_PAUSE: Duration = Duration::from_secs(30);
-/// The gaps in a client's very first race, in ms. The first outlasts a cellular round trip and a
-/// backend's signature, since any handshake that follows an answered one is wasted. The next make
-/// five ports within half a second: with one of four balancers hung, all five lead there once in a
-/// thousand races. The rest allow for an uneven hash.
-const QUICK_GAPS_MS: [u64; 7] = [200, 80, 80, 80, 110, 110, 110];
-/// Other handshakes follow as a lost one's repeats would: after this long, and then twice as long.
-const REPEAT_GAP: Duration = Duration::from_millis(375);
-/// A handshake that is to be repeated has this long at least.
-const REPEATED_GAP: Duration = Duration::from_millis(500);
-/// A race keeps to one path for this long, before it gives the next a turn.
-const TURN: Duration = Duration::from_millis(350);
-/// The first race after a session tries this many ports, at a pace that a crowd can afford. Those
-/// after the first few ask for a Retry, and make the race last longer.
-const REDIAL_RACERS: u8 = 5;
-const PLAIN_REDIAL_RACERS: u8 = 2;
-const REDIAL_EXTENSION: Duration = Duration::from_secs(1);
-/// The most handshakes in an early race beside a silent session.
-const SILENT_RACERS: u8 = 3;
+/// After news of a path, a silent session has this long to answer there before a second is dialled.
+const FIRST_CLAIM: Duration = Duration::from_millis(350);
+/// A dial's first handshake has this long to itself. That outlasts a cellular round trip and a
+/// backend's signature, since any handshake that follows an answered one is wasted.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// The gap between handshakes that search for a port, and the gap that a crowd of phones can afford.
+const QUICK_GAP: Duration = Duration::from_millis(90);
+const PATIENT_GAP: Duration = Duration::from_millis(500);
+/// Handshakes leave in the order of their numbers.
+const LEAST_GAP: Duration = Duration::from_millis(1);
+/// A full search tries this many ports. With one of two balancers hung, all lead there once in 500.
+const FULL_SEARCH: usize = 9;
+/// The first two races after a session have this many handshakes, in case a node has died with it.
+const EARLY_RACERS: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(super) enum Goal {
@@ -44,16 +37,10 @@ pub(super) enum Goal {
 
 #[derive(Clone, Copy)]
 pub(super) struct Race {
-    /// How many handshakes have started.
-    racers: u8,
-    /// Whose turn it is among the paths, and until when.
-    turn: u8,
-    turn_ends: Time,
+    racers: usize,
+    last_racer_at: Time,
     next_racer_at: Time,
-    /// How many scouts have gone beside those handshakes.
-    pub scouts: u8,
-    pub next_scout_at: Time,
-    pub give_up_at: Time,
+    give_up_at: Time,
     pub answered: bool,
 }
 
@@ -61,12 +48,8 @@ impl Dialer {
     pub(super) fn goal_deadline(&self) -> Option<Time> {
         match self.goal {
             Goal::Satisfied => None,
-            Goal::DialAt(at) => self.path_for_dial(0).map(|_| at),
-            Goal::Racing(race) => Some(
-                race.give_up_at
-                    .min(race.next_racer_at)
-                    .min(race.next_scout_at),
-            ),
+            Goal::DialAt(at) => self.ways.list.first().map(|_| at),
+            Goal::Racing(race) => Some(race.give_up_at.min(race.next_racer_at)),
             Goal::Restart => Some(Time::ZERO),
         }
     }
@@ -76,99 +59,79 @@ impl Dialer {
         racers.any(|slot| slot.connection.route().local == name)
     }
 
-    /// Judges the race under way, and starts a handshake that is due.
+    /// Judges the race under way, and starts the handshakes that are due.
     pub(super) fn pursue_goal(&mut self, now: Time) {
-        if matches!(self.goal, Goal::Restart) {
-            return self.dial_afresh(now);
-        }
         let leader = self.slots.iter().rfind(|slot| slot.is_racing());
-        if let (Goal::Racing(race), Some(leader)) = (self.goal, leader) {
-            if leader.connection.is_confirmed() {
-                self.promote(now, leader.connection.stats().rtt);
-            } else if let Some(reason) = leader.connection.close_reason() {
-                self.fail(now, reason.clone());
-            } else if race.give_up_at <= now {
-                self.fail(now, CloseReason::HandshakeTimeout);
-            } else if race.next_racer_at <= now {
-                self.start_handshake(now, race);
-            } else if race.next_scout_at <= now {
-                self.send_scout(now, race);
+        match (self.goal, leader.map(|slot| &slot.connection)) {
+            (Goal::Restart, _) => self.dial_afresh(now),
+            (Goal::Racing(race), Some(leader)) => {
+                if leader.is_confirmed() {
+                    self.promote(now, leader.stats().rtt);
+                } else if let Some(reason) = leader.close_reason() {
+                    self.fail(now, reason.clone());
+                } else if race.give_up_at <= now
+                    || (race.answered && leader.active_port().is_none())
+                {
+                    self.fail(now, CloseReason::HandshakeTimeout);
+                }
             }
+            _ => {}
         }
-        if matches!(self.goal, Goal::DialAt(at) if at <= now) {
-            let race = Race {
-                racers: 0,
-                turn: self.backoff.turn(),
-                turn_ends: now + TURN,
-                next_racer_at: Time::NEVER,
-                scouts: 0,
-                next_scout_at: self.first_scout_at(now),
-                give_up_at: now + self.backoff.patience(),
-                answered: false,
-            };
-            self.start_handshake(now, race);
+        if matches!(self.goal, Goal::DialAt(at) if at <= now) && !self.ways.list.is_empty() {
+            self.begin_race(now);
+        }
+        while let Goal::Racing(race) = self.goal {
+            let next = self.next_racer(now, race).filter(|_| !race.answered);
+            match next.unwrap_or((Time::NEVER, 0)) {
+                (at, rank) if at <= now => self.start_handshake(now, race, rank),
+                (next_racer_at, _) => {
+                    return self.goal = Goal::Racing(Race {
+                        next_racer_at,
+                        ..race
+                    });
+                }
+            }
         }
     }
 
     pub(super) fn on_handshake_answered(&mut self, now: Time, number: SessionNumber) {
         let rtt = self.session(number).map(|it| it.stats().rtt);
-        let Goal::Racing(race) = &mut self.goal else {
+        let port = self.session(number).and_then(Connection::active_port);
+        let (Goal::Racing(race), Some(port)) = (&mut self.goal, port) else {
             return;
         };
-        let patience = self.backoff.patience_at(rtt.unwrap_or_default());
-        (race.give_up_at, race.next_racer_at) = (now + patience, Time::NEVER);
-        race.next_scout_at = Time::NEVER;
+        race.give_up_at = now + self.backoff.patience_at(rtt.unwrap_or_default());
+        self.ways.on_fleet_heard(now, port.1);
         if !std::mem::replace(&mut race.answered, true) {
             self.end_race(now, Some(number));
             // This port reaches the fleet, so it may reach the silent session's backend too.
-            let port = self.session(number).and_then(Connection::active_port);
-            self.check_silent_session(now, port);
+            let current = self.current().and_then(|number| self.session_mut(number));
+            if let Some(session) = current.filter(|it| it.is_silent()) {
+                session.check_by(now, port);
+            }
         }
     }
 
-    /// A handshake cannot change paths, and the old path's failures say nothing of the new one.
+    /// The paths have changed, so what failed before says nothing. A handshake cannot change paths.
     pub(super) fn dial_afresh(&mut self, now: Time) {
-        let planned = match self.goal {
-            Goal::Satisfied => return,
-            Goal::DialAt(at) => at,
-            Goal::Racing(_) | Goal::Restart => now,
-        };
+        if matches!(self.goal, Goal::Satisfied) {
+            return;
+        }
         self.end_race(now, None);
-        let current = self.current().and_then(|number| self.session_mut(number));
-        let can_search = current.is_some_and(|session| session.can_try_ports(now));
-        self.goal = Goal::DialAt(match self.silent_since {
-            // It has IDs for one port only. If that is dead, a scout must find it another.
-            Some(_) if !can_search => {
-                self.backoff.forgive();
-                self.silent_since = Some(now);
-                now + FIRST_CLAIM
-            }
-            // The silent session tries the new path for itself, so the back-off goes on.
-            Some(_) => planned.max(now + FIRST_CLAIM),
-            None => {
-                self.backoff.forgive();
-                self.false_winners.clear();
-                now
-            }
-        });
-        self.pursue_goal(now);
+        self.backoff.forgive();
+        (self.ways.budget, self.dial_began) = (Budget::default(), Time::NEVER);
+        let has_claim = self.silent_session().is_some_and(|it| !it.awaits_a_port());
+        self.goal = Goal::DialAt(now + FIRST_CLAIM * u32::from(has_claim));
     }
 
-    /// A new path has not earned the others' pauses. It waits only for a first handshake's turn to end.
-    pub(super) fn give_turn(&mut self, now: Time, path: Option<Path>) {
-        let has_failed = self.backoff.has_failed();
-        match &mut self.goal {
-            _ if self.silent_since.is_some() => return,
-            Goal::DialAt(at) if has_failed => *at = now,
-            Goal::Racing(race) if !race.answered => {
-                let is_first = race.racers == 1 && !has_failed;
-                let due = if is_first { race.turn_ends } else { now };
-                race.next_racer_at = race.next_racer_at.min(due);
-                race.give_up_at = race.give_up_at.max(now + self.backoff.patience());
-            }
-            _ => return,
+    /// Another path than the one that is dialled has come or gone, which ends a pause after failures.
+    pub(super) fn on_other_path(&mut self, now: Time) {
+        match self.goal {
+            Goal::Racing(race) if race.answered => {}
+            _ if self.is_for_silence => self.dial_afresh(now),
+            Goal::DialAt(_) if self.backoff.has_failed() => self.goal = Goal::DialAt(now),
+            _ => {}
         }
-        self.newcomer = path;
     }
 
     /// Ends every handshake but the winner. One that was never answered ends without a word.
@@ -187,154 +150,8 @@ impl Dialer {
         }
     }
 
-    fn start_handshake(&mut self, now: Time, mut race: Race) {
-        if race.turn_ends <= now {
-            (race.turn, race.turn_ends) = (race.turn.wrapping_add(1), now + TURN);
-        }
-        let newcomer = self
-            .newcomer
-            .take()
-            .filter(|&it| self.choice.standby == Some(it));
-        let Some(path) = newcomer.or(self.path_for_dial(race.turn)) else {
-            if race.racers > 0 {
-                race.next_racer_at = Time::NEVER;
-                self.goal = Goal::Racing(race);
-            }
-            return;
-        };
-        let port = (path, self.port_for_dial(path, race));
-        // A session that is open and not silent is draining, and may have little time left. After a
-        // doubt the network is known to work, so a second copy is not wasted on lost coverage.
-        let is_draining = self.current().is_some() && self.silent_since.is_none();
-        let follows_doubt = self.is_doubt_heeded && !self.backoff.has_failed();
-        let urgent = is_draining || (follows_doubt && !self.is_crowded(now));
-        // On a slow path the first handshake is about to be answered, and this one will be dropped.
-        let stagger = self.silent_stagger(now);
-        let plain_racers = match self.is_first_redial() {
-            true => PLAIN_REDIAL_RACERS,
-            false => 1,
-        };
-        let asks_for_retry = race.racers >= plain_racers && stagger.is_none();
-        if self.is_first_redial() && race.racers == PLAIN_REDIAL_RACERS {
-            race.give_up_at += REDIAL_EXTENSION;
-        }
-        for slot in self.slots.iter_mut().filter(|slot| slot.is_racing()) {
-            slot.role = Role::Listening;
-        }
-        race.racers += 1;
-        let gap = self.gap(now, race.racers).filter(|_| path.has_ports);
-        race.next_racer_at = gap.map_or(Time::NEVER, |gap| now + gap);
-        self.goal = Goal::Racing(race);
-        // In a quick race the next handshake takes the place of this one's repeats, unless those are
-        // urgent. Later races repeat each, since a flooded worker answers only repeats.
-        let is_replaced = gap.is_some() && self.is_quick();
-        let sends_once = (is_replaced && !urgent) || (stagger.is_some() && path.has_ports);
-        if let Some(racer) = self.add_handshake(now, port, urgent) {
-            if asks_for_retry {
-                racer.connection.ask_for_retry();
-            }
-            if sends_once {
-                racer.role = Role::Listening;
-            }
-        }
-    }
-
-    /// If no handshake can be made, the race fails.
-    pub(super) fn add_handshake(
-        &mut self,
-        now: Time,
-        port: (Path, u32),
-        urgent: bool,
-    ) -> Option<&mut Dialled> {
-        let number = SessionNumber(self.next_number);
-        self.next_number = self.next_number.wrapping_add(1);
-        match Connection::dial(now, &self.config, port, self.backoff.draw(), urgent) {
-            Ok(connection) => {
-                self.slots.push(Dialled {
-                    connection: Box::new(connection),
-                    number,
-                    role: Role::Handshake,
-                    vigil: None,
-                });
-                self.slots.last_mut()
-            }
-            Err(error) => {
-                let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
-                self.fail(now, CloseReason::Transport(error));
-                None
-            }
-        }
-    }
-
-    /// The paths that have not won a race in vain.
-    pub(super) fn contenders(&self) -> impl Iterator<Item = Path> {
-        (self.choice.for_dials()).filter(|path| !self.false_winners.contains(&path.name))
-    }
-
-    fn path_for_dial(&self, turn: u8) -> Option<Path> {
-        match usize::from(turn).checked_rem(self.contenders().count()) {
-            Some(place) => self.contenders().nth(place),
-            None => self.choice.for_dial(turn),
-        }
-    }
-
-    /// Leaves the failed race's winner out of the next. If none answered, or none is left, all return.
-    fn judge_winner(&mut self, timed_out: bool) {
-        let answered = matches!(self.goal, Goal::Racing(race) if race.answered);
-        let winner = self.slots.iter().find(|slot| answered && slot.is_racing());
-        let name = winner.map(|slot| path_of(slot.connection.route().local));
-        // A first timeout is more likely a backend's fault than a path's.
-        let is_to_blame = !timed_out || self.backoff.timeouts() > 0;
-        (self.false_winners).retain(|&name| self.choice.find(name).is_some());
-        self.false_winners.extend(name.filter(|_| is_to_blame));
-        if !answered || self.contenders().next().is_none() {
-            self.false_winners.clear();
-        }
-    }
-
-    /// How long after this many handshakes of a race the next starts, if any does.
-    fn gap(&self, now: Time, racers: u8) -> Option<Duration> {
-        if self.is_crowded(now) {
-            return None;
-        }
-        if let Some(stagger) = self.silent_stagger(now) {
-            return (racers < SILENT_RACERS).then_some(stagger);
-        }
-        // Whole backends' phones dial again together, into a fleet that has just lost capacity.
-        if self.is_first_redial() {
-            return self.backoff.stagger().filter(|_| racers < REDIAL_RACERS);
-        }
-        let is_quick = self.is_quick();
-        // One handshake that is repeated gets through a flood or a crowd sooner than several that
-        // are not. So later races have more only to give each path its turn.
-        if !is_quick && self.choice.for_dials().count() == 1 {
-            return None;
-        }
-        let earlier = usize::from(racers - 1);
-        let repeat_gap = |repeats: usize| REPEAT_GAP * (1 << repeats.min(4));
-        let least = match QUICK_GAPS_MS.get(earlier) {
-            _ if !is_quick => repeat_gap(earlier).max(REPEATED_GAP),
-            Some(&gap) => Duration::from_millis(gap),
-            None => repeat_gap(earlier - QUICK_GAPS_MS.len()),
-        };
-        Some(self.backoff.answer_wait(least))
-    }
-
-    /// Whether this is the client's very first race.
-    fn is_quick(&self) -> bool {
-        self.backoff.is_blind() && !self.backoff.has_failed()
-    }
-
-    /// Whether this is the first race after a session that ended or is draining.
-    fn is_first_redial(&self) -> bool {
-        !(self.backoff.is_blind() || self.backoff.has_failed()) && self.silent_since.is_none()
-    }
-
-    /// A session that worked has gone silent, so a dead node is likely. Its successors race at this
-    /// pace, and each sends once, since the silence has cost the phone many packets already.
-    fn silent_stagger(&self, now: Time) -> Option<Duration> {
-        let is_likely = self.silent_since.is_some() && !self.false_alarms.any(now);
-        (self.backoff.stagger()).filter(|_| is_likely && !self.is_crowded(now))
+    pub(super) fn end_dial(&mut self) {
+        (self.goal, self.is_for_silence, self.dial_began) = (Goal::Satisfied, false, Time::NEVER);
     }
 
     /// A full fleet is slow to answer every handshake, and another would only join the queue.
@@ -342,31 +159,126 @@ impl Dialer {
         self.slots.iter().any(|it| it.connection.is_crowded(now))
     }
 
-    /// The port that is known to work, or else the path's first. After silence or a failure, a
-    /// new one, which the driver may also point at another of the fleet's addresses.
-    fn port_for_dial(&self, path: Path, race: Race) -> u32 {
-        let has_failed = race.racers > 0 || self.backoff.has_failed();
-        if path.has_ports && (has_failed || self.silent_since.is_some()) {
-            return path.port(self.next_number);
+    fn begin_race(&mut self, now: Time) {
+        let ways = &mut self.ways.list;
+        let has_contender = ways
+            .iter()
+            .any(|way| way.port().is_some() && !way.turns.sits_out);
+        for way in ways {
+            if self.dial_began == Time::NEVER {
+                way.turns = Turns::default();
+            }
+            way.turns.in_this_race = 0;
+            way.turns.sits_out &= has_contender;
         }
-        let current = self.current().and_then(|number| self.session(number));
-        let in_use = current.and_then(Connection::active_port).or(self.last_port);
-        in_use
-            .filter(|it| it.0 == path)
-            .map_or(path.name, |it| it.1)
+        self.dial_began = self.dial_began.min(now);
+        self.goal = Goal::Racing(Race {
+            racers: 0,
+            last_racer_at: now,
+            next_racer_at: now,
+            give_up_at: now + self.backoff.patience(),
+            answered: false,
+        });
     }
 
-    fn check_silent_session(&mut self, now: Time, port: Option<(Path, u32)>) {
-        let current = self.current().and_then(|number| self.session_mut(number));
-        if let Some((session, port)) = current.filter(|it| it.is_silent()).zip(port) {
-            session.check_by(now, port);
+    /// When the race's next handshake is due, and the rank of its way.
+    ///
+    /// Each way gets one. Beside a silent session, it gets one for each port of a full search that
+    /// the session has no ID for. The way that has waited longest goes first.
+    fn next_racer(&self, now: Time, race: Race) -> Option<(Time, usize)> {
+        let is_crowded = self.is_crowded(now);
+        let is_patient = is_crowded || self.ways.budget.is_spent();
+        // A doubt shows that the session's own port works.
+        let searcher = (self.silent_session()).filter(|it| !it.is_doubted() && !is_crowded);
+        let least_racers = match (self.backoff.is_blind(), self.backoff.failed_races()) {
+            _ if is_patient => 0,
+            (true, 0) => FULL_SEARCH,
+            (false, 0 | 1) => EARLY_RACERS,
+            _ => 0,
+        };
+        let search = FULL_SEARCH + usize::from(!is_patient);
+        let is_owed = |way: &Way| {
+            let untried = searcher.map_or(0, |it| search.saturating_sub(it.ports_on(way.path)));
+            let wants_more = way.turns.in_this_race < untried || race.racers < least_racers;
+            way.turns.in_this_race == 0 || (way.has_ports() && wants_more)
+        };
+        let ways = self.ways.list.iter().enumerate();
+        let (rank, way) = ways
+            .filter(|(_, way)| way.port().is_some() && !way.turns.sits_out && is_owed(way))
+            .min_by_key(|(_, way)| way.turns.latest)?;
+        let is_quick = least_racers == FULL_SEARCH || (searcher.is_some() && !is_patient);
+        let gap = if is_quick { QUICK_GAP } else { PATIENT_GAP };
+        let earliest = self.dial_began + self.backoff.answer_wait(HEAD_START);
+        let due = match way.turns.latest {
+            _ if race.racers == 0 => return Some((now, rank)),
+            _ if way.kind() == Kind::Tcp => now,
+            None => earliest,
+            Some(_) => earliest.max(race.last_racer_at + self.backoff.answer_wait(gap)),
+        };
+        Some((due.max(race.last_racer_at + LEAST_GAP), rank))
+    }
+
+    fn start_handshake(&mut self, now: Time, mut race: Race, rank: usize) {
+        let number = SessionNumber(self.next_number);
+        self.next_number = self.next_number.wrapping_add(1);
+        let is_searching = self.silent_session().is_some_and(|it| !it.is_doubted());
+        let way = &mut self.ways.list[rank];
+        let (path, has_ports) = (way.path, way.has_ports());
+        let mut port = way.port().expect("only an open way has a turn");
+        (self.ways.budget).spend(TRY * u8::from(way.turns.in_this_race > 0));
+        way.turns.in_this_race += 1;
+        if (way.turns.latest.replace(number.0).is_some() || is_searching) && has_ports {
+            port = self.ways.fresh_port(path);
         }
+        // A session that is open and not silent is draining, and may have little time left. After a
+        // doubt the network is known to work, so a second copy is not wasted on lost coverage.
+        let is_draining = self.current().is_some() && !self.is_for_silence;
+        let follows_doubt = self.is_doubt_heeded && !self.backoff.has_failed();
+        let urgent = is_draining || (follows_doubt && !self.is_crowded(now));
+        let seed = self.backoff.draw();
+        let mut connection = match Connection::dial(now, &self.config, (path, port), seed, urgent) {
+            Ok(connection) => Box::new(connection),
+            Err(error) => {
+                let error = ErrorCode::INTERNAL_ERROR.because(error.to_string());
+                return self.fail(now, CloseReason::Transport(error));
+            }
+        };
+        // If an earlier handshake may yet be answered, this one must cost the backend no state.
+        let is_early = now < race.last_racer_at + self.backoff.answer_wait(PATIENT_GAP);
+        if race.racers > 0 && Kind::of(port) == Kind::Udp && (is_early || self.backoff.is_blind()) {
+            connection.ask_for_retry();
+        }
+        self.slots.push(Dialled {
+            connection,
+            number,
+            // The silence has cost many packets already, and the session notices its end by itself.
+            role: match is_searching && has_ports {
+                true => Role::Listening,
+                false => Role::Handshake,
+            },
+            vigil: None,
+        });
+        (race.racers, race.last_racer_at) = (race.racers + 1, now);
+        race.give_up_at = race.give_up_at.max(now + PATIENT_GAP);
+        self.goal = Goal::Racing(race);
+        // A flooded worker answers only repeats, so each way's latest handshake is repeated.
+        for slot in self.slots.iter_mut().rev().skip(1) {
+            let other = slot.connection.active_port();
+            if slot.is_racing() && other.is_some_and(|it| self.ways.list[rank].owns(it.1)) {
+                slot.role = Role::Listening;
+            }
+        }
+    }
+
+    /// The current session, if its silence is why another is wanted.
+    fn silent_session(&self) -> Option<&Connection> {
+        self.session(self.current().filter(|_| self.is_for_silence)?)
     }
 
     fn promote(&mut self, now: Time, rtt: Duration) {
-        (self.goal, self.silent_since) = (Goal::Satisfied, None);
+        self.end_dial();
         self.backoff.connected(now, rtt);
-        (self.false_winners, self.newcomer) = (Vec::new(), None);
+        self.ways.budget = Budget::default();
         for slot in &self.slots {
             self.networks.merge(&slot.connection.networks());
         }
@@ -385,16 +297,20 @@ impl Dialer {
 
     fn fail(&mut self, now: Time, reason: CloseReason) {
         let timed_out = reason == CloseReason::HandshakeTimeout;
-        self.judge_winner(timed_out);
-        self.want_tcp();
-        self.end_race(now, None);
-        let mut pause = self.backoff.pause_after_failure(timed_out);
-        // A race that a wrong server cut short has not tried the other paths.
-        let is_out_of_coverage = timed_out && self.backoff.timeouts() >= 2;
-        if let Some(since) = self.silent_since.filter(|_| is_out_of_coverage) {
-            pause = pause.max((now - since).min(LONGEST_SILENT_PAUSE));
+        let answered = matches!(self.goal, Goal::Racing(race) if race.answered);
+        let winner = self.slots.iter().find(|slot| slot.is_racing());
+        // A first timeout is more likely a backend's fault than a way's.
+        let is_to_blame = !timed_out || self.backoff.timeouts() > 0;
+        if let Some((_, port)) = winner.and_then(|slot| slot.connection.active_port())
+            && let Some(way) = self.ways.of_port(port)
+        {
+            way.turns.sits_out = is_to_blame;
         }
-        self.goal = Goal::DialAt(now + pause);
+        (self.ways.list.iter_mut()).for_each(|way| way.turns.sits_out &= answered);
+        self.end_race(now, None);
+        // Handshakes beside a silent session are not repeated, so its races may come more often.
+        let pause = self.backoff.pause_after_failure(timed_out);
+        self.goal = Goal::DialAt(now + pause / (1 + u32::from(self.is_for_silence)));
         self.failure = Some(Box::new(reason));
     }
 }

@@ -1,46 +1,51 @@
 //! The connections to bridges that a dialer has its driver keep.
 
-use super::Dialer;
-use super::race::Goal;
-use crate::{Path, Time};
+use std::time::Duration;
 
-#[derive(Default)]
-pub(super) struct Ports {
-    wanted: Option<Path>,
-    opening: Option<(Path, u32)>,
-    count: u32,
-    networks_without_udp: Vec<u32>,
-}
+use smallvec::SmallVec;
+
+use super::race::Goal;
+use super::{Dialer, Role};
+use crate::ways::{Standing, UDP_HEAD_START};
+use crate::{Kind, Time};
+
+/// TCP on each further path waits this much longer.
+const TCP_TURN: Duration = Duration::from_secs(1);
 
 impl Dialer {
     /// A TCP port that the driver should connect to a bridge, on the path that
     /// [`path_of`](crate::path_of) names. Ask when `poll_transmit` has given `None`. The driver
     /// drops the connection, or the attempt, once [`uses_path`](Self::uses_path) is false.
     pub fn poll_tcp_dial(&mut self) -> Option<u32> {
-        let path = self.tcp.wanted.take()?;
-        self.tcp.count += 1;
-        self.tcp.opening = Some((path, path.tcp_port(self.tcp.count)));
-        self.tcp.opening.map(|(_, local)| local)
+        let is_held = |port| {
+            self.slots
+                .iter()
+                .any(|it| it.is_held() && it.connection.uses_path(port))
+        };
+        self.ways.take_tcp_dial(is_held)
     }
 
     /// This TCP port takes datagrams from now on.
     pub fn tcp_opened(&mut self, now: Time, local: u32) {
-        if self.is_opening(local) {
-            self.last_port = self.tcp.opening.take();
-            self.dial_afresh(now);
+        if let Some(bridge) = self.ways.bridge(local) {
+            bridge.on_opened(now, local);
         }
+        self.advance(now);
     }
 
     /// This TCP port has failed to open, or has closed. The dialer asks for another if it needs one.
     pub fn tcp_closed(&mut self, now: Time, local: u32) {
-        self.tcp.opening.take_if(|it| it.1 == local);
-        self.last_port.take_if(|it| it.1 == local);
-        self.advance(now);
+        for slot in &mut self.slots {
+            slot.connection.lose_port(now, local, &mut self.ways);
+        }
+        self.tcp_draining(now, local);
     }
 
     /// This TCP port's bridge will soon stop. The port serves until another has answered.
     pub fn tcp_draining(&mut self, now: Time, local: u32) {
-        self.tcp.wanted = self.choice.find(crate::path_of(local));
+        if let Some(bridge) = self.ways.bridge(local) {
+            bridge.give_up(now, local);
+        }
         self.advance(now);
     }
 
@@ -52,21 +57,53 @@ impl Dialer {
         }
     }
 
-    /// The networks, as [`Path::network`] names them, on which TCP has worked and UDP has not.
+    /// The networks, as [`Path::network`](crate::Path::network) names them, on which a session has
+    /// needed TCP, and UDP has carried no bulk data since. There are 16 at most.
     pub fn networks_without_udp(&self) -> impl Iterator<Item = u32> {
-        self.tcp.networks_without_udp.iter().copied()
+        self.ways.firewalls.suspects()
     }
 
     /// Restores what an earlier start has found, so that dials there do not wait for UDP.
     pub fn set_networks_without_udp(&mut self, networks: impl IntoIterator<Item = u32>) {
-        self.tcp.networks_without_udp = networks.into_iter().take(16).collect();
+        (networks.into_iter()).for_each(|network| self.ways.firewalls.suspect(network));
     }
 
-    pub(super) fn want_tcp(&mut self) {
-        self.tcp.wanted = self.choice.chosen.filter(|path| path.has_tcp);
-    }
-
-    pub(super) fn is_opening(&self, local: u32) -> bool {
-        !matches!(self.goal, Goal::Satisfied) && self.tcp.opening.is_some_and(|it| it.1 == local)
+    /// Tells the list how the sessions and the dial are faring.
+    pub(super) fn tend_bridges(&mut self, now: Time) {
+        let mut standings = SmallVec::<[Standing; 8]>::new();
+        for slot in self.slots.iter().filter(|it| it.role != Role::Released) {
+            // An older session's silence is its backend's, and a handshake's counts as the dial's.
+            let counts = |it: &Standing| {
+                slot.role == Role::Current || (slot.is_racing() && Kind::of(it.port) == Kind::Tcp)
+            };
+            standings.extend(slot.connection.standings().map(|it| Standing {
+                since: if counts(&it) { it.since } else { Time::NEVER },
+                ..it
+            }));
+        }
+        let is_dialing = match self.goal {
+            Goal::Satisfied => false,
+            Goal::Racing(race) => !race.answered,
+            Goal::DialAt(_) | Goal::Restart => true,
+        };
+        let paths = self.choice.for_dials().zip(0..);
+        for (path, rank) in paths.filter(|_| is_dialing) {
+            standings.push(Standing {
+                path,
+                port: path.name,
+                is_new: true,
+                since: self.dial_began,
+                limit: UDP_HEAD_START + TCP_TURN * rank,
+            });
+        }
+        // A full fleet is as slow by any way.
+        if self.is_crowded(now) {
+            standings.iter_mut().for_each(|it| it.since = Time::NEVER);
+        }
+        if self.ways.tend_bridges(now, &standings)
+            && let Some(session) = self.current().and_then(|number| self.session_mut(number))
+        {
+            session.ping();
+        }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use super::*;
 use crate::{Dir, Listener, LocalIssuer, ServerConfig, SessionId};

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use crate::ways::Ways;
 use crate::{Connection, Time};
 
 /// The gap between challenges. A backend that is awake for a second is sure to get one.
@@ -43,7 +44,13 @@ impl Vigil {
     }
 
     /// Challenges `silent` again or closes it. `witness` is the newer session, if that is open.
-    pub fn check(&mut self, now: Time, silent: &mut Connection, witness: Option<&mut Connection>) {
+    pub fn check(
+        &mut self,
+        now: Time,
+        silent: &mut Connection,
+        witness: Option<&mut Connection>,
+        ways: &mut Ways,
+    ) {
         self.due = now + CHECK_EVERY;
         let answer = witness.as_ref().map(|witness| witness.last_answer());
         let is_strike = self.asked.take().is_some_and(|(at, is_paired)| {
@@ -63,14 +70,14 @@ impl Vigil {
         if let Some(witness) = &witness {
             silent.learn_load(now, witness);
         }
-        let shared = witness.as_ref().and_then(|witness| witness.active_port());
+        let shared = witness.as_ref().and_then(|it| it.answered_port());
         let shared = shared.filter(|&port| silent.check_by(now, port));
         let own = silent.active_port().filter(|_| shared.is_none());
         if let Some(port) = own {
             silent.check_by(now, port);
         }
         if let Some((path, _)) = shared.or(own).filter(|_| is_doubted || witness.is_some()) {
-            silent.check_ports(now, path, is_strike);
+            silent.check_ports(now, (path, is_strike), ways);
         }
         if now >= self.since + LONGEST_PAUSE {
             self.asked = Some((now, shared.is_some()));

@@ -23,7 +23,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 pub(crate) use self::challenge::{FLEET_IS_FULL, SessionKey};
-pub(crate) use self::client::{Choice, ClientPaths, Questions};
+pub(crate) use self::client::{Choice, ClientPaths, Meter, Questions};
 pub use self::client::{Kind, Path, path_of};
 pub(crate) use self::gate::{Cargo, Gate, Repeat};
 pub(crate) use self::repeats::Schedule;

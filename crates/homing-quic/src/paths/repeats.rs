@@ -21,8 +21,8 @@ const SLOW_RTT: Duration = Duration::from_millis(200);
 /// This stands for the round trip of a path that has not been timed. It is a cellular one's.
 pub(super) const UNTIMED_RTT: Duration = Duration::from_millis(90);
 /// The first and the longest wait of the back-off. A move cannot afford the second that
-/// RFC 9000 §8.2.1 allows between challenges.
-const BACK_OFF: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+/// RFC 9000 §8.2.1 allows between challenges. Each comes soon enough to follow up the last (P2).
+const BACK_OFF: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(880)];
 const CROWDED_BACK_OFF: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 /// How long after a packet its last chance comes, if the path is quick enough for one.

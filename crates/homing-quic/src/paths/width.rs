@@ -81,6 +81,8 @@ pub(super) struct Width {
     pub up: FullLosses,
     /// The server's signs of loss since a full packet came.
     pub signs: u8,
+    /// One of its packets has gone missing since then. Otherwise it only lacks our acknowledgements.
+    pub has_gap: bool,
     /// A session would leave another path for this one, so it must prove its width first.
     pub is_on_trial: bool,
     pub tests: Tests,
@@ -88,7 +90,7 @@ pub(super) struct Width {
 
 impl Width {
     pub fn may_be_narrow(&self) -> bool {
-        self.up.are_many() || self.signs >= NARROW_AFTER_SIGNS
+        self.up.are_many() || (self.signs >= NARROW_AFTER_SIGNS && self.has_gap)
     }
 
     /// Whether only the answer to a padded challenge counts. A full fleet

@@ -140,9 +140,7 @@ fn a_standby_that_returns_unannounced_on_failed_ports_is_found_by_the_next_race(
     }
 }
 
-/// An open bug: `journal/bugs/lost-path-seeks-no-port.md`.
 #[test]
-#[should_panic(expected = "it waits for its next race")]
 fn a_standby_that_returns_unannounced_on_failed_ports_is_found_soon() {
     for silence_ms in SILENCES_MS {
         let mut fleet = with_standby();

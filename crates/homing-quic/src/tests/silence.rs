@@ -329,17 +329,13 @@ fn a_port_that_answers_only_a_handshake_leaves_ids_for_sixteen_dead_paths() {
     }
 }
 
-/// An open bug: `journal/bugs/checks-spend-kept-ids.md`.
 #[test]
-#[should_panic(expected = "P9 is broken")]
 fn several_ports_that_answer_only_a_handshake_leave_ids_for_sixteen_dead_paths() {
     let survives = outlasts_paths_that_answer_only_a_handshake(4, false);
     assert!(survives, "P9 is broken");
 }
 
-/// An open bug: `journal/bugs/soft-moves-end-a-session-that-has-its-path.md`.
 #[test]
-#[should_panic(expected = "P3 is broken")]
 fn a_session_with_no_id_left_outlasts_a_silence_on_its_first_path() {
     let mut fleet = Fleet::connect();
     fleet.loses = Box::new(|_, _| true);
@@ -353,7 +349,7 @@ fn a_session_with_no_id_left_outlasts_a_silence_on_its_first_path() {
     assert_ne!(reason, Some(&CloseReason::OutOfIds), "P3 is broken");
 }
 
-/// In a silence, the phone spends every ID on new paths, and keeps its standby.
+/// In a silence, the phone spends every ID but the last on new paths, and keeps its standby.
 fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
     let mut fleet = with_standby();
     fleet.loses = Box::new(|_, _| true);
@@ -365,7 +361,7 @@ fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
         fleet.dialer.migrate(fleet.now, path(name));
         fleet.run(200);
     }
-    assert_eq!(fleet.first().stats().spare_ids, 0);
+    assert_eq!(fleet.first().stats().spare_ids, 1);
     fleet.run(60_000);
     assert_eq!(fleet.first().close_reason(), None);
     (fleet, finished)
@@ -382,13 +378,10 @@ fn a_session_with_no_id_left_outlasts_a_silence_on_its_standby() {
 }
 
 #[test]
-fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_while() {
-    let (mut fleet, _) = out_of_ids_with_a_standby(false);
+fn a_session_with_a_dead_standby_spends_its_last_id_where_a_handshake_is_answered() {
+    let (mut fleet, finished) = out_of_ids_with_a_standby(false);
     fleet.loses = Box::new(|port, _| path_of(port) != 39);
-    let is_followed = |it: &Fleet| it.dialer.current() > FIRST;
-    assert!(fleet.run_until(60_000, is_followed).is_some());
-    assert!(fleet.await_event(11_000, Event::Closed) > Some(9000));
-    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::OutOfIds));
+    assert!(fleet.await_event(10_000, finished).is_some());
 }
 
 /// Each dead network in turn is chosen, and the one before it stays up as the standby.

@@ -273,7 +273,8 @@ impl PathSockets {
     pub fn error(&self) -> Option<io::Error> {
         let tcp_error = self.bridges.failure.lock();
         let errors = Vec::from_iter(self.udp_error.iter().chain(&*tcp_error));
-        let texts = Vec::from_iter(errors.iter().map(ToString::to_string));
+        let mut texts = Vec::from_iter(errors.iter().map(ToString::to_string));
+        texts.dedup_by(|by_tcp, by_udp| by_tcp.ends_with(&*by_udp));
         Some(io::Error::new(errors.first()?.kind(), texts.join("; ")))
     }
 

@@ -58,9 +58,9 @@ impl Path {
         self.name | (count % (FIRST_TCP_PORT - 1) + 1) << PATH_BITS
     }
 
-    /// The name of one of its TCP ports. Any 32 counts in a row give different names.
-    pub(crate) fn tcp_port(self, count: u32) -> u32 {
-        self.name | (FIRST_TCP_PORT + count % (256 - FIRST_TCP_PORT)) << PATH_BITS
+    /// The name of the TCP port that follows this port. Any 32 in a row differ.
+    pub(crate) fn tcp_port_after(self, local: u32) -> u32 {
+        self.name | (((local >> PATH_BITS) + 1) % 256).max(FIRST_TCP_PORT) << PATH_BITS
     }
 }
 
@@ -140,11 +140,6 @@ impl Choice {
         let earlier = self.earlier.filter(|_| !self.is_settled || is_last_resort);
         let all = [self.chosen, self.proven, self.standby, earlier];
         (0..all.len()).filter_map(move |at| all[at].filter(|_| !all[..at].contains(&all[at])))
-    }
-
-    pub fn for_dial(&self, turn: u8) -> Option<Path> {
-        let place = usize::from(turn).checked_rem(self.for_dials().count())?;
-        self.for_dials().nth(place)
     }
 
     fn slots(&mut self) -> [&mut Option<Path>; 4] {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Path;
 use super::search::Search;
+use super::{Kind, Path};
 use crate::paths::challenge::{PRECISION, Purpose, WANTS_NO_IDS};
 use crate::paths::repeats::{UNTIMED_RTT, back_off, last_chance};
 use crate::paths::width::Width;
@@ -55,6 +55,12 @@ pub(super) struct Leg {
     pub is_unsent: bool,
     /// It is an overtaken move whose answer is still wanted, even if it serves as the standby meanwhile.
     pub is_seen_through: bool,
+    /// The list of ways would rather have it than its path's own port, even if that answers.
+    pub is_offered: bool,
+    /// It is a further port whose challenge takes no copies of messages.
+    pub is_bare: bool,
+    /// When the first challenge since its last answer was due.
+    pub tried_at: Time,
     /// Challenges sent since the last answer.
     tries: u8,
     reported_unresponsive: bool,
@@ -89,6 +95,9 @@ impl Leg {
             is_called_off: false,
             is_unsent: false,
             is_seen_through: false,
+            is_offered: false,
+            is_bare: false,
+            tried_at: now,
             tries: 0,
             reported_unresponsive: false,
         }
@@ -101,10 +110,24 @@ impl Leg {
         leg
     }
 
+    pub fn kind(&self) -> Kind {
+        Kind::of(self.local)
+    }
+
+    /// Since when it has awaited an answer, or never.
+    pub fn unanswered_since(&self) -> Time {
+        match self.search {
+            Some(search) => search.since,
+            None if self.awaits_response() => self.tried_at,
+            None => Time::NEVER,
+        }
+    }
+
     /// Whether a standby path's next challenge should try another balancer and another address.
     pub fn has_worn_out_port(&self) -> bool {
-        TRIES_FROM_NEW_PORTS.contains(&self.tries)
-            || self.tries >= TRIES_FROM_NEW_PORTS.end + TRIES_PER_PORT
+        let is_due = TRIES_FROM_NEW_PORTS.contains(&self.tries)
+            || self.tries >= TRIES_FROM_NEW_PORTS.end + TRIES_PER_PORT;
+        is_due && self.open_challenge.is_some() && self.owed.is_empty() && self.path.has_ports
     }
 
     /// Goes on trying from this port, under a fresh ID.
@@ -113,6 +136,7 @@ impl Leg {
             context.ids.leave(id);
         }
         (self.local, self.rtt, self.challenged) = (local, None, None);
+        self.open_challenge = None;
         self.tries = self.tries.min(TRIES_FROM_NEW_PORTS.end);
     }
 
@@ -284,7 +308,9 @@ impl Leg {
         };
         if self.challenge_at <= now {
             self.ask(Purpose::Move, &mut probe, context);
-            probe.repeated |= self.tries == 0;
+            if self.tries == 0 {
+                (probe.repeated, self.tried_at) = (true, now);
+            }
             let wait = self.retry_wait(is_active, context.crowded);
             self.challenge_at = now + wait.max(context.queue_wait);
             self.tries = self.tries.saturating_add(1);

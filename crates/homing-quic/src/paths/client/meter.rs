@@ -70,6 +70,11 @@ impl Meter {
         Some(older?.max(newer?))
     }
 
+    /// The same in the last slice alone.
+    pub fn latest_rate(&self) -> Option<u64> {
+        self.rate().and(self.spell?.rates[1])
+    }
+
     pub fn is_uploading(&self) -> bool {
         self.spell.is_some()
     }
@@ -82,12 +87,10 @@ impl Meter {
         })
     }
 
-    #[allow(dead_code)]
     pub fn delivered(&self) -> u64 {
         self.delivered
     }
 
-    #[allow(dead_code)]
     pub fn lost(&self) -> u64 {
         self.lost
     }

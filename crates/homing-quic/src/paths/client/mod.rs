@@ -4,6 +4,7 @@
 mod choice;
 mod leg;
 mod meter;
+mod ports;
 mod questions;
 mod search;
 mod standby;
@@ -14,7 +15,7 @@ use std::time::Duration;
 pub(crate) use self::choice::Choice;
 pub use self::choice::{Kind, Path, path_of};
 use self::leg::Leg;
-use self::meter::Meter;
+pub(crate) use self::meter::Meter;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use self::standby::{Reserve, swapped};
@@ -40,8 +41,6 @@ const RETURN_AFTER: Duration = Duration::from_secs(1);
 const ANY_PATH_AFTER: Duration = Duration::from_secs(2);
 /// How long after a move to a standby path its width is tested again.
 const PROOF_AFTER: Duration = Duration::from_secs(1);
-/// The most ports that are tried at once, however many IDs there are.
-const MAX_TRIALS: usize = 12;
 
 #[derive(Debug)]
 pub(crate) struct ClientPaths {
@@ -76,10 +75,18 @@ pub(crate) struct ClientPaths {
     superseded_at: Time,
     copies_left: u8,
     waiting_for_id: bool,
+    /// A move gets one of the last IDs only when a handshake has found it a port.
+    pub awaits_port: bool,
     last_heard: Time,
+    /// The number of the server's next packet.
+    expected_number: u64,
     last_answer: Time,
-    /// Where the numbers of its ports begin, so that two sessions seldom try the same ones.
-    first_port: u32,
+    /// A dialer gives it further ports, and looks for one with handshakes when it is silent.
+    has_dialer: bool,
+    /// How many of those have taken IDs that are kept for moves, since the last answer.
+    found_ports: u32,
+    /// Those that its dialer's budget has yet to count.
+    prompt_answers: u8,
     pub challenges: Questions,
     /// When it was last told of a path, or the phone last sent what a NAT may have rebound.
     pub may_have_moved: Time,
@@ -91,12 +98,7 @@ pub(crate) struct ClientPaths {
 
 impl ClientPaths {
     /// `route` names the port of `path` that the handshake uses.
-    pub fn new(
-        now: Time,
-        (path, route): (Path, Route),
-        standby_refresh: Duration,
-        first_port: u8,
-    ) -> Self {
+    pub fn new(now: Time, (path, route): (Path, Route), standby_refresh: Duration) -> Self {
         let mut first = Leg::new(now, path, route.local);
         (first.id, first.challenged) = (Some(0), Some(Time::ZERO));
         (first.rtt, first.carried_full) = (Some(Duration::ZERO), true);
@@ -125,9 +127,13 @@ impl ClientPaths {
             superseded_at: now,
             copies_left: 0,
             waiting_for_id: false,
+            awaits_port: false,
             last_heard: now,
+            expected_number: 0,
             last_answer: now,
-            first_port: first_port.into(),
+            has_dialer: false,
+            found_ports: 0,
+            prompt_answers: 0,
             challenges: Questions::default(),
             may_have_moved: now,
             id_waits: 0,
@@ -256,7 +262,7 @@ impl ClientPaths {
     /// silence, since a server that cannot receive may go on sending.
     pub fn on_answer(&mut self, context: &mut Context<'_>) {
         self.last_answer = context.now;
-        self.superseded = false;
+        (self.superseded, self.found_ports) = (false, 0);
         self.drop_set_aside(context);
         if std::mem::take(&mut self.silent) {
             context.events.push(Event::Heard);
@@ -322,7 +328,9 @@ impl ClientPaths {
 
     pub(super) fn network(&self) -> u64 {
         let active = self.active.as_ref();
-        active.map_or(u64::MAX, |leg| leg.path.network.into())
+        active.map_or(u64::MAX, |leg| {
+            (leg.kind() as u64) << 32 | u64::from(leg.path.network)
+        })
     }
 
     pub(super) fn active(&self) -> Option<Outlet> {
@@ -347,11 +355,13 @@ impl ClientPaths {
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
-        if let Some(active) = self.active.as_mut().filter(|_| arrival.len >= MIN_DATAGRAM)
-            && active.local == arrival.route.local
-        {
-            active.width.signs = 0;
+        if let Some(active) = &mut self.active {
+            active.width.has_gap |= arrival.number > self.expected_number;
+            if arrival.len >= MIN_DATAGRAM && active.local == arrival.route.local {
+                (active.width.signs, active.width.has_gap) = (0, false);
+            }
         }
+        self.expected_number = self.expected_number.max(arrival.number + 1);
         // A balancer that sheds load drops whole ports, so a further one that is answered must win.
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
         if context.crowded && (arrival.responses.is_empty() || !is_by_trial) {
@@ -405,6 +415,7 @@ impl ClientPaths {
             return Change::default();
         }
         let alone = self.active.is_none();
+        let keeps_ids = self.keeps_last_ids(context);
         let is_stuck = |next: &Leg| next.id.is_none() && context.ids.spare() == 0;
         if alone
             && self.next.as_ref().is_none_or(is_stuck)
@@ -412,7 +423,8 @@ impl ClientPaths {
         {
             self.begin_move(standby.path, context);
         }
-        self.assign_ids(context);
+        self.assign_ids(keeps_ids, context);
+        self.change_standby_kind(context);
         let is_ready = |next: &mut Leg| next.id.is_some() && (alone || next.rtt.is_some());
         let winner = self.next.take_if(is_ready).or_else(|| {
             let place = self.trials.iter().position(|trial| trial.rtt.is_some())?;
@@ -421,14 +433,14 @@ impl ClientPaths {
         if let Some(leg) = winner {
             return self.switch(leg, context);
         }
-        self.divert_last_chance(context);
         self.search(context);
         let relief = self.take_relief(context);
         if let Some(leg) = relief.or_else(|| self.take_standby(context)) {
             return self.switch(leg, context);
         }
         Change {
-            stranded: (alone && self.next.is_some()) || self.id_deadline() <= context.now,
+            stranded: (alone && self.next.is_some() && !keeps_ids)
+                || self.id_deadline() <= context.now,
             ..Change::default()
         }
     }
@@ -476,7 +488,11 @@ impl ClientPaths {
             let with_copies = with_copies && (is_overdue || leg.may_copy(&probe));
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
-            let probe = leg.take_check(context);
+            let probe = match leg.is_offered && !leg.is_bare {
+                true => leg.take_probe(false, context),
+                false => leg.take_check(context),
+            };
+            let with_copies = with_copies && !leg.is_bare;
             // Retirements travel with the copies, and new IDs come only for those.
             let is_worth_it =
                 (!self.superseded && (is_overdue || leg.may_copy(&probe))) || probe.with_ids;
@@ -490,7 +506,6 @@ impl ClientPaths {
             let leg = self.standby.as_ref()?;
             (leg.local, leg.id, probe)
         } else {
-            self.move_standby_port(context);
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
             let probe = leg.take_probe(false, context);
             // The fault may be the backend's, and only the active path's silence can show that.
@@ -639,7 +654,7 @@ impl ClientPaths {
         {
             leg.width = old.width;
         }
-        leg.width.is_on_trial = false;
+        (leg.width.is_on_trial, leg.is_offered) = (false, false);
         // A standby path may have died since it answered, so it is challenged as it is taken.
         let just_answered = rtt.is_some() && leg.since < now && !leg.width.may_be_narrow();
         leg.rest(if just_answered { Time::NEVER } else { now });
@@ -650,9 +665,10 @@ impl ClientPaths {
         }
         self.switched_at = now;
         let same_path = is_on(&self.active, path);
-        let is_same_kind = |old: &Leg| Kind::of(old.local) == Kind::of(leg.local);
+        let is_same_kind = |old: &Leg| old.kind() == leg.kind();
         let rate = self.meter.rate();
-        if !(same_path && self.active.as_ref().is_some_and(is_same_kind)) {
+        let same_way = same_path && self.active.as_ref().is_some_and(is_same_kind);
+        if !same_way {
             self.meter = Meter::default();
         }
         self.end_lateness();
@@ -670,9 +686,6 @@ impl ClientPaths {
             // Another path has overtaken the chosen one, whose search goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
                 (old.rtt, old.challenged) = (None, None);
-                if old.search.is_some_and(|search| search.is_late()) {
-                    self.give_back_ports(old.path, context);
-                }
                 let trials = self.trials.iter_mut().filter(|it| it.path == old.path);
                 trials.for_each(|trial| trial.width.is_on_trial = true);
                 old.width.is_on_trial = true;
@@ -690,7 +703,7 @@ impl ClientPaths {
         self.end_trials(|trial| Some(trial.path) != awaited, context);
         Change {
             switched: true,
-            same_path,
+            same_path: same_way,
             rtt,
             ..Change::default()
         }
@@ -708,7 +721,7 @@ impl ClientPaths {
     /// When a move that has no ID ends the session. A standby path with an ID is a path left (P9),
     /// so its silence counts only from when a newer session has shown that the fleet can be reached.
     fn id_deadline(&self) -> Time {
-        let is_waiting = |next: &&Leg| next.id.is_none() && self.confirmed;
+        let is_waiting = |next: &&Leg| next.id.is_none() && self.confirmed && !self.awaits_port;
         let Some(next) = self.next.as_ref().filter(is_waiting) else {
             return Time::NEVER;
         };
@@ -734,9 +747,29 @@ impl ClientPaths {
         }
     }
 
-    fn assign_ids(&mut self, context: &mut Context<'_>) {
+    /// No pool outlasts every series of dead paths, but handshakes cost no ID. So a session that has
+    /// long had no answer keeps its last for a port that they find, and one more for each that has failed.
+    fn keeps_last_ids(&self, context: &Context<'_>) -> bool {
+        let kept = 1..=1 + self.found_ports;
+        (self.has_dialer && context.now >= self.last_answer + ANY_PATH_AFTER)
+            && (context.wants_ids() && kept.contains(&context.ids.spare()))
+    }
+
+    /// An offered port of the standby path that has answered takes the standby's place, not the session.
+    fn change_standby_kind(&mut self, context: &mut Context<'_>) {
+        let wins = |it: &Leg| it.is_offered && it.rtt.is_some() && is_on(&self.standby, it.path);
+        if let Some(place) = self.trials.iter().position(wins) {
+            let mut leg = self.trials.remove(place);
+            leg.restart(context.now, context.now);
+            if let Some(old) = self.standby.replace(leg) {
+                old.abandon(context);
+            }
+        }
+    }
+
+    fn assign_ids(&mut self, keeps_ids: bool, context: &mut Context<'_>) {
         let now = context.now;
-        let may_move = self.may_move;
+        let may_move = self.may_move && !keeps_ids;
         self.trials
             .retain_mut(|trial| trial.outlasts_renewal(context));
         if let Some(active) = &mut self.active {
@@ -749,10 +782,16 @@ impl ClientPaths {
             .filter(|_| may_move)
         {
             if leg.acquire_id(context) {
+                let owed = std::mem::take(&mut leg.owed);
                 leg.restart(leg.since, now);
+                leg.owed = owed;
             }
         }
-        if self.next.as_ref().is_some_and(|next| next.id.is_none()) {
+        let lacks_id = self.next.as_ref().is_some_and(|next| next.id.is_none());
+        self.awaits_port = lacks_id && keeps_ids;
+        if self.awaits_port {
+            self.fall_silent(context);
+        } else if lacks_id {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
             // With a small pool, another leg may hold the ID that the move is waiting for.
             self.end_trials(|_| true, context);

@@ -1,19 +1,14 @@
-//! The search for another way to the fleet when an answer is overdue.
+//! The wait for an answer, and the rounds of a search for another way once it is overdue.
 //!
-//! A search runs in rounds. Each challenges from further ports of the same path, which lead to
-//! other balancers, and the session moves to the first that answers, unless its own port answers
-//! sooner. The standby path is challenged too, and takes over if the first round fails.
-//! While the fleet is full a search is patient: it tries one port at a time, ever more seldom.
+//! Each round tries [further ports](super::ports). The standby path is challenged too, and takes
+//! over if the first round fails. While the fleet is full, rounds come ever more seldom.
 //! See `journal/another-port.md`.
-
-mod checks;
 
 use std::time::Duration;
 
 use super::leg::Leg;
-use super::{ClientPaths, MAX_TRIALS, Path, is_on, path_of};
+use super::{ClientPaths, Path, is_on, path_of};
 use crate::paths::Context;
-use crate::paths::width::{Tests, Width};
 use crate::{Event, Time};
 
 /// The wait for an answer on a path that has not been timed. It is a cellular round trip with its jitter.
@@ -27,23 +22,16 @@ const PATIENCE: u32 = 4;
 const CROWDED_WAIT: Duration = Duration::from_secs(4);
 /// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
 const QUICK_ROUNDS: u8 = 3;
-const QUICK_PORTS: usize = 2;
 const LONGEST_GAP: Duration = Duration::from_secs(8);
-/// A full search of a path tries this many ports, its first among them. With one of two balancers
-/// hung, all lead there once in 500 searches.
-const FULL_SEARCH: usize = 9;
 /// From this round on, the ports of the quick rounds have had seconds to answer.
 const LATE_ROUND: u8 = 7;
 /// From this round on, counting from 1, a standby path that has answered takes over. After it, one
 /// that has not is tried from further ports.
-const STANDBY_ROUND: u8 = 2;
+pub(super) const STANDBY_ROUND: u8 = 2;
 /// With a shorter round trip, a standby path answers within P8's bound for any path that it overtakes.
 const SLOW_STANDBY: Duration = Duration::from_millis(400);
-/// Ports leave this many IDs unused, so that a client still outlasts 16 dead paths in a row (P9).
-/// The path after those takes one, and one is for a port that another session has found.
-const IDS_KEPT_FOR_MOVES: u32 = 18;
 /// A session is silent once nothing has answered for this long, and for this many waits.
-const SILENCE: Duration = Duration::from_millis(900);
+pub(super) const SILENCE: Duration = Duration::from_millis(900);
 const SILENT_WAITS: u32 = 3;
 /// A doubt is heeded once an answer is this much later than a round trip, which covers a delayed
 /// acknowledgement. The balancer may be wrong, and it forwards the packet all the same.
@@ -56,11 +44,13 @@ const LONGEST_CAUTION: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Search {
     /// When the wait began.
-    since: Time,
+    pub since: Time,
     /// How long an answer should take.
-    wait: Duration,
+    pub wait: Duration,
     next_round: Time,
-    rounds: u8,
+    pub rounds: u8,
+    /// The latest round has yet to try its ports.
+    owes_ports: bool,
     /// It began when the fleet was known to be full.
     is_patient: bool,
     /// When a balancer last said that it cannot reach the backend, and how long an answer then had.
@@ -74,17 +64,9 @@ pub(super) struct Caution {
     until: Time,
 }
 
-/// What further ports take over from the leg whose answer is overdue.
-#[derive(Clone, Copy)]
-struct Overdue {
-    path: Path,
-    since: Time,
-    width: Width,
-}
-
 impl Search {
     /// How long it takes to conclude that nothing answers.
-    fn silence(&self) -> Duration {
+    pub fn silence(&self) -> Duration {
         match self.is_patient {
             true => self.wait.max(CROWDED_WAIT) * SILENT_WAITS,
             false => SILENCE.max(self.wait * SILENT_WAITS),
@@ -100,7 +82,12 @@ impl Search {
         (self.wait * waits).min(LONGEST_GAP)
     }
 
-    fn is_young(&self) -> bool {
+    /// Itself, once for each round.
+    pub fn take_round(&mut self) -> Option<Self> {
+        std::mem::take(&mut self.owes_ports).then_some(*self)
+    }
+
+    pub fn is_young(&self) -> bool {
         self.rounds <= QUICK_ROUNDS
     }
 
@@ -110,14 +97,6 @@ impl Search {
 }
 
 impl Leg {
-    fn overdue(&self) -> Overdue {
-        Overdue {
-            path: self.path,
-            since: self.since,
-            width: self.width,
-        }
-    }
-
     /// Starts the wait for an answer, unless one is running.
     pub(super) fn await_answer(&mut self, caution: Caution, context: &Context<'_>) {
         if self.search.is_some() {
@@ -139,6 +118,7 @@ impl Leg {
             wait,
             next_round: now + wait,
             rounds: 0,
+            owes_ports: false,
             is_patient: context.crowded,
             doubt: None,
         });
@@ -201,21 +181,6 @@ impl ClientPaths {
         }
     }
 
-    /// Gives an unanswered standby path another port, while the active path can replace the ID.
-    pub(super) fn move_standby_port(&mut self, context: &mut Context<'_>) {
-        let is_stuck = |leg: &&Leg| {
-            leg.deadline() <= context.now && leg.has_worn_out_port() && leg.owed.is_empty()
-        };
-        let path = self.standby.as_ref().filter(is_stuck).map(|leg| leg.path);
-        if let Some(path) = path.filter(|path| path.has_ports && self.may_swap_id(context)) {
-            let port = self.fresh_port(path);
-            self.ports_tried += 1;
-            if let Some(standby) = &mut self.standby {
-                standby.change_port(port, context);
-            }
-        }
-    }
-
     /// The time since the last question says nothing of the network, as after a sleep.
     pub fn restart_searches(&mut self) {
         for leg in [&mut self.active, &mut self.next].into_iter().flatten() {
@@ -264,26 +229,13 @@ impl ClientPaths {
         search.is_none_or(|it| now >= it.since + SILENCE)
     }
 
-    /// Whether it has the IDs to search a new path for itself.
-    pub fn can_try_ports(context: &Context<'_>) -> bool {
-        context.ids.spare() > IDS_KEPT_FOR_MOVES
-    }
-
-    /// How many ports of a full search of this path it neither holds nor will soon try.
-    pub fn untried_ports(&self, path: Path, context: &Context<'_>) -> usize {
-        let held = self
-            .legs()
-            .filter(|leg| leg.path == path && leg.id.is_some());
-        let affordable = context.ids.spare().saturating_sub(IDS_KEPT_FOR_MOVES) as usize;
-        FULL_SEARCH.saturating_sub(held.count() + affordable.min(QUICK_PORTS))
-    }
-
     /// Whether further ports are being tried in place of sending again from the active one.
     pub fn is_trying_ports(&self) -> bool {
         let Some(active) = &self.active else {
             return false;
         };
-        let is_tried = |trial: &Leg| trial.path == active.path && !trial.is_called_off;
+        let is_tried =
+            |trial: &Leg| trial.path == active.path && !trial.is_called_off && !trial.is_bare;
         // A full backend may ignore further ports, so a patient search replaces nothing.
         let replaces = |it: Search| it.rounds > 0 && it.is_young() && !it.is_patient;
         active.search.is_some_and(replaces) && self.trials.iter().any(is_tried)
@@ -316,7 +268,6 @@ impl ClientPaths {
             return;
         };
         let (path, ended) = (active.path, active.end_search());
-        let is_narrow = active.width.tests.keep_failing();
         if let Some(search) = ended {
             let enough = (context.now - search.since) * 5 / 4;
             call_off(&mut self.trials, path);
@@ -331,11 +282,7 @@ impl ClientPaths {
                 // Prompt answers show that the slowness has passed.
                 self.caution.wait /= 2;
             }
-            // A long search holds every ID that ports may take, and the next may be of another path.
-            // A narrow path keeps them, since new ones come slowly by it.
-            if !(search.is_young() || is_narrow || Self::can_try_ports(context)) {
-                self.end_trials(|trial| trial.is_called_off, context);
-            }
+            self.prompt_answers = (self.prompt_answers).saturating_add((search.rounds == 0).into());
         }
         self.await_acknowledgement(context);
     }
@@ -372,8 +319,7 @@ impl ClientPaths {
             active.end_search();
         }
         if self.silence_deadline() <= now {
-            self.silent = true;
-            context.events.push(Event::Silent);
+            self.fall_silent(context);
         }
         if self.round_deadline() > now {
             return;
@@ -386,6 +332,12 @@ impl ClientPaths {
             {
                 self.run_round(is_active, context);
             }
+        }
+    }
+
+    pub(super) fn fall_silent(&mut self, context: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.silent, true) {
+            context.events.push(Event::Silent);
         }
     }
 
@@ -425,7 +377,7 @@ impl ClientPaths {
             return;
         };
         search.rounds = (search.rounds + 1).min(u8::MAX / 2);
-        search.next_round = now + search.gap();
+        (search.next_round, search.owes_ports) = (now + search.gap(), true);
         let search = *search;
         if leg.rtt.is_some() && now >= search.since + search.silence() {
             leg.report_unresponsive(context);
@@ -433,9 +385,6 @@ impl ClientPaths {
         if leg.width.may_be_narrow() && !leg.awaits_response() {
             leg.challenge_by(now);
         }
-        let overdue = leg.overdue();
-        // A path that has not been timed may only be slow, and to go back would delay the move.
-        let may_be_slow = leg.rtt.is_none() && now < search.since + SILENCE;
         if let Some(standby) = self.standby.as_mut().filter(|_| is_active)
             && search.is_young()
             && !context.crowded
@@ -450,149 +399,16 @@ impl ClientPaths {
         {
             active.challenge_by(now);
         }
-        if is_active && search.rounds >= STANDBY_ROUND && !context.crowded && !may_be_slow {
-            self.try_fallbacks(search, context);
-        }
-        if !is_active && search.is_late() && self.may_swap_id(context) {
-            self.give_back_ports(overdue.path, context);
-        }
-        // IDs come back slowly by a narrow path, and other paths need them more.
-        if !(search.is_young() || (is_active && overdue.width.may_be_narrow())) {
-            self.replace_oldest_trial(overdue.path, context);
-        }
-        let is_quick = search.is_young() && !context.crowded;
-        // One port's padded challenge goes at once, so that a dead balancer costs a single wait.
-        let mut first = overdue;
-        if search.rounds == 1 && !first.width.tests.keep_failing() {
-            first.width.tests = Tests::default();
-        }
-        self.try_ports(1, first, context);
-        if is_quick {
-            self.try_ports(QUICK_PORTS - 1, overdue, context);
-        }
-    }
-
-    /// Gives up all but the latest of a dead path's further ports, so that the path in use has IDs
-    /// for a search of its own.
-    pub(super) fn give_back_ports(&mut self, path: Path, context: &mut Context<'_>) {
-        let latest = self.trials.iter().rfind(|trial| trial.path == path);
-        let latest = latest.map(|trial| trial.local);
-        self.end_trials(|it| it.path == path && Some(it.local) != latest, context);
-    }
-
-    /// Tries a port of each path that the session has left for one that is not yet proven, and of a
-    /// standby path whose own port is overdue too.
-    fn try_fallbacks(&mut self, search: Search, context: &mut Context<'_>) {
-        let since = search.since;
-        let standby_may_work = self.standby.as_ref().is_some_and(|leg| {
-            let due = since + search.wait + 2 * leg.rtt.unwrap_or_default();
-            leg.answered_for >= since || search.rounds <= STANDBY_ROUND || context.now < due
-        });
-        for path in self.choice.for_dials() {
-            if is_on(&self.active, path)
-                || is_on(&self.next, path)
-                || (is_on(&self.standby, path) && standby_may_work)
-            {
-                continue;
-            }
-            self.replace_oldest_trial(path, context);
-            let width = Width {
-                is_on_trial: true,
-                ..Width::default()
-            };
-            self.try_ports(1, Overdue { path, since, width }, context);
-        }
-    }
-
-    /// Sends the last chance of a hard move's first flight by another port, if it is due. That
-    /// mends a loss just as well, and also gets round a balancer that has stalled.
-    pub(super) fn divert_last_chance(&mut self, context: &mut Context<'_>) {
-        let can_divert = context.homing && !context.busy && self.may_move;
-        if let Some(active) = self.active.as_mut().filter(|_| can_divert)
-            && active.path.has_ports
-            && Self::can_try_ports(context)
-            && active.give_up_last_chance(context.now)
-        {
-            let overdue = active.overdue();
-            self.try_ports(1, overdue, context);
-        }
-    }
-
-    fn try_ports(&mut self, count: usize, overdue: Overdue, context: &mut Context<'_>) {
-        let (now, path) = (context.now, overdue.path);
-        if !(path.has_ports && self.may_move) {
-            return;
-        }
-        self.trials.retain(|trial| trial.id.is_some());
-        for _ in 0..count {
-            // A port that was called off is as good as a new one, and has its ID already.
-            let is_fresh = |trial: &Leg| trial.path == path && trial.is_called_off;
-            if !self.trials.iter().any(is_fresh)
-                && Self::can_try_ports(context)
-                && self.trials.len() < MAX_TRIALS
-            {
-                self.open_spare_trial(path, context);
-            }
-            // Otherwise the ports take turns, so the one that is tried goes to the back.
-            let place = (self.trials.iter().position(is_fresh))
-                .or_else(|| self.trials.iter().position(|trial| trial.path == path));
-            if let Some(mut trial) = place.map(|place| self.trials.remove(place)) {
-                trial.restart(overdue.since, now);
-                trial.width = overdue.width;
-                self.trials.push(trial);
-            }
-        }
-    }
-
-    /// If no ID can be spared, gives up a port that has failed for a new one on this path.
-    fn replace_oldest_trial(&mut self, path: Path, context: &mut Context<'_>) {
-        let is_full = !Self::can_try_ports(context) || self.trials.len() >= MAX_TRIALS;
-        if is_full && path.has_ports && !self.trials.is_empty() && self.may_swap_id(context) {
-            self.trials.remove(0).abandon(context);
-            self.open_spare_trial(path, context);
-        }
-    }
-
-    /// Whether one port may take another's place, which needs a server within reach to replace the
-    /// ID. If a move or a standby path has taken IDs that ports must leave, ports give them back first.
-    fn may_swap_id(&mut self, context: &mut Context<'_>) -> bool {
-        let search = self.active.as_ref().and_then(|leg| leg.search);
-        let is_in_doubt = self.is_overdue(context.now)
-            && search.is_some_and(|search| self.last_answer <= search.since);
-        if !self.is_answered() || self.silent || is_in_doubt || context.crowded {
-            return false;
-        }
-        let lack = IDS_KEPT_FOR_MOVES.saturating_sub(context.ids.spare()) as usize;
-        for trial in self.trials.drain(..lack.min(self.trials.len())) {
-            trial.abandon(context);
-        }
-        lack == 0
-    }
-
-    /// Opens a further port, which sends nothing until it is tried.
-    fn open_spare_trial(&mut self, path: Path, context: &mut Context<'_>) {
-        let mut trial = Leg::new(context.now, path, self.fresh_port(path));
-        (trial.is_called_off, trial.challenge_at) = (true, Time::NEVER);
-        self.open_trial(trial, context);
-    }
-
-    fn open_trial(&mut self, mut trial: Leg, context: &mut Context<'_>) {
-        trial.acquire_id(context);
-        self.trials.push(trial);
-        self.ports_tried += 1;
-    }
-
-    fn fresh_port(&self, path: Path) -> u32 {
-        let mut ports = (self.first_port..).map(|count| path.port(count + self.ports_tried));
-        let unused = ports.find(|&port| self.legs().all(|leg| leg.local != port));
-        unused.expect("a session has fewer legs than a path has ports")
     }
 }
 
 /// Stops trying a path's further ports. They keep their IDs for the next search, since to retire
 /// and replace those would cost three packets.
 fn call_off(trials: &mut [Leg], path: Path) {
-    for trial in trials.iter_mut().filter(|trial| trial.path == path) {
+    for trial in trials
+        .iter_mut()
+        .filter(|it| it.path == path && !it.is_offered)
+    {
         (trial.is_called_off, trial.challenge_at) = (true, Time::NEVER);
     }
 }

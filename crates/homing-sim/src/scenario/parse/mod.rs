@@ -131,7 +131,7 @@ fn fleet(table: &Table) -> Parsed<Fleet> {
     Ok(Fleet {
         balancers: table.required("balancers", integer(1, MOST_NODES))?,
         backends: table.required("backends", integer(1, MOST_NODES))?,
-        bridges: table.or("bridges", 0, integer(0, MOST_NODES))?,
+        bridges: table.or("bridges", 2, integer(0, MOST_NODES))?,
         failover: table.or("failover", Duration::from_secs(1), duration)?,
         hot_backends: table.or("hot_backends", 0, integer(0, MOST_NODES))?,
         hot_factor: table.or("hot_factor", 1.0, number)?,

@@ -1,0 +1,96 @@
+//! The connection to a bridge on one path: when it is opened, given up, and opened again.
+//!
+//! An attempt may lose its first packet or meet a hung bridge. So further ones join it, as
+//! handshakes do, and the first that opens wins.
+
+use std::time::Duration;
+
+use super::UDP_HEAD_START;
+use super::firewalls::Udp;
+use crate::Time;
+
+/// So many attempts are left to run, and the gap between them doubles after as many.
+const ATTEMPTS: u8 = 3;
+/// This ends an attempt before its first packet is repeated. It doubles, for slow paths.
+const BRIEF_ATTEMPT: Duration = Duration::from_millis(900);
+/// A connection that ends sooner than this counts as a failed attempt.
+const SETTLED: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Bridge {
+    /// The open connection, or else the attempts under way.
+    pub(super) ports: Vec<u32>,
+    pub(super) is_open: bool,
+    /// When it opened, or the latest attempt began.
+    since: Time,
+    attempts: u8,
+    /// The driver has yet to be asked for that attempt.
+    pub(super) owes_attempt: bool,
+    /// When that attempt begins, while UDP has its last try.
+    begins: Option<Time>,
+    pub(super) due: Option<Time>,
+}
+
+impl Bridge {
+    pub fn on_opened(&mut self, now: Time, port: u32) {
+        self.ports.retain(|&it| it == port);
+        (self.is_open, self.since, self.owes_attempt) = (true, now, false);
+    }
+
+    /// This port has failed, or soon will. Sessions may use it until another is open.
+    pub fn give_up(&mut self, now: Time, port: u32) {
+        self.ports.retain(|&it| it != port);
+        if std::mem::take(&mut self.is_open) && now >= self.since + SETTLED {
+            self.attempts = 0;
+        }
+    }
+
+    pub(super) fn add_attempt(&mut self, port: u32) {
+        self.ports.insert(0, port);
+        self.ports.truncate(ATTEMPTS.into());
+    }
+
+    /// A connection is needed from `needed_at`. An open one is taken for dead at `dead_at`.
+    ///
+    /// Where UDP has worked, the silence is probably lost coverage, and TCP must not be the first to
+    /// find its end. So attempts there are brief, and this returns true when UDP should go ahead of one.
+    pub(super) fn tend(&mut self, now: Time, udp: Udp, needed_at: Time, dead_at: Time) -> bool {
+        if needed_at > now {
+            *self = Self::default();
+        } else if self.is_open && dead_at <= now {
+            self.give_up(now, self.ports[0]);
+        }
+        let is_wary = udp == Udp::Works;
+        let is_due = !self.is_open && needed_at.max(self.next_attempt(udp)) <= now;
+        if is_due {
+            self.since = now + UDP_HEAD_START * u32::from(is_wary);
+            (self.begins, self.attempts) = (Some(self.since), self.attempts.saturating_add(1));
+        }
+        self.owes_attempt |= self.begins.take_if(|at| *at <= now).is_some();
+        let next = (self.begins).unwrap_or(needed_at.max(self.next_attempt(udp)));
+        let ends = self.since + BRIEF_ATTEMPT * (1 << (self.attempts / ATTEMPTS).min(3));
+        let due = match (self.is_open, is_wary && self.begins.is_none()) {
+            (true, _) => dead_at,
+            (false, true) if now < ends && self.attempts > 0 => ends,
+            (false, is_over) => {
+                self.ports.retain(|_| !is_over);
+                next
+            }
+        };
+        self.due = Some(due).filter(|&at| at != Time::NEVER);
+        is_due && is_wary
+    }
+
+    /// The less is to be hoped of UDP, the sooner.
+    fn next_attempt(&self, udp: Udp) -> Time {
+        let (first_ms, longest_ms) = match udp {
+            Udp::Suspect => (400, 3200),
+            Udp::Unknown => (1500, 6000),
+            Udp::Works => (16_000, 32_000),
+        };
+        self.attempts.checked_sub(1).map_or(Time::ZERO, |earlier| {
+            let gap_ms: u64 = first_ms << (earlier / ATTEMPTS).min(3);
+            self.since + Duration::from_millis(gap_ms.min(longest_ms))
+        })
+    }
+}
