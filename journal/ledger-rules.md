@@ -46,11 +46,16 @@ Two surprises came from the harness. With `synchronous_standby_names = '*'`, the
 A restored database keeps its system identifier, and its timeline rises just as at a failover. So only a client can know. We first meant each backend to look up its
 last receipt, but that misses lost revocations and event numbers, and an operator may have deleted the receipt. Instead each process counts its commits in a row
 of its own, and compares the count at each commit and each connection. A lower count closes the ledger for everyone. Accepting the loss starts an epoch that is taken
-from the clock, so that two restores of one backup get different ones. A restore while no backend runs goes unseen.
+from the clock, so that two restores of one backup get different ones.
+
+A backend also writes its count to a file after each commit, so a restore while every backend is stopped is noticed at the first start. That costs one write with no sync, and a backend keeps one row through all its runs.
+A count in the bucket would outlast the backends' disks. But it would cost requests, pile up versions of one key, and go back with the bucket when both are restored.
 
 ## Smaller choices
 
-- **Barred keys are kept for good,** as 16 bytes of hash. An expiry would be a bound on how long a backend can pause. An erased photo needs no such row, since its own row refuses claims.
+- **A bar lasts for good, and its row does not.** At first each refused photo left a row, so one driver could fill the ledger. Charging the quota would not stop a driver who is already over it. An expiry alone would bound how long a backend may pause,
+  and a floor taken from a clock would unbar keys when that clock went back. So a key names a counter of the ledger's, which rises at most every 15 s, and is barred 240 steps later. A driver who is refused 1,000 times a second holds about 400 MB, and no more.
+  `recover` must still take old keys, since a restore can go unnoticed for longer, so only a row stops an import. That leaves a gap: a backend that is paused for over an hour between a bar and its deletion, and through a `recover`, for which it should have been stopped.
 - **The ledger's clock only points out quiet leases.** A lapse is a compare-and-set on the count of renewals, by a backend that has watched that count for a term.
 - **Joining the roll and revoking lock one row,** so either the joiner reads the revocation or the revoker sees the joiner. Plain renewals lock nothing shared.
 - **A slow photo's pieces, small items and kept updates** should need new tables but no new key. Names are bytes, and an event carries an opaque note.
