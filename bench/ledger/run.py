@@ -31,6 +31,7 @@ SETTINGS = {
     "min_wal_size": "1GB",
     "max_wal_size": "8GB",
     "wal_compression": "lz4",
+    "wal_init_zero": "off",
     "maintenance_work_mem": "1GB",
 }
 NAMES = """

@@ -11,7 +11,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
-- [A paused backend holds up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)

@@ -114,6 +114,7 @@ pub(crate) fn fingerprint(name: &str) -> [u8; 16] {
 #[derive(Clone, Debug)]
 pub struct Statement {
     /// `:now` is the ledger's clock, in microseconds since 1970. Other names are in `values`.
+    /// Transactions that use the same number for `:queue` go on one at a time, in order of arrival.
     pub sql: &'static str,
     pub values: Vec<(&'static str, Value)>,
 }

@@ -33,7 +33,7 @@ impl Label {
         };
         Some(Self {
             ledger: ledger.strip_prefix("ledger ")?.parse().ok()?,
-            name: name.strip_prefix("label ")?.into(),
+            name: name.strip_prefix("label ")?.trim_end().into(),
         })
     }
 }

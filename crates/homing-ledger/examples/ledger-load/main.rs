@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use clap::Parser;
+use futures_util::future::try_join_all;
 use homing_ledger::*;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -224,11 +225,11 @@ async fn main() -> anyhow::Result<()> {
     let before = operator
         .run_everywhere(&ReadEvents { after: 0, limit: 0 })
         .await?;
-    let mut backends = Vec::new();
-    for _ in 0..options.backends {
-        let ledger = Ledger::new(location.clone());
-        ledger.run_everywhere(&ReadHead).await?;
-        backends.push((fastrand::u64(..), ledger));
+    let backends =
+        (0..options.backends).map(|_| (fastrand::u64(..), Ledger::new(location.clone())));
+    let backends = Vec::from_iter(backends);
+    for some in backends.chunks(8) {
+        try_join_all(some.iter().map(|it| it.1.run_everywhere(&ReadHead))).await?;
     }
     let fleet = Arc::new(Fleet {
         backends,

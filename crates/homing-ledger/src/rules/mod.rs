@@ -31,8 +31,9 @@ fn lock_driver(script: &mut Script, driver: &str) -> Value {
     script.must_last = true;
     sql!(
         script,
-        "INSERT INTO drivers (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET verdict = 0",
+        "INSERT INTO drivers (id) SELECT :id WHERE :queue IS NOT NULL ON CONFLICT (id) DO UPDATE SET verdict = 0",
         id = &id[..],
+        queue = i128::from_le_bytes(id) as i64,
     );
     id[..].into()
 }

@@ -197,7 +197,12 @@ impl Session {
                 Value::Int(_) => "bigint",
                 Value::Bytes(_) => "bytea",
             };
-            sql = sql.replace(name, &format!("CAST(${} AS {kind})", index + 1));
+            let mut value = format!("CAST(${} AS {kind})", index + 1);
+            // All that wait for a row race for it anew at each commit, which takes quadratic time.
+            if *name == ":queue" {
+                value = format!("pg_advisory_xact_lock({value})");
+            }
+            sql = sql.replace(name, &value);
         }
         let number = self.prepared.len();
         self.prepared.insert(statement.sql, number);
