@@ -51,9 +51,30 @@ Repeats get receipts too, which is why more are got than asked. Every answer was
 | And again | 8,300 | 8,474 | 10; 527 | 529 | 5,594 | 9.3 |
 | Two parts, 4 million rows, 20 s | 16,600 | 16,940 | 30; 523 | 602 | 4,691 | 18.5 |
 
-The load that gave the first design 3,600 a second is now carried whole. **But the goal of a p99 under 250 ms is missed in every quiet run,** and met in two of the three busy ones.
-Renewals wait as long as receipts, and they share no lock with them, so the stalls are probably in the log's flush. Both servers write to one disk, and each run forces a checkpoint. That is a guess:
-the next steps are to sample the wait events, and to give each server a disk of its own. The relay also falls seconds behind, since it takes three commits for each 2,000 events.
+The load that gave the first design 3,600 a second was now carried whole, but every quiet run missed the goal of a p99 under 250 ms.
+
+## The next bottleneck was the way to the standby
+
+We guessed at the primary's flush, on a disk that it shared with checkpoints. Sampling the sessions' waits showed otherwise: in the worst twentieth of the time, 330 to 370 of 400 waited for the standby, and 2 for the flush.
+A receipt dirties two random pages, its driver's and its index's, and the first change to a page after a checkpoint logs all of it. That was 5,000 to 5,800 pages a second, or over four fifths of the log's 50 MB/s, and more in the
+first five seconds, which is when the sessions queued. One process on the standby writes all that, and also fills each new segment with zeros. The rig made it worse, since it turns off loopback's segmentation offload.
+
+| Quiet, 20 million rows, 8,300 asked | Got | Receipts' p50; p99, ms | Events' p99 | Log, MB/s | Sessions that wait for the standby |
+|---|--:|--:|--:|--:|--:|
+| As before: just after the fill, and again | 8,471; 8,473 | 2,173; 7,491 and 11; 550 | 19,387; 3,459 | 48 | 282; 109 |
+| Each backend's count of commits on a page of its own | 8,480; 8,477 | 9; 930 and 14; 730 | 7,775; 5,288 | 50 | 113; 128 |
+| Also offload, `wal_compression = lz4` and a larger page of events: just after the fill | **3,490** | 22,565; 34,007 | 34,656 | 19 | |
+| The same ledger again | 8,496 | 15; 137 | 660 | 39 | 34 |
+| Then with `wal_init_zero = off` | 8,482 | 6; 15 | 67 | 40 | 15 |
+| Then without compression | 8,484 | 6; 21 | 111 | 56 | 18 |
+
+Each figure is one run, and later ones had warmer caches, so the table only suggests what each change gains. Compression saves 29% of the log for 0.7 cores, but the tail did not need it. Spreading the counts gained nothing that we could see.
+We did not redesign the schema. A table that refuses a second receipt must look at a random page, and a hashed key would only halve the number of those.
+
+The relay's SQL takes 25 µs an event, so its limit was round trips: three commits for 2,048 events. It now numbers and reads 8,192 in one.
+
+**The collapse in the third row was a second trap of busy drivers.** 149 sessions waited for a row, and 72 for the lock manager. PostgreSQL wakes everyone who waits for an upsert's row, and all but one wait again,
+so a queue costs the square of its length. A claim now first takes an advisory lock, whose queue is in order. On six busy cores that were offered 12,000 a second, that took the timeouts from 23,969 to none, in one run each.
 
 ## What is left is CPU for each statement
 

@@ -43,6 +43,25 @@ So the backend keeps up with a MinIO that is the bottleneck. With MinIO on all c
 since a photo waits for four syncs in a row where the bare client waits for two. With one phone that is 4.1 ms against 2.2, and the transport adds 2.6. With 192 phones and 8 threads the shares were 0.50, 0.21 and 0.49.
 Part of the rest is [a few uploads that stall for about 5 s](bugs/upload-stalls-after-a-busy-moment.md), which lengthens a run of 4 s. Runs of 2 s with no such stall made about 3,100 a second on a busy machine, where the bare client makes about 4,400.
 
+Those runs were bound by latency, since each phone has one photo under way, and they counted the start and the tail. Later ones count a window after the first second, for both clients, and give MinIO every core.
+
+| Quiet | Writers | Photos a second | Share of bare | CPU, ms a photo |
+|---|--:|--:|--:|--:|
+| MinIO, bare; 2 runs | 64 | 1,056 (1,038 to 1,074) | | 1.3 |
+| MinIO, a backend | 64 | 1,124 (1,111 to 1,136) | 1.06, and 1.02 with 256 | 2.5 |
+| Garage, bare; 3 runs of 3 s | 64 | 89 (83 to 93) | | 2.1 |
+| Garage, a backend | 64 | 77 (76 to 81) | 0.86 | 4.0 |
+| Folder, bare; 3 runs | 192 | 5,672 (5,308 to 6,715) | | 0.8 |
+| The same, with a digest and a second name | 192 | 4,582 (4,495 to 5,276) | 0.81 | 1.9 |
+| The store alone | 192 | 3,620 (1,316 to 4,456) | 0.64 | 1.9 |
+| A backend | 192 | 3,789 (3,543 to 3,932) | 0.67 | 2.6 |
+
+**A folder still misses 0.9, and cannot reach it while the link is synced before the answer,** since a bare client that does so misses it too. With enough phones the transport costs no rate.
+Two ways remain, and we took neither. The link could be left unsynced and made again from the ledger after a power cut, but readers would miss a confirmed photo until a backend had started.
+A photo could be written straight to its key, but then `recover` could give half a photo the receipt. One backend already stores 180 times its share of the target.
+
+With three workers a photo took 1.7 ms of CPU: 0.76 in the transport, 0.30 for SHA-256, 0.12 in SQLite and 0.55 for files and threads. A bucket's client hashes each photo a second time.
+
 ## Wrong guesses
 
 - A rebuild took the oldest write under `v2/` first. A refused rival's orphan would then have beaten a migrated photo, so named photos now come first.

@@ -146,6 +146,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A rolling restart of balancers during a cut dropped a backend from the fleet's size](draining-balancer-stands-in-for-a-backend.md)
 - [A node that drained on SIGTERM dropped SIGHUP](draining-node-ignores-sighup.md)
 - [A handler that returned lost a stream finished through `with_connection`, and the codes of resets and stops](dropped-session-loses-last-frames.md)
+- [An earlier release's `create` took a migrated bucket back](earlier-create-takes-a-bucket-back.md)
 - [A healthy HTTP/3 session was closed after 1,000 requests were cancelled before their headers](early-cancels-close-session.md)
 - [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
@@ -298,6 +299,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
+- [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
