@@ -118,6 +118,8 @@ pub struct Backend {
     pub key: PathBuf,
     #[serde(deserialize_with = "values::duration")]
     pub drain: Duration,
+    #[serde(deserialize_with = "values::duration")]
+    pub drain_limit: Duration,
     pub max_sessions: NonZeroU32,
     pub memory_mib: NonZeroU32,
     pub always_retry: bool,
@@ -134,6 +136,7 @@ impl Default for Backend {
             certificate: "server.pem".into(),
             key: "server.key".into(),
             drain: Duration::from_secs(30),
+            drain_limit: Duration::from_secs(120),
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
             memory_mib: const { NonZeroU32::new(512).unwrap() },
             always_retry: false,

@@ -124,6 +124,7 @@ impl Service for Backend {
             .qlog_dir(debug_output(config, config.log.qlog.as_ref(), "QLOGDIR"))
             .gather(config.backend.gather)
             .join(fleet)?;
+        server.set_drain_limit(config.backend.drain_limit);
         let server = Arc::new(server);
         courier.attach(config, &server);
         Ok(Self {
@@ -172,6 +173,7 @@ impl Service for Backend {
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
         self.server.set_drain_grace(config.backend.drain);
+        self.server.set_drain_limit(config.backend.drain_limit);
         Ok(())
     }
 

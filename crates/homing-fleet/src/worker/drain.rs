@@ -1,5 +1,6 @@
 //! Emptying a worker before a planned stop.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use homing_quic::{SessionId, Time};
@@ -32,9 +33,16 @@ const ASKING_PART: u32 = 2;
 const NOTICE_GAP: Duration = Duration::from_micros(8);
 const NOTICE_STEP: Duration = Duration::from_millis(2);
 
+/// An upload that has brought nothing for this long holds up no drain.
+const STANDSTILL: Duration = Duration::from_secs(10);
+
 pub(super) struct Drain {
-    /// When the sessions that remain are closed.
+    /// When sessions are closed, unless they have an upload that advances.
     deadline: Time,
+    /// When all that remain are closed.
+    limit: Time,
+    /// How far each session's uploads had come at the last look, and since when.
+    uploads: BTreeMap<u32, (u64, Time)>,
     next_step: Time,
     asking: Pass,
     next_pass: Time,
@@ -61,10 +69,12 @@ impl Pass {
 }
 
 impl Drain {
-    pub fn new(now: Time, grace: Duration) -> Self {
+    pub fn new(now: Time, grace: Duration, limit: Duration) -> Self {
         let deadline = now + grace.saturating_sub(STEP);
         Self {
             deadline,
+            limit: now + limit.max(grace).saturating_sub(STEP),
+            uploads: BTreeMap::new(),
             next_step: deadline.min(now + HEAD_START),
             asking: Pass::default(),
             next_pass: now,
@@ -75,9 +85,10 @@ impl Drain {
         }
     }
 
-    pub fn shorten(&mut self, now: Time, grace: Duration) {
+    pub fn shorten(&mut self, now: Time, to: &Self) {
         if !self.closed {
-            self.deadline = self.deadline.min(Self::new(now, grace).deadline);
+            self.deadline = self.deadline.min(to.deadline);
+            self.limit = self.limit.min(to.limit);
             self.next_step = self.next_step.min(self.deadline);
             self.asking.ends = self.asking.ends.min(self.asking_limit(now));
             self.next_pass = self.next_pass.min(self.asking.ends + PASS);
@@ -87,6 +98,16 @@ impl Drain {
 
     pub fn next_step(&self) -> Time {
         self.next_step.min(self.next_notice)
+    }
+
+    fn has_advanced(&mut self, now: Time, id: SessionId, uploaded: Option<u64>) -> bool {
+        uploaded.is_some_and(|bytes| {
+            let seen = self.uploads.entry(id.0).or_insert((bytes, now));
+            if seen.0 != bytes {
+                *seen = (bytes, now);
+            }
+            now < seen.1 + STANDSTILL
+        })
     }
 
     fn asking_limit(&self, now: Time) -> Time {
@@ -121,20 +142,18 @@ impl Worker {
             self.set_state(State::Stopped);
             self.announce(now);
             drain.next_step = Time::NEVER;
-        } else if now >= drain.deadline || self.is_empty(now) {
+        } else if now >= drain.limit
+            || self.is_empty(now)
+            || now >= drain.deadline && !self.keep_only_uploads(now, drain)
+        {
             self.listener.set_accepting(false);
-            // A phone without coverage misses its close, and needs its key kept for a reset.
-            if let Some(oldest) = self.report().oldest_epoch {
-                let until = now + self.server.transport.idle_timeout;
-                self.heartbeat().node.epoch.hold(oldest, until);
-            }
-            for id in self.open_sessions().collect::<Vec<_>>() {
-                self.close_drained(now, id);
-            }
+            self.close_all(now, self.open_sessions().collect());
             (drain.closed, drain.next_notice) = (true, Time::NEVER);
             if self.listener.stats().sessions > 0 {
                 drain.next_step = drain.next_step.max(drain.deadline.min(now + LINGER));
             }
+        } else if now >= drain.deadline {
+            drain.next_step = drain.limit.min(now + PASS);
         } else {
             self.ask_some(now, drain);
             drain.next_step = drain.next_step.min(drain.deadline);
@@ -149,8 +168,37 @@ impl Worker {
             drain.next_pass = drain.asking.ends + PASS;
         }
         for id in drain.asking.take_step(now, STEP) {
+            drain.has_advanced(now, id, self.uploaded_bytes(id));
             self.send_away(now, id, false);
         }
+    }
+
+    /// Closes each session but those whose uploads advance, and says whether there are any.
+    fn keep_only_uploads(&mut self, now: Time, drain: &mut Drain) -> bool {
+        self.listener.set_accepting(false);
+        let (kept, idle): (Vec<_>, _) = self
+            .open_sessions()
+            .partition(|&id| drain.has_advanced(now, id, self.uploaded_bytes(id)));
+        if !kept.is_empty() && !idle.is_empty() {
+            self.close_all(now, idle);
+        }
+        kept.iter().for_each(|&id| self.send_away(now, id, false));
+        !kept.is_empty()
+    }
+
+    fn uploaded_bytes(&self, id: SessionId) -> Option<u64> {
+        self.listener.session(id)?.uploaded_bytes()
+    }
+
+    fn close_all(&mut self, now: Time, sessions: Vec<SessionId>) {
+        // A phone without coverage misses its close, and needs its key kept for a reset.
+        if let Some(oldest) = self.report().oldest_epoch {
+            let until = now + self.server.transport.idle_timeout;
+            self.heartbeat().node.epoch.hold(oldest, until);
+        }
+        sessions
+            .into_iter()
+            .for_each(|id| self.close_drained(now, id));
     }
 
     /// Asks a session to move. Another vendor's client cannot be asked, so its session is closed

@@ -449,10 +449,16 @@ impl Worker {
     /// Stops taking sessions and asks those here to move. The state becomes [`State::Stopped`]
     /// when they have all gone, and at the latest after `grace`. A later call can only shorten it.
     pub fn drain(&mut self, now: Time, grace: Duration) {
+        self.drain_up_to(now, grace, grace);
+    }
+
+    /// Like [`Self::drain`], but a session whose upload advances may stay until `limit`.
+    pub fn drain_up_to(&mut self, now: Time, grace: Duration, limit: Duration) {
+        let new = Drain::new(now, grace, limit);
         if let Some(drain) = &mut self.drain {
-            return drain.shorten(now, grace);
+            return drain.shorten(now, &new);
         }
-        self.drain = Some(Drain::new(now, grace));
+        self.drain = Some(new);
         // Balancers place sessions here until they have heard, and a refusal would be final.
         self.listener.ignore_newcomers();
         self.set_state(State::Draining);

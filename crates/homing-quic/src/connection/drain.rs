@@ -93,6 +93,11 @@ impl Connection {
         }
     }
 
+    /// Server: how much has come on the open streams that are marked as uploads, if there are any.
+    pub fn uploaded_bytes(&self) -> Option<u64> {
+        self.streams.uploaded_bytes()
+    }
+
     /// Client: the request has come, or its notice has run out.
     pub(super) fn on_asked_to_move(&mut self) {
         if self.drain.request.replace(Delivery::Acked).is_none() {

@@ -74,6 +74,14 @@ impl Streams {
         self.review(index);
     }
 
+    /// How much has come on the uploads that are open, if any is.
+    pub fn uploaded_bytes(&self) -> Option<u64> {
+        let uploads = self.table.iter().filter(|it| it.turn != Turn::NotAnUpload);
+        uploads
+            .map(|it| it.receive.credit.used())
+            .reduce(u64::saturating_add)
+    }
+
     /// While the server is busy, it lends no stream a wider window, and a client's uploads wait.
     #[inline]
     pub fn set_busy(&mut self, is_busy: bool) {

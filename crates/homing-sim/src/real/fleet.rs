@@ -306,8 +306,8 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
     let drain = graces
         .min()
         .map(|grace| super::schedule::drain_within(grace).as_millis());
-    for role in ["backend", "bridge"] {
-        settings.extend(drain.map(|millis| format!("{role}.drain={millis}ms")));
+    for key in ["backend.drain", "backend.drain_limit", "bridge.drain"] {
+        settings.extend(drain.map(|millis| format!("{key}={millis}ms")));
     }
     command.args(["--tunnel", &layout.tunnel(node).to_string()]);
     command.args(["--admin", &layout.admin(node).to_string()]);

@@ -181,6 +181,7 @@ impl ServerBuilder {
                 states: watch::Sender::new(vec![Ok(State::Starting); hubs.len()]),
                 hubs,
                 grace: grace.into(),
+                drain_limit: Duration::ZERO.into(),
             }),
         };
         for (index, sockets) in all_sockets.into_iter().enumerate() {

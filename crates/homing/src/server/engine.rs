@@ -119,10 +119,10 @@ impl Engine {
         }
     }
 
-    pub fn drain(&mut self, now: Time, grace: Duration) {
+    pub fn drain(&mut self, now: Time, grace: Duration, limit: Duration) {
         match self {
             Self::Alone(alone) => alone.drain(now, grace),
-            Self::Member(worker) => worker.drain(now, grace),
+            Self::Member(worker) => worker.drain_up_to(now, grace, limit),
         }
     }
 }

@@ -56,6 +56,7 @@ struct Workers {
     states: watch::Sender<Vec<Result<State, WorkerFailed>>>,
     /// For a drain that `homing drain` asks for.
     grace: parking_lot::Mutex<Duration>,
+    drain_limit: parking_lot::Mutex<Duration>,
 }
 
 impl Server {
@@ -183,6 +184,12 @@ impl Server {
         *self.workers.grace.lock() = grace;
     }
 
+    /// Lets a drain in a fleet outlast its grace, up to `limit` in all, for the sessions whose uploads
+    /// advance. A drain with no grace still ends at once.
+    pub fn set_drain_limit(&self, limit: Duration) {
+        *self.workers.drain_limit.lock() = limit;
+    }
+
     /// How each worker describes itself to the fleet. Empty without a fleet.
     pub fn reports(&self) -> Vec<homing_fleet::Report> {
         let mut reports = Vec::new();
@@ -209,7 +216,12 @@ impl Drop for Server {
 
 impl Workers {
     fn drain(&self, grace: Duration) {
-        self.each(|engine, now| engine.drain(now, grace));
+        let limit = if grace.is_zero() {
+            grace
+        } else {
+            *self.drain_limit.lock()
+        };
+        self.each(|engine, now| engine.drain(now, grace, limit));
     }
 
     fn each(&self, mut act: impl FnMut(&mut Engine, Time)) {
