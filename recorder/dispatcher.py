@@ -254,7 +254,7 @@ class Events:
             reply=message.reply,
         )
         share = 1 if isinstance(self.store, photos.Folder) else 0.1
-        if kind == "photo" and random.random() < share:
+        if kind == "photo" and body["key"] and random.random() < share:
             spawn(self.look_up(body))
 
     async def overhear(self, message: Msg) -> None:

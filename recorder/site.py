@@ -28,7 +28,7 @@ APPS = {
     "prober": (0, 62),
     "stock": (500, 20),
     "uploader": (1000, 200),
-    "queue": (2000, 80),
+    "queue": (2000, 92),
     "racer": (3000, 36),
 }
 KINDS = "ping", "arrived", "departed", "photo", "gone"
@@ -306,8 +306,12 @@ class Site:
     def read_store(self) -> None:
         store, receipts = photos.open_store(self.where), photos.receipts(self.ledger)
 
+        small = {
+            receipts[name]: it for name, it in photos.small_items(self.ledger).items()
+        }
+
         def digest(key: str) -> str | None:
-            data = store.read(key)
+            data = small[key] if key in small else store.read(key)
             return None if data is None else hashlib.sha256(data).hexdigest()[:16]
 
         keys = {*photos.written(store), *store.keys("v1/photos"), *receipts.values()}
@@ -317,5 +321,6 @@ class Site:
             "store",
             photos={name: found[key] for name, key in receipts.items()},
             objects={key: sha for key, sha in found.items() if sha},
+            pieces=photos.stray_pieces(store, self.ledger),
             incoming=store.abandoned(),
         )

@@ -23,13 +23,13 @@ def escape(name: str) -> str:
     return escaped.decode()
 
 
-def name_of(driver: str, delivery: str) -> str:
-    return f"{escape(driver)}/{escape(delivery)}"
+def name_of(driver: str, delivery: str, item: str = "") -> str:
+    return f"{escape(driver)}/{escape(delivery)}{item and '.items/'}{escape(item)}"
 
 
 def name_in(key: str) -> str:
-    """The name of the delivery that a photo's key is for."""
-    return key.split("/", 2)[2].partition(".")[0]
+    """The name of the item that a key is for."""
+    return key.split("/", 2)[2].rsplit(".", 1)[0]
 
 
 class Folder:
@@ -82,17 +82,40 @@ def open_store(where: str) -> Folder | Bucket:
 
 def written(store: Folder | Bucket) -> list[str]:
     """The key of every write of a photo, whether or not it got a receipt."""
-    return [it for it in store.keys("v2/photos") if "/.trials/" not in it]
+    return [it for it in store.keys("v2/photos") if not it.startswith("v2/photos/.")]
+
+
+def column(ledger: Ledger | Folder, name: str) -> dict[str, bytes]:
+    """One column of the receipts, by their items' names. A folder stands for its own ledger."""
+    if isinstance(ledger, Folder):
+        with closing(sqlite3.connect(ledger.root / "v2/ledger.sqlite")) as file:
+            query = f"SELECT hex(driver), hex(delivery), hex({name}) FROM photos"
+            rows = file.execute(query).fetchall()
+    else:
+        lines = ledger.sql(f"SELECT driver, delivery, {name} FROM photos").split()
+        rows = [line.replace("\\x", "").split("|") for line in lines]
+    return {
+        name_of(*(it.decode() for it in (driver, *item.split(b"\xff")))): value
+        for driver, item, value in (map(bytes.fromhex, row) for row in rows)
+    }
 
 
 def receipts(ledger: Ledger | Folder) -> dict[str, str]:
-    """By a delivery's name, the key of its photo. A folder stands for its own ledger."""
-    if isinstance(ledger, Folder):
-        with closing(sqlite3.connect(ledger.root / "v2/ledger.sqlite")) as file:
-            query = "SELECT hex(driver), hex(delivery), hex(object) FROM photos"
-            rows = file.execute(query).fetchall()
-    else:
-        lines = ledger.sql("SELECT driver, delivery, object FROM photos").split()
-        rows = [line.replace("\\x", "").split("|") for line in lines]
-    texts = ([bytes.fromhex(it).decode() for it in row] for row in rows)
-    return {name_of(driver, delivery): key for driver, delivery, key in texts}
+    """By an item's name, its key."""
+    return {name: key.decode() for name, key in column(ledger, "object").items()}
+
+
+def small_items(ledger: Ledger | Folder) -> dict[str, bytes]:
+    """The bodies that the ledger holds itself."""
+    extras = column(ledger, "extras").items()
+    return {
+        name: it[3 + int.from_bytes(it[1:3]) :]
+        for name, it in extras
+        if it[:1] == b"\2"
+    }
+
+
+def stray_pieces(store: Folder | Bucket, ledger: Ledger) -> list[str]:
+    """The pieces that have no row, and that no backend would ever clear."""
+    rows = ledger.sql("SELECT convert_from(object, 'UTF8') FROM pieces").split()
+    return sorted(set(store.keys("v2/photos/.pieces")) - set(rows))

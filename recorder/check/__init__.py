@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-from recorder.check import events, operations, photos, pings, transport, updates
+from recorder.check import events, items, operations, photos, pings, transport, updates
 from recorder.check.record import Events, Record, by, load
 
 CHECKS = [
@@ -20,6 +20,9 @@ CHECKS = [
     photos.receipts,
     photos.store,
     photos.drains,
+    items.contents,
+    items.order,
+    items.resumption,
     pings.outcomes,
     pings.waits,
     pings.copies,

@@ -11,7 +11,7 @@ ANNOUNCED = "D4 an announced photo is stored"
 
 
 def name(event: Event) -> str:
-    return name_of(event["driver"], event["delivery"])
+    return name_of(event["driver"], event["delivery"], event.get("name", ""))
 
 
 def receipts(r: Record) -> None:
@@ -65,7 +65,7 @@ def store(r: Record) -> None:
     left = end["incoming"]
     r.holds("S1 half-written files are removed", not left, r.over, left[:3])
     for key, sha in stored.items() if r.plan["store"] == "folder" else []:
-        is_linked = end["objects"].get(f"v1/photos/{key}") == sha
+        is_linked = ".items/" in key or end["objects"].get(f"v1/photos/{key}") == sha
         r.holds("S2 a folder has each photo under its name", is_linked, r.over, key)
     [listing] = [it for it in r["command"] if it["words"] == ["photos", "list"]]
     lines = (it for it in listing["said"].splitlines() if it.startswith("{"))

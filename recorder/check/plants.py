@@ -90,6 +90,24 @@ def of_photos(r: Record) -> Iterator[Plant]:
     yield "D4 an announced", lambda: pick(r, "looked").update(found=None)
 
 
+def of_items(r: Record) -> Iterator[Plant]:
+    note, notes = (
+        pick(r, "fetched", name="note"),
+        [it for it in r["fetched"] if it.get("name") == "note"],
+    )
+    statuses = [it for it in r["fetched"] if it.get("name") == "status"]
+    yield "C1", lambda: r["store"][-1]["photos"].pop(name(note))
+    yield "I1", lambda: note.pop("headers")
+    yield "I2", lambda: note.update(body_base64="")
+    yield "I3 other", lambda: change(notes, seq=0)
+    yield "I3 a small", lambda: change(statuses, seq=1 << 30)
+    yield (
+        "I4",
+        lambda: change((it for it in r["progress"] if it["sent"] > 800_000), sent=0),
+    )
+    yield "I5", lambda: r["store"][-1].update(pieces=["x"])
+
+
 def of_requests(r: Record) -> Iterator[Plant]:
     reads = [it for it in r["pushed"][-900:] if it["result"] == "read"]
     answers = [it["pages"] for it in r["online"] if it["pages"]]
@@ -168,7 +186,7 @@ def is_caught(index: int) -> bool:
 
 def are_caught(folder: Path) -> bool:
     record = judge(load(folder))
-    groups = of_the_transport, of_photos, of_requests, of_events
+    groups = of_the_transport, of_photos, of_items, of_requests, of_events
     PLANTED[:] = [(record, plant) for group in groups for plant in group(record)]
     with multiprocessing.get_context("fork").Pool(5, maxtasksperchild=1) as pool:
         caught = pool.map(is_caught, range(len(PLANTED)), chunksize=1)

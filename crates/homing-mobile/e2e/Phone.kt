@@ -108,6 +108,17 @@ suspend fun checkDroppedOutcomes(networks: Networks, openOn: (Networks) -> Couri
     courier.shutdown()
 }
 
+/** A status passes a photo that is under way, which is then cancelled. */
+suspend fun checkItems(courier: Courier) {
+    val (photo, status) = ItemId("stop") to ItemId("stop", "status")
+    courier.queueItem(Item(photo, ByteArray(20_000_000)))
+    while (courier.nextProgress().none { it.id == photo && it.sent > 50_000u }) continue
+    courier.queueItem(Item(status, "left".encodeToByteArray(), mapOf("content-type" to "text/plain"), ItemPriority.HIGH))
+    check(courier.peekItemOutcome() == ItemOutcome(status, null))
+    courier.confirmItemOutcome()
+    check(courier.cancelItem(photo) && courier.queuedItems().isEmpty())
+}
+
 /** Sends `data` to an echo service on a plain stream, and says what came back. */
 suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): String = coroutineScope {
     val client = StreamClient(settings, "homing/tcp", networks)
@@ -174,6 +185,7 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                     courier.queuePhoto(words[1], File(words[2]).readBytes())
                     println("queued ${words[1]}")
                 }
+                "items" -> checkItems(courier).also { println("items done") }
                 "list" -> println("waiting ${courier.queuedPhotos().joinToString(",")}")
                 "cancel" -> {
                     val tokens = object : TokenProvider { override suspend fun token() = words[2] }

@@ -29,6 +29,20 @@ func untilShutdown(_ step: @escaping @Sendable () async throws -> Void) -> Task<
     }
 }
 
+/// A status passes a photo that is under way, which is then cancelled.
+func checkItems(_ courier: Courier) async throws {
+    let (photo, status) = (ItemId(delivery: "stop"), ItemId(delivery: "stop", name: "status"))
+    try await courier.queueItem(item: Item(id: photo, body: Data(count: 20_000_000)))
+    while try await !courier.nextProgress().contains(where: { $0.id == photo && $0.sent > 50_000 }) {}
+    try await courier.queueItem(
+        item: Item(id: status, body: Data("left".utf8), headers: ["content-type": "text/plain"], priority: .high))
+    let outcome = try await courier.peekItemOutcome()
+    try courier.confirmItemOutcome()
+    let (wasCancelled, left) = (try await courier.cancelItem(id: photo), try courier.queuedItems())
+    precondition(outcome == ItemOutcome(id: status, refusal: nil) && wasCancelled && left.isEmpty)
+    say("items done")
+}
+
 /// Sends `data` to an echo service on a plain stream, and says what came back.
 func echo(_ client: StreamClient, _ data: Data) async throws -> String {
     do {
@@ -60,6 +74,7 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
     case "photo":
         try await courier.queuePhoto(delivery: words[1], photo: Data(contentsOf: URL(filePath: words[2])))
         say("queued \(words[1])")
+    case "items": try await checkItems(courier)
     case "list": say("waiting \(try courier.queuedPhotos().joined(separator: ","))")
     case "echo":
         var own = settings

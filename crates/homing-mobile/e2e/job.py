@@ -257,6 +257,9 @@ class Job:
         self.phone.ask(f"photo {'x' * 65} {data}", "invalid photo")
         taken = next(iter(self.photos))
         self.phone.ask(f"photo {taken} {data}", f"refused {taken} conflict")
+        self.phone.ask("items", "items done")
+        status = self.fleet.homing("photos", "read", DRIVER, "stop", "status")
+        expect(status == b"left", f"the ledger has the status {status!r}")
         if self.is_kotlin:
             token = self.fleet.token("bob")
             self.phone.ask(f"cancel bob {token}", "cancelled bob")

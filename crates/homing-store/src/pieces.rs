@@ -120,7 +120,7 @@ impl Job {
 impl Inner {
     pub async fn keep_sweeping(&self) {
         loop {
-            sleep(SWEEP_EVERY.mul_f32(0.5 + fastrand::f32())).await;
+            self.health.usable().await;
             for part in 0..self.ledger.parts() {
                 // Deleting from another store would leave the pieces without their rows.
                 while self.health.accepted.borrow().is_some()
@@ -128,6 +128,7 @@ impl Inner {
                     && drafts::sweep(self, draft).await.is_ok()
                 {}
             }
+            sleep(SWEEP_EVERY.mul_f32(0.5 + fastrand::f32())).await;
         }
     }
 }

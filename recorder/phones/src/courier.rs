@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{Phone, QUIET, RUN, about, log, now, sha, sleep};
 
-fn photo(seed: u64, size: usize) -> Vec<u8> {
+pub fn photo(seed: u64, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
     fastrand::Rng::with_seed(seed).fill(&mut bytes);
     bytes

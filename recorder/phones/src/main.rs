@@ -2,6 +2,7 @@
 //! standard input, and writes what each phone sent and got back as JSON lines, unbuffered. It judges nothing.
 
 mod courier;
+mod items;
 mod peek;
 mod probers;
 mod relay;
@@ -136,6 +137,7 @@ fn main() {
                 "uploader" => phone.uploader().await,
                 "racer" => phone.racer().await,
                 "twin" => std::mem::forget(phone.courier()),
+                _ if items::PHONES.contains(&id) => phone.item_queuer().await,
                 _ => phone.queuer().await,
             }
         });

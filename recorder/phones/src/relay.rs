@@ -216,7 +216,12 @@ pub fn run(record: &str, links: Vec<i32>) {
                 if *free > t + 0.2 {
                     continue;
                 }
-                *free = free.max(t) + length as f64 / UPLINK_BYTES_A_SECOND;
+                let slowness = if crate::items::PHONES.contains(&phone) {
+                    5.0
+                } else {
+                    1.0
+                };
+                *free = free.max(t) + slowness * length as f64 / UPLINK_BYTES_A_SECOND;
                 leaves = *free;
             }
             let outside = *nat.mapping.entry(inside).or_insert_with(|| {

@@ -1,6 +1,7 @@
 //! The store on real folders, through its public interface.
 
 mod earlier;
+mod items;
 mod photos;
 mod tools;
 mod uploads;

@@ -4,6 +4,7 @@
 //! fail over and lose answers, and an operator clears orphans, erases photos and revokes a driver.
 //! `SEEDS=100000 cargo test -p homing-store --test simulation` plays more.
 
+mod drafts;
 mod world;
 
 use std::cell::RefCell;
@@ -242,6 +243,7 @@ fn play(seed: u64, flaw: Flaw) -> (Option<String>, [usize; 2]) {
     let mut state = State {
         random: random.fork(),
         ledger: Model::open(LedgerId([1; 16]), "label"),
+        now_us: 0,
         bucket: BTreeMap::from([("ann/0/old".into(), [0; 32])]),
         in_flight: Vec::new(),
         is_ledger_down: false,

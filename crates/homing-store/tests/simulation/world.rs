@@ -18,6 +18,7 @@ pub struct State {
     pub random: Rng,
     /// The real rules of the ledger, in SQL.
     pub ledger: Model,
+    pub now_us: u64,
     pub bucket: BTreeMap<String, Digest>,
     /// Requests whose senders have given up, and which may yet arrive.
     pub in_flight: Vec<Effect>,
@@ -90,7 +91,7 @@ impl World {
 impl Services for World {
     async fn run<T: Request>(&self, operation: &T) -> io::Result<T::Output> {
         let operation = operation.clone();
-        let commit = move |state: &mut State| state.ledger.run(0, &operation);
+        let commit = move |state: &mut State| state.ledger.run(state.now_us, &operation);
         self.request(|it| it.is_ledger_down, commit).await
     }
 
