@@ -9,7 +9,7 @@ const LONGEST_GAP_US: u64 = 500_000;
 
 /// A piece is this part of its item, within the limits below. So much is the most that a fault costs.
 const PIECES: u64 = 20;
-const PIECE_BYTES: (u64, u64) = (32 << 10, 256 << 10);
+const PIECE_BYTES: (u64, u64) = (8 << 10, 256 << 10);
 const LEAST_PIECE_US: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
@@ -64,6 +64,6 @@ mod tests {
         assert_eq!(pieces(2_500_000, 5_000_000, 0), 0);
         assert_eq!(pieces(250_000, 2_000_000, 60_000_000), 0);
         assert_eq!(pieces(2_500_000, 250_000, 0), 20);
-        assert_eq!(pieces(250_000, 32_000, 0), 7);
+        assert_eq!(pieces(250_000, 32_000, 0), 19);
     }
 }

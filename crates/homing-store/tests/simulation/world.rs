@@ -34,9 +34,12 @@ pub struct World(Arc<Mutex<State>>);
 /// Lets any other task run first, for any length of time.
 pub async fn pause() {
     let mut has_paused = false;
-    poll_fn(|_| match std::mem::replace(&mut has_paused, true) {
+    poll_fn(|cx| match std::mem::replace(&mut has_paused, true) {
         true => Poll::Ready(()),
-        false => Poll::Pending,
+        false => {
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        }
     })
     .await;
 }
