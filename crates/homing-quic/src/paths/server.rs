@@ -67,6 +67,8 @@ pub(crate) struct ServerPaths {
     last_heard: Time,
     /// When the client began its last search that went unanswered because the fleet was full.
     search_began: Time,
+    /// The least round trip that any port of the active network has had, in milliseconds.
+    best_rtt_ms: u16,
     candidates: Vec<Candidate>,
 }
 
@@ -89,6 +91,7 @@ impl ServerPaths {
             claims: 0,
             last_heard: Time::ZERO,
             search_began: Time::ZERO,
+            best_rtt_ms: u16::MAX,
             candidates: Vec::new(),
         }
     }
@@ -169,15 +172,19 @@ impl ServerPaths {
         })
     }
 
-    /// A port on the active path's own network is no standby.
+    /// A port on the active path's own network is no standby. A round trip that has grown is excused
+    /// only as far as the standby's is no shorter.
     pub(super) fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
         let active = self.route.remote.ip();
+        self.best_rtt_ms = least_rtt.as_millis().min(self.best_rtt_ms.into()) as u16;
+        let best_rtt = Duration::from_millis(self.best_rtt_ms.into());
         for candidate in &mut self.candidates {
-            if candidate.proof.is_some()
+            if let Some(proof) = candidate.proof
                 && candidate.only_probes
                 && candidate.route.remote.ip() != active
             {
-                candidate.lateness.await_acknowledgement(now, least_rtt);
+                let rtt = least_rtt.min(best_rtt.max(proof.answered - proof.asked));
+                candidate.lateness.await_acknowledgement(now, rtt);
             }
         }
     }
@@ -500,6 +507,9 @@ impl ServerPaths {
         self.candidates.shrink_to_fit();
         self.end_lateness();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
+        if self.route.remote.ip() != candidate.route.remote.ip() {
+            self.best_rtt_ms = u16::MAX;
+        }
         self.route = candidate.route;
         (self.claimed_below, self.way) = (claim.number + 1, candidate.way);
         self.reply_ids.choose(claim.id, context.ids);
