@@ -8,7 +8,7 @@ keep-alive, beside a validated cellular path that the backend never used. The si
 ## The rule
 
 The backend's data is late when none of it has been acknowledged for 150 ms, or for twice the path's least round trip and 50 ms. The backend then sends the late
-messages and a PING to the standby (`paths/standby.rs`). A phone that gets data there, in the newest packet that it has seen, moves there.
+messages and a PING to the standby (`paths/lateness.rs`). A phone that gets data there, in the newest packet that it has seen, moves there.
 
 - **P6 and P7 hold,** since that address has answered a challenge within 25 s. The send gate checks it, and so does the tests' server, from the wire.
 - **P9 holds,** since the standby has an ID of its own already.
@@ -34,9 +34,9 @@ The tests hold a quiet phone, with a dead or rebound path, to 190 ms for 1 kB, 3
 
 **Cost.** Two losses in a row on a healthy Wi-Fi can put a phone on cellular for a second. So can someone who sees the backend's packets and races one to the standby's address.
 
-## What is not done
+## A first attempt at leaving
 
-The phone still returns a second after leaving, if one challenge is answered. It waits two rounds before it takes the standby for its own messages, and longer as the path slows.
+[The design that followed](leaving-a-poor-path.md) replaced this. The phone still returned a second after leaving, if one challenge was answered. It waited two rounds before it took the standby for its own messages, and longer as the path slowed.
 [A patch](leaving-a-poor-path.patch) tries three changes, chosen by the bits of `X`. These are p99 in `depot-fade.toml`, whose goals are 0.3, 0.4 and 3 s.
 
 | Change | Update, s | Ping, s | Photo, s |

@@ -1,10 +1,12 @@
 # A few uploads stall for about 5 s after a worker has been busy
 
-Status: open
+Status: fixed
 
 The store's benchmark found it, with 64 phones that upload without a pause to one backend with a folder. In two runs of eight, one and five photos stopped part of the way, and went on about 5 s later. Every photo got its receipt.
 
-**What is known.** Both runs had `homing_uploads_waiting` above 0 at first. During the stall it was 0, the other phones had left, and the store held only the photos' first parts, which it moved out of memory after its usual 2 s.
-So the rest of each photo had not reached the store. The length matches `LOADED_AWAITING_GAP`, but that has not been shown to be the cause, and c18dcb62 has not been tried.
+**Cause.** A client that hears of load holds its upload until it gets a turn or better news. If the load passed before the application marked the stream as an upload, the worker took it to be running on its head start,
+and sent neither. The client's next ping, 5 s later, brought the news. This was found by reading, and matches the benchmark's signs, but that run was not traced.
 
-**Test.** None, since it needs luck. `bench/store/run.py folder --seconds 2` shows it as a run of a third of the usual rate.
+**Fix.** An upload gets a turn whenever the last LOAD frame that its session sent told of load.
+
+**Test.** `an_upload_goes_on_though_the_load_that_stopped_it_passed_before_it_was_marked`, which fails without the fix.

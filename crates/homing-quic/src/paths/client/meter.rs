@@ -7,7 +7,7 @@ use crate::streams::Transfer;
 use crate::time::micros;
 
 /// A slice lasts this long, and two of the path's least round trips.
-const SHORTEST_SLICE: Duration = Duration::from_millis(250);
+const SHORTEST_SLICE: Duration = Duration::from_millis(175);
 
 /// It begins again with each path and each kind of port.
 #[derive(Debug, Default)]

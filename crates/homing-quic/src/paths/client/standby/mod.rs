@@ -26,7 +26,7 @@ const WARM_SPELL: Duration = Duration::from_secs(25);
 /// An upload is worth a costlier network only below this many bytes a second, 2 Mbit/s.
 const POOR_RATE: u64 = 250_000;
 /// A move and the start on the new path cost an upload about so many round trips.
-const ROUND_TRIPS_TO_MOVE: u32 = 2;
+const ROUND_TRIPS_TO_MOVE: u32 = 4;
 /// A measure is acted on for this long. The radio that gave it is still awake.
 const FRESH: Duration = Duration::from_secs(1);
 /// A standby that has proved no better is measured again after the first of these, and then four
