@@ -50,7 +50,7 @@ enum SimCommand {
     Seeds(deterministic::Args),
 }
 
-/// Run a small fleet through a storm, an attack and a crash
+/// Run a small fleet through a storm, an attack, a firewall and a crash
 #[derive(Debug, Args)]
 pub struct DemoArgs {
     #[command(flatten)]

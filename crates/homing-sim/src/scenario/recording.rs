@@ -138,6 +138,24 @@ mod tests {
     }
 
     #[test]
+    fn time_goes_forward_in_any_trace_that_is_accepted() {
+        use rand::seq::IndexedRandom;
+        let random = &mut <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(1);
+        let words = ["0", "7", "4294967295", "\n", "\n", " ", "x"];
+        for round in 0..20_000 {
+            let text: String = (0..round % 9)
+                .map(|_| *words.choose(random).unwrap())
+                .collect();
+            let at = MS * round / 3;
+            match Recording::parse(&text) {
+                Ok(Recording::Chances(it)) => assert!(it.time(it.before(at)) >= at, "{text}"),
+                Ok(Recording::Echoes(it)) => assert!(it.hold(at) <= MS * u32::MAX),
+                Err(_) => {}
+            }
+        }
+    }
+
+    #[test]
     fn a_mistake_is_named() {
         let cases = [
             ("", "must last"),

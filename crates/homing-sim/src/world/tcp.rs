@@ -2,7 +2,7 @@
 //! acknowledgements, RACK, a tail probe, and a timeout of at least 200 ms that doubles.
 //!
 //! It holds both the sender's and the receiver's state. So an acknowledgement needs only the time
-//! at which it left: it tells of all that had arrived by then. `journal/simulated-tcp.md` compares it with a kernel.
+//! at which it left: it tells of all that had arrived by then. `journal/simulated-networks.md` compares it with a kernel.
 
 use std::collections::VecDeque;
 use std::ops::Range;
