@@ -116,6 +116,32 @@ fn one_machine_plays_a_fleet_that_churns() {
 }
 
 #[test]
+fn sessions_cross_real_bridges_that_are_killed_and_drained() {
+    let run = Run::new("");
+    let scenario = r#"duration = "8s"
+        settle = "60s"
+        fleet = { balancers = 1, backends = 1, bridges = 2 }
+        networks.depot = { rtt = "40ms", udp = "blocked" }
+        phones.all = { count = 20, networks = ["depot"], ramp = "500ms", photo = { size = "50KB", every = "1s" } }
+        events = [
+            { at = "2s", do = "kill", target = "bridge", for = "500ms" },
+            { at = "4s", do = "stop", target = "bridge", first = 1, grace = "3s" },
+        ]"#;
+    fs::write(run.path("scenario.toml"), scenario).unwrap();
+    let sim = run.start("sim scenario.toml --report report.json --dir work");
+    let output = sim.wait_with_output().unwrap();
+    let report = fs::read(run.path("report.json")).unwrap_or_else(|_| panic!("{output:?}"));
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    for promise in ["P1", "P3", "P5", "P6", "P7", "P9"] {
+        assert_eq!(report["violations"][promise], 0, "{promise}: {output:?}");
+    }
+    assert_eq!(report["tcp_share"], 1.0);
+    assert_eq!(report["photos"]["unfinished"], 0, "{output:?}");
+    assert!(report["photos"]["confirmed"].as_u64() > Some(100));
+    assert_eq!(processes_in(&run.path("work")), 0);
+}
+
+#[test]
 fn a_store_on_a_disk_that_is_lost_breaks_p10() {
     for disk in ["empty", "old"] {
         let kill = format!(
