@@ -374,7 +374,7 @@ fn resolve(host: &str) -> anyhow::Result<Ipv4Addr> {
         .context("it has no IPv4 address")
 }
 
-fn phone_numbers(text: &str) -> anyhow::Result<Range<u32>> {
+pub(crate) fn phone_numbers(text: &str) -> anyhow::Result<Range<u32>> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     Ok(first.parse()?..last.parse::<u32>()?.saturating_add(1))
 }

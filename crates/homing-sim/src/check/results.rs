@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use super::{Distribution, GroupResults, Load};
@@ -145,7 +146,7 @@ pub struct Late {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Slowest(pub Vec<(Duration, Case)>);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
 pub struct Sessions {
     pub started: u64,
     pub ended_with_owner: u64,
@@ -161,7 +162,7 @@ pub struct Sessions {
 
 /// UDP payload that reached the public address and left it, the attacker's apart, and what else
 /// costs phones their battery.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
 pub struct Traffic {
     pub datagrams_in: u64,
     pub bytes_in: u64,
@@ -175,7 +176,7 @@ pub struct Traffic {
     pub ids_used: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
 pub struct Photos {
     pub taken: u64,
     pub confirmed: u64,
@@ -244,7 +245,7 @@ pub struct Step {
 }
 
 /// What one group of phones got done in one second.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
 pub struct Work {
     pub sessions: u64,
     pub photos: u64,
@@ -265,8 +266,8 @@ impl Results {
             ours.first.sort_by_key(|case| case.at);
             ours.first.truncate(VIOLATIONS_KEPT);
         }
-        self.sessions.merge(&other.sessions);
-        self.photos.merge(&other.photos);
+        self.sessions += other.sessions;
+        self.photos += other.photos;
         for (key, theirs) in &other.handovers {
             self.handovers.entry(*key).or_default().merge(theirs);
         }
@@ -286,7 +287,7 @@ impl Results {
         self.slowest_closes.merge(other.slowest_closes);
         self.avoidable_gaps.merge(other.avoidable_gaps);
         self.reconnect.merge(&other.reconnect);
-        self.traffic.merge(&other.traffic);
+        self.traffic += other.traffic;
         self.attack.merge(&other.attack);
         for (load, (done, missed)) in other.offered {
             let ours = self.offered.entry(load).or_default();
@@ -299,7 +300,7 @@ impl Results {
         }
         for (group, seconds) in &other.work {
             for (second, theirs) in (0..).zip(seconds) {
-                self.work(*group, Duration::from_secs(second)).merge(theirs);
+                *self.work(*group, Duration::from_secs(second)) += *theirs;
             }
         }
         self.issued_ids.extend(other.issued_ids);
@@ -427,42 +428,9 @@ impl Slowest {
     }
 }
 
-impl Sessions {
-    fn merge(&mut self, other: &Self) {
-        self.started += other.started;
-        self.ended_with_owner += other.ended_with_owner;
-        self.broken += other.broken;
-        self.failed_handshakes += other.failed_handshakes;
-        self.gaps_after_stop += other.gaps_after_stop;
-        self.gaps_out_of_reach += other.gaps_out_of_reach;
-        self.gaps_too_late += other.gaps_too_late;
-    }
-}
-
-impl Traffic {
-    fn merge(&mut self, other: &Self) {
-        self.datagrams_in += other.datagrams_in;
-        self.bytes_in += other.bytes_in;
-        self.datagrams_out += other.datagrams_out;
-        self.datagrams_sent += other.datagrams_sent;
-        self.handshakes += other.handshakes;
-        self.ids_used += other.ids_used;
-        self.bytes_out += other.bytes_out;
-    }
-}
-
 impl Photos {
     pub fn unfinished(&self) -> u64 {
         self.taken.saturating_sub(self.confirmed)
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.taken += other.taken;
-        self.confirmed += other.confirmed;
-        self.resumed += other.resumed;
-        self.restarted += other.restarted;
-        self.restarted_in_reach += other.restarted_in_reach;
-        self.restarted_with_time += other.restarted_with_time;
     }
 }
 
@@ -490,17 +458,6 @@ impl Attack {
         self.bytes_out += other.bytes_out;
         self.worst_ratio = self.worst_ratio.max(other.worst_ratio);
         self.unread_replies += other.unread_replies;
-    }
-}
-
-impl Work {
-    fn merge(&mut self, other: &Self) {
-        self.sessions += other.sessions;
-        self.photos += other.photos;
-        self.pings += other.pings;
-        self.handovers += other.handovers;
-        self.tcp_dials += other.tcp_dials;
-        self.slow_handovers += other.slow_handovers;
     }
 }
 

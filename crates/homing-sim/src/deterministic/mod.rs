@@ -29,7 +29,7 @@ pub use self::random::{LAST_PARTS, scenario_text};
 pub use self::seeds::{Sweep, failure, sweep};
 pub use self::simulation::{Settings, Simulation};
 use crate::check::Promise;
-use crate::command::{Output, print};
+use crate::command::{Output, phone_numbers, print};
 use crate::real::Verdict;
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -62,7 +62,7 @@ pub struct Args {
     #[arg(long, requires = "seed", conflicts_with = "file")]
     show: bool,
     /// Print the fleet's events and these phones' packets to standard error
-    #[arg(long, value_name = "PHONE[-LAST]", value_parser = phones)]
+    #[arg(long, value_name = "PHONE[-LAST]", value_parser = phone_numbers)]
     trace: Option<Range<u32>>,
     /// The IDs that each phone holds
     #[arg(long, value_name = "N", default_value_t = TransportConfig::default().id_pool, value_parser = value_parser!(u32).range(2..))]
@@ -169,9 +169,4 @@ fn run_many(args: &Args, settings: &Settings) -> anyhow::Result<ExitCode> {
         sweep.handovers,
     ))?;
     Ok(ExitCode::from(u8::from(!sweep.failures.is_empty())))
-}
-
-fn phones(text: &str) -> Result<Range<u32>, std::num::ParseIntError> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    Ok(first.parse()?..last.parse::<u32>()?.saturating_add(1))
 }

@@ -1,10 +1,10 @@
 //! A shard's way to the balancers: straight over loopback, or by its machine's trunk.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
-use std::ops::AddAssign;
 use std::sync::Arc;
 
 use anyhow::Context;
+use derive_more::AddAssign;
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use super::trunk::{Mailbox, Trunk};
 pub const BATCH: usize = 64;
 
 /// Phones' datagrams that passed one point, on their way to the fleet and back.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
 pub struct Traffic {
     pub up: u64,
     pub up_bytes: u64,
@@ -24,16 +24,6 @@ pub struct Traffic {
     pub down_bytes: u64,
     /// Refused by the kernel, or dropped at a full socket.
     pub dropped: u64,
-}
-
-impl AddAssign for Traffic {
-    fn add_assign(&mut self, other: Self) {
-        self.up += other.up;
-        self.up_bytes += other.up_bytes;
-        self.down += other.down;
-        self.down_bytes += other.down_bytes;
-        self.dropped += other.dropped;
-    }
 }
 
 pub struct Link {

@@ -1,14 +1,15 @@
 //! The lines that show a run as it goes.
 
-use std::iter::Sum;
 use std::ops::Range;
 use std::time::Duration;
+
+use derive_more::{Add, Sum};
 
 use super::schedule::Notice;
 use crate::check::{Fault, Results};
 use crate::scenario::{EventKind, Scenario};
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Add, Sum)]
 pub struct Progress {
     sessions: u64,
     handovers: u64,
@@ -39,17 +40,6 @@ impl Progress {
                 "{sessions:>8} sessions {handovers:>8} handovers {attack_packets:>8} attack packets {violations:>4} violations"
             ),
         );
-    }
-}
-
-impl Sum for Progress {
-    fn sum<I: Iterator<Item = Self>>(shards: I) -> Self {
-        shards.fold(Self::default(), |all, one| Self {
-            sessions: all.sessions + one.sessions,
-            handovers: all.handovers + one.handovers,
-            attack_packets: all.attack_packets + one.attack_packets,
-            violations: all.violations + one.violations,
-        })
     }
 }
 
