@@ -1,6 +1,10 @@
 //! The scenarios that state goals, on the virtual clock.
 
-use homing_sim::deterministic::play;
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing_sim::check::Promise;
+use homing_sim::deterministic::{Settings, Simulation, play};
 use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet, by scenario and figure.
@@ -50,4 +54,29 @@ scenarios! {
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, worse_standby],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, no_stampede, policed, udp_returns]
+}
+
+#[test]
+fn a_client_that_lets_its_standby_lapse_breaks_p12() {
+    let text = r#"duration = "31s"
+        fleet = { balancers = 1, backends = 1 }
+        networks = { wifi.rtt = "20ms", cell.rtt = "60ms" }
+        phones.all = { count = 10, networks = ["wifi"], standby = "cell", ramp = "0s" }
+        events = [
+            { at = "30s", do = "network", network = "wifi", set.loss = "100%" },
+            { at = "30s", do = "burst", group = "all", kind = "update", size = "1KB" },
+        ]"#;
+    // With the short `settle` the updates are never read, and with the long one they are late.
+    for settle in [1, 30] {
+        let violations = |settings: &Settings| {
+            let mut scenario = Scenario::parse("test", text).unwrap();
+            scenario.settle = Duration::from_secs(settle);
+            let simulation = Simulation::new(Arc::new(scenario), settings).unwrap();
+            simulation.run().unwrap().0.verdict(Promise::P12).violations
+        };
+        let mut settings = Settings::default();
+        assert_eq!(violations(&settings), 0);
+        settings.transport.standby_refresh = Duration::from_secs(100);
+        assert_eq!(violations(&settings), 10);
+    }
 }
