@@ -9,7 +9,7 @@ use homing_courier::protocol::{
     UpdateFlow,
 };
 use homing_quic::dialer::{DialerEvent, SessionNumber};
-use homing_quic::{CloseReason, Connection, ErrorCode, Event as Transport};
+use homing_quic::{CloseReason, Connection, ErrorCode, Event as Transport, path_of};
 
 use super::Phone;
 use crate::check::{Ending, NewPath, SessionId, Wait};
@@ -103,10 +103,25 @@ impl Phone {
             || self.sessions.iter().any(|it| it.plan.is_some())
     }
 
-    pub(super) fn write_probe(&mut self, onto_standby: bool, stage: &mut Stage) -> Option<()> {
-        let path = self.current_path()?;
+    /// A session that has left the rebound path for its standby may stay there.
+    pub(super) fn probe_after_rebinding(&mut self, stage: &mut Stage) {
+        let session = self.dialer.current().and_then(|it| self.dialer.session(it));
+        let in_use = session.map(|it| path_of(it.route().local));
+        self.write_probe(false, self.standby.filter(|it| Some(*it) == in_use), stage);
+    }
+
+    /// It is allowed the round trip of the current path, or of a slower one that it may go `by`.
+    pub(super) fn write_probe(
+        &mut self,
+        onto_standby: bool,
+        by: Option<u32>,
+        stage: &mut Stage,
+    ) -> Option<()> {
+        let name = self.current?;
+        let paths = by.into_iter().chain([name]).filter_map(|it| self.path(it));
+        let path = paths.max_by_key(|it| it.access.rtt)?;
         let path = NewPath {
-            path: path.name,
+            path: name,
             base_rtt: path.access.rtt,
             jitter: stage.networks[path.network()].conditions.jitter,
             standby: onto_standby,

@@ -56,7 +56,7 @@ impl Phone {
     pub fn end_gap(&mut self, network: NetworkId, stage: &mut Stage) {
         let onto_standby = self.has_standby_on(network);
         self.attach(network, stage);
-        self.write_probe(onto_standby, stage);
+        self.write_probe(onto_standby, None, stage);
         self.drive(stage);
     }
 

@@ -295,7 +295,7 @@ impl Phone {
         let address = (stage.addresses).assign(path.network(), holder, &mut stage.dice)?;
         let rebound = path.lapse.take() == Some(Binding::Revoked);
         if rebound && self.current == Some(path_of(holder.path)) && self.owner().is_some() {
-            self.write_probe(false, stage);
+            self.probe_after_rebinding(stage);
         }
         Some(address)
     }
@@ -371,7 +371,7 @@ impl Phone {
             if lapse == Some(Binding::TimedOut) {
                 self.begin_move(MoveKind::Rebind, stage);
             }
-            self.write_probe(false, stage);
+            self.probe_after_rebinding(stage);
         }
     }
 
