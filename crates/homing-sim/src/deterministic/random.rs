@@ -2,6 +2,8 @@
 //!
 //! Every fault ends, or leaves a node of its kind running, so a correct system finishes all its work.
 
+use std::ops::Range;
+
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -52,6 +54,12 @@ pub fn scenario_text(seed: u64, dense: bool) -> String {
         draw.header("[fleet.links]");
         draw.word("addresses", "own");
     }
+    // A stream of its own, so that a change to either part leaves the other as it is.
+    draw.random = SmallRng::seed_from_u64(!seed);
+    if draw.chance(0.4) {
+        draw.text += UNANNOUNCED;
+        draw.unannounced();
+    }
     draw.text
 }
 
@@ -60,9 +68,17 @@ const APART: &str = "\n# Some nodes are apart from the rest.";
 const NEW_SECRET: &str = "\n# The fleet secret is replaced.";
 const SCALED_DOWN: &str = "\n# The fleet is scaled down, and then loses a backend.";
 const OWN_ADDRESSES: &str = "\n# The balancers have different public addresses.";
+const UNANNOUNCED: &str = "\n# More phones meet fades, stalls and firewalls.";
 
 /// What comes before each of the last kinds of event in a scenario that has them.
-pub const LAST_PARTS: [&str; 5] = [DEGRADED, APART, NEW_SECRET, SCALED_DOWN, OWN_ADDRESSES];
+pub const LAST_PARTS: [&str; 6] = [
+    DEGRADED,
+    APART,
+    NEW_SECRET,
+    SCALED_DOWN,
+    OWN_ADDRESSES,
+    UNANNOUNCED,
+];
 
 struct Draw {
     random: SmallRng,
@@ -86,7 +102,12 @@ impl Draw {
         self.set("backends", self.backends);
         self.one_of("failover", &["100ms", "1s", "1s", "3s"]);
         (0..self.networks).for_each(|number| self.network(number));
-        (0..self.groups).for_each(|number| self.group(number));
+        (0..self.groups).for_each(|number| {
+            self.group(number, 0..self.networks, &[0.0, 0.05, 0.2, 0.2, 1.0]);
+            if self.chance(0.25) {
+                self.name("standby", 'n', self.networks);
+            }
+        });
         for network in 0..self.networks {
             if self.chance(0.25) {
                 self.network_change(network);
@@ -140,13 +161,15 @@ impl Draw {
         }
     }
 
-    fn group(&mut self, number: u32) {
+    /// Each phone makes each kind of move at one of these `rates`.
+    fn group(&mut self, number: u32, networks: Range<u32>, rates: &[f64]) {
         self.header(&format!("[phones.g{number}]"));
         let count = 1 + self.below(4);
         self.set("count", count);
-        let first = self.below(self.networks);
-        let names = (0..=self.below(self.networks))
-            .map(|nth| format!("n{}", (first + nth) % self.networks));
+        let all = networks.len() as u32;
+        let first = self.below(all);
+        let names =
+            (0..=self.below(all)).map(|nth| format!("n{}", networks.start + (first + nth) % all));
         self.set("networks", format!("{:?}", names.collect::<Vec<_>>()));
         self.one_of("ramp", &["0s", "500ms", "2s"]);
         self.flow(
@@ -157,8 +180,7 @@ impl Draw {
         );
         self.flow("update", 0.7, r#"["100B", "3KB"]"#, &["300ms", "1s", "6s"]);
         self.flow("photo", 0.4, r#"["1KB", "100KB"]"#, &["5s", "20s"]);
-        let [soft, hard, rebind] =
-            [(); 3].map(|()| f64::from(count) * self.pick(&[0.0, 0.05, 0.2, 0.2, 1.0]));
+        let [soft, hard, rebind] = [(); 3].map(|()| f64::from(count) * self.pick(rates));
         self.set(
             "moves",
             format!("{{ soft = {soft:.2}, hard = {hard:.2}, rebind = {rebind:.2} }}"),
@@ -167,9 +189,6 @@ impl Draw {
         if self.chance(0.4) {
             let longest = self.pick(&["50ms", "1s", "5s"]);
             self.set("gap", format!(r#"["0ms", "{longest}"]"#));
-        }
-        if self.chance(0.25) {
-            self.name("standby", 'n', self.networks);
         }
     }
 
@@ -398,6 +417,58 @@ impl Draw {
         let (number, at) = (self.below(backends), start + self.below(20_000));
         self.hit("cut", "backend", number, at);
         self.word("for", "25s");
+    }
+
+    /// One more group on two more networks, whose troubles nobody tells the phones of.
+    fn unannounced(&mut self) {
+        const FIREWALLS: [&str; 4] = [
+            r#"udp = "blocked""#,
+            r#"udp = "blocked""#,
+            "flow_packets = 40",
+            r#"udp_speed = "128kbit""#,
+        ];
+        const FADES: [&str; 3] = [
+            r#"loss = "100%""#,
+            r#"loss = "50%", jitter = "300ms", speed = "100kbit""#,
+            r#"loss = "25%", jitter = "150ms", speed = "490kbit""#,
+        ];
+        let networks = self.networks..self.networks + 2;
+        for number in networks.clone() {
+            self.network(number);
+            let stalls = r#"stalls = { every = "15s", for = ["200ms", "5s"] }"#;
+            for (chance, line) in [
+                (0.2, stalls),
+                (0.3, "radio = {}"),
+                (0.3, self.pick(&FIREWALLS)),
+            ] {
+                if self.chance(chance) {
+                    self.text += &format!("{line}\n");
+                }
+            }
+            if self.chance(0.5) {
+                self.event("network");
+                self.word("network", &format!("n{number}"));
+                let changes = self.pick(&[&FADES[..], &FIREWALLS]);
+                let change = self.pick(changes);
+                self.set("set", format!("{{ {change} }}"));
+                self.one_of("ramp", &["0s", "2s", "12s"]);
+                self.one_of("for", &["2s", "20s", "60s"]);
+            }
+        }
+        self.group(self.groups, networks.clone(), &[0.0, 0.0, 0.0, 0.05, 0.2]);
+        if self.chance(0.6) {
+            let (key, number) = (
+                self.pick(&["standby", "cold_standby"]),
+                networks.start + self.below(2),
+            );
+            self.word(key, &format!("n{number}"));
+        }
+        for _ in 0..self.pick(&[0, 0, 1, 2]) {
+            let verb = self.pick(&["kill", "stop", "pause"]);
+            let (number, at) = (self.below(2), self.below(self.duration_ms));
+            self.hit(verb, "bridge", number, at);
+            self.one_of("for", &["50ms", "2s", "8s", "25s"]);
+        }
     }
 
     fn hit(&mut self, verb: &str, target: &str, number: u32, at_ms: u32) {
