@@ -11,17 +11,20 @@ use serde::{Deserialize, Serialize};
 pub struct Distribution {
     finite: Histogram<u64>,
     infinite: u64,
+    /// The exact longest finite one, in microseconds. No figure is rounded up past it.
+    longest: u64,
 }
 
-/// The stored form: each value in microseconds with its count, and the count of infinite ones.
+/// The stored form: each value in microseconds with its count, the count of infinite ones, and the longest.
 #[derive(Serialize, Deserialize)]
-struct Counts(Vec<(u64, u64)>, u64);
+struct Counts(Vec<(u64, u64)>, u64, u64);
 
 impl Distribution {
     /// How reports write a wait that never ended.
     pub const INFINITE_MS: f64 = 1e9;
 
     pub fn record(&mut self, value: Duration) {
+        self.longest = self.longest.max(value.as_micros() as u64);
         self.record_micros(value.as_micros() as u64, 1);
     }
 
@@ -42,6 +45,7 @@ impl Distribution {
             .micros()
             .for_each(|(value, count)| self.record_micros(value, count));
         self.infinite += other.infinite;
+        self.longest = self.longest.max(other.longest);
     }
 
     pub fn count(&self) -> u64 {
@@ -65,7 +69,12 @@ impl Distribution {
     /// Each finite value in microseconds with its count, least first.
     pub fn micros(&self) -> impl Iterator<Item = (u64, u64)> {
         let steps = self.finite.iter_recorded();
-        steps.map(|step| (step.value_iterated_to(), step.count_at_value()))
+        steps.map(|step| {
+            (
+                step.value_iterated_to().min(self.longest),
+                step.count_at_value(),
+            )
+        })
     }
 
     fn record_micros(&mut self, value: u64, count: u64) {
@@ -81,14 +90,16 @@ impl Default for Distribution {
         Self {
             finite,
             infinite: 0,
+            longest: 0,
         }
     }
 }
 
 impl From<Counts> for Distribution {
-    fn from(Counts(finite, infinite): Counts) -> Self {
+    fn from(Counts(finite, infinite, longest): Counts) -> Self {
         let mut all = Self {
             infinite,
+            longest,
             ..Self::default()
         };
         finite
@@ -100,6 +111,6 @@ impl From<Counts> for Distribution {
 
 impl From<Distribution> for Counts {
     fn from(all: Distribution) -> Self {
-        Self(all.micros().collect(), all.infinite)
+        Self(all.micros().collect(), all.infinite, all.longest)
     }
 }
