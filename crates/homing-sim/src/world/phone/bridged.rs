@@ -224,12 +224,13 @@ impl Phone {
         while let Some(message) = self.bridged[place].pipes[way as usize].read() {
             let connection = &mut self.bridged[place];
             let name = connection.holder.path;
+            // A kernel answers data for a closed socket with a reset, and drops what it has not sent.
+            if matches!(message, Message::Close) || connection.is_closed && way == Way::Down {
+                stage.for_bridges.push((address, ToBridge::Close));
+                self.end_connection(place, stage);
+                return None;
+            }
             match message {
-                Message::Close => {
-                    stage.for_bridges.push((address, ToBridge::Close));
-                    self.end_connection(place, stage);
-                    return None;
-                }
                 Message::Datagram(packet) if way == Way::Down => return Some(packet),
                 Message::Datagram(packet) => {
                     let (bytes, origin) = (packet.datagram.to_vec(), Origin::Phone(packet.note));
@@ -254,7 +255,7 @@ impl Phone {
                     self.client(stage).tcp_opened(stage.now, name);
                 }
                 Message::Upgrade => connection.write(Way::Down, Message::Upgraded),
-                Message::Upgraded => {}
+                Message::Upgraded | Message::Close => {}
                 Message::Drain => {
                     trace!(self, stage, "TCP path {name} drains");
                     self.client(stage).tcp_draining(stage.now, name);
