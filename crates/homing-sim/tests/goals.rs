@@ -16,8 +16,7 @@ const OPEN: &[(&str, &str)] = &[
     ("fades/large-update", "update_delay_ms.p99"),
     ("fades/stalls", "groups.traced.bytes_per_phone_hour"),
     ("fades/stalls", "groups.stalling.bytes_per_phone_hour"),
-    ("tcp/blocked-start", "groups.new.first_update_ms.p99"),
-    ("tcp/blocked-start", "groups.returning.first_update_ms.p99"),
+    ("tcp/large-photo", "groups.clean.ping_ms.p99"),
     ("tcp/no-stampede", "tcp_share"),
 ];
 
@@ -53,7 +52,8 @@ scenarios! {
     failures: [depot_fade, silent_wifi, slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, worse_standby],
-    tcp: [blocked_start, both_ways, bridge_faults, cut_flows, no_stampede, policed, udp_returns]
+    tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
+    tcp: [no_stampede, policed, udp_returns]
 }
 
 #[test]
