@@ -230,7 +230,7 @@ fn no_node_outlives_the_simulator_however_it_ends() {
         let mut sim = run.start("sim scenario.toml --dir work");
         let stderr = std::io::BufReader::new(sim.stderr.as_mut().unwrap());
         assert!(std::io::BufRead::lines(stderr).any(|line| line.unwrap().contains("is paused")));
-        assert_eq!(processes_in(&run.path("work")), 5);
+        assert_eq!(processes_in(&run.path("work")), 7);
         let kill = format!("kill {signal} {}", sim.id());
         assert!(
             Command::new("sh")
