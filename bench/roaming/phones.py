@@ -20,6 +20,8 @@ from rig.process import Probe, Process
 from rig.up import Up
 
 PUBLIC_IP, ADDRESS, BARE_PORT = "192.0.2.1", "fleet.test:443", 80
+# What takes more seconds than this is shown as `inf`.
+PATIENCE = 40
 NAMES = (f"m{number}" for number in itertools.count())
 PHOTOS = {size: random.Random(size).randbytes(size) for size in (250_000, 2_500_000)}
 
@@ -48,7 +50,7 @@ class Site:
         name, began = name or next(NAMES), time.monotonic()
         arrival = self.awaited[name] = asyncio.Future[float]()
         await send(name)
-        await asyncio.wait([arrival], timeout=120)
+        await asyncio.wait([arrival], timeout=PATIENCE)
         return arrival.result() - began if arrival.done() else float("inf")
 
     def arrived(self, text: str, at: float | None = None) -> None:
@@ -140,9 +142,13 @@ class Phone:
         reader, writer = await self.dial(address)
         began = time.monotonic()
         writer.write(b"%d\n%b" % (size, PHOTOS[size]))
-        assert await reader.readline()
+        done, _ = await asyncio.wait(
+            [asyncio.create_task(reader.readuntil())], timeout=PATIENCE
+        )
         writer.close()
-        return time.monotonic() - began
+        return (
+            time.monotonic() - began if done and done.pop().result() else float("inf")
+        )
 
 
 class Library(Phone):
@@ -164,7 +170,13 @@ class Library(Phone):
                 loop.call_soon_threadsafe(self.site.arrived, *news)
 
         async def launch(_: str) -> None:
-            enter = *self.device.enter, "env", "-C", self.driver
+            enter = (
+                *self.device.enter,
+                "env",
+                "-C",
+                self.driver,
+                f"DRIVER={self.driver}",
+            )
             self.client = Probe(self.probe, ADDRESS, fleet.ca, token, enter=enter)
             self.client.tell("\n".join([*self.introduce(is_charging), "listen"]))
             threading.Thread(target=read, args=[self.client], daemon=True).start()

@@ -136,16 +136,16 @@ async def cold_start(phone: Phone) -> None:
 
 
 async def blocked_start(phone: Phone) -> None:
-    phone.wifi.set(rtt=0.1, jitter=0, loss=0, kbit=20_000)
+    phone.wifi.set(rtt=0.2, jitter=0, loss=0, kbit=20_000)
     await asyncio.to_thread(depot.block_udp, phone.wifi.name)
     note(
         phone,
         "first start less 250 ms, round trips",
-        (await phone.start(True) - 0.25) / 0.1,
+        (await phone.start(True) - 0.25) / 0.2,
     )
     await asyncio.sleep(5)
     phone.stop()
-    note(phone, "second start, round trips", await phone.start(True) / 0.1)
+    note(phone, "second start, round trips", await phone.start(True) / 0.2)
 
 
 async def cut_flows(phone: Phone) -> None:
@@ -201,6 +201,7 @@ CASES = {case.__name__.replace("_", "-"): case for case in WITH_CELLULAR + ALONE
 
 
 async def main(case: Case, count: int) -> None:
+    sandbox.go_first()
     resolve("192.0.2.1 fleet.test")
     sh("mount -t tmpfs none /sys/class")
     if case is sleeping_radio:

@@ -83,7 +83,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                     "queue".into(),
                     login,
                     networks,
-                    "ann".into(),
+                    std::env::var("DRIVER").unwrap_or("ann".into()),
                 )?;
                 let opened = courier.insert(Arc::new(opened)).clone();
                 tokio::spawn(async move {

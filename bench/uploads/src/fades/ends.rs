@@ -47,7 +47,7 @@ pub fn homing(is_warm: bool, seed: [u8; 32]) -> [Box<dyn Roamer>; 2] {
         ..Path::from(network as u32)
     };
     let mut dialer = Dialer::new(Arc::new(config), seed);
-    let _ = is_warm;
+    dialer.set_standby_warm(Time::ZERO, is_warm);
     dialer.migrate(Time::ZERO, path(WIFI));
     dialer.set_standby(Time::ZERO, path(CELL));
     dialer.dial(Time::ZERO);

@@ -44,7 +44,7 @@ impl HostRoute {
     }
 
     /// The default route that the system would use next. There is none if a rule or a narrower route
-    /// chose the present one, or if that is a tunnel, since a VPN must not be bypassed.
+    /// chose the present one, as a VPN's do.
     pub fn spare_to(server: SocketAddr) -> io::Result<Option<Self>> {
         let Some((present, mut flow)) = Self::look_up(server, None)? else {
             return Ok(None);
@@ -54,7 +54,7 @@ impl HostRoute {
                 == [0, libc::RT_TABLE_MAIN, libc::RTN_UNICAST]
         };
         flow.head[FLAGS..].copy_from_slice(&RTM_F_FIB_MATCH.to_ne_bytes());
-        if !flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default) || !present.is_on_a_lan() {
+        if !flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default) {
             return Ok(None);
         }
         let table = RouteMessage::about_family_of(server.ip());
@@ -65,7 +65,8 @@ impl HostRoute {
             return Ok(None);
         };
         let route = Self::look_up(server, Some(interface))?.map(|(route, _)| route);
-        Ok(route.filter(|route| route.interface == Some(interface)))
+        Ok(route
+            .filter(|route| route.interface == Some(interface) && present.may_give_way_to(*route)))
     }
 
     /// Also gives the question that found it.
@@ -123,20 +124,24 @@ impl HostRoute {
         Ok(socket)
     }
 
-    /// Whether it leaves by Wi-Fi or a cable.
-    fn is_on_a_lan(self) -> bool {
-        self.link().is_some_and(|link| {
-            let details = link.get(libc::IFLA_LINKINFO).unwrap_or_default();
-            link.head[2..4] == libc::ARPHRD_ETHER.to_ne_bytes()
-                && attribute(details, libc::IFLA_INFO_KIND) != Some(b"tun\0")
+    /// Wi-Fi or a cable may give way to any link. Others may be a VPN's, and give way only to their like.
+    fn may_give_way_to(self, other: Self) -> bool {
+        self.link_kind().is_some_and(|kind| {
+            (kind.0 == libc::ARPHRD_ETHER && kind.1 != b"tun\0") || Some(kind) == other.link_kind()
         })
     }
 
-    /// Its interface's `ifinfomsg`.
-    fn link(self) -> Option<Message<16>> {
-        let mut head = [0; 16];
+    /// Its interface's type of hardware, and its kind if it is virtual.
+    fn link_kind(self) -> Option<(u16, Vec<u8>)> {
+        let mut head = [0; size_of::<libc::ifinfomsg>()];
         head[4..8].copy_from_slice(&self.interface?.get().to_ne_bytes());
-        Message::new(head).ask(libc::RTM_GETLINK, 0).ok()?.pop()
+        let link = Message::new(head).ask(libc::RTM_GETLINK, 0).ok()?.pop()?;
+        let details = link.get(libc::IFLA_LINKINFO).unwrap_or_default();
+        let kind = attribute(details, libc::IFLA_INFO_KIND).unwrap_or_default();
+        Some((
+            u16::from_ne_bytes([link.head[2], link.head[3]]),
+            kind.into(),
+        ))
     }
 }
 

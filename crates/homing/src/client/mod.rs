@@ -174,7 +174,7 @@ impl Client {
     /// is left alone until the active path falters. By default it is warm if [`has_mains_power`].
     pub fn set_standby_warm(&self, is_warm: bool) {
         self.0.is_warmth_set.store(true, Ordering::Relaxed);
-        let _ = is_warm;
+        self.act(|phone, now| phone.dialer.set_standby_warm(now, is_warm));
     }
 
     /// Holds a path in reserve, in place of any other standby path. Sessions move there when the
@@ -292,7 +292,7 @@ impl Client {
     fn set_default_warmth(&self) {
         if !self.0.is_warmth_set.load(Ordering::Relaxed) {
             let is_warm = has_mains_power();
-            let _ = is_warm;
+            self.act(|phone, now| phone.dialer.set_standby_warm(now, is_warm));
         }
     }
 
