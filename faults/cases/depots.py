@@ -6,6 +6,7 @@ An obstacle stays until the work is done, so a client that only waits fails. The
 import random
 import socket
 import socketserver
+import threading
 from pathlib import Path
 
 from rig import depot, gateway
@@ -26,6 +27,8 @@ class Depot:
     ) -> None:
         resolve(HOSTS)
         self.device = Device("wifi", *links)
+        # A firewall then sees each datagram by itself.
+        self.device.sh("ip link set wifi gso_max_segs 1")
         self.enter = [*self.device.enter, "env"]
         # With dispatch, a gateway serves couriers too.
         dispatch = f"--nats={Nats().start().url}"
@@ -145,6 +148,71 @@ def the_companys_root_does_not_vouch_for_a_fleet(control: bool) -> None:
         lambda: "invalid peer certificate" in courier.log(), "the session's refusal"
     )
     expect("Connected" not in courier.log(), "the session trusts the system's root")
+    is_frantic = until(lambda: courier.log().count("DialFailed") > 100, 3)
+    expect(not is_frantic, "the client dials again without a pause")
+
+
+@case()
+def one_upload_moves_between_udp_and_tcp(control: bool) -> None:
+    """Each protocol is blocked in turn. The connection would not outlive its session."""
+    received = bytearray()
+
+    class Sink(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            while data := self.request.recv(65536):
+                received.extend(data)
+
+    site, file = Depot(service=Sink), random.Random(1).randbytes(30_000_000)
+    site.device.sh("tc qdisc add dev wifi root tbf rate 20mbit burst 32k latency 50ms")
+    connection = site.connect()[1]
+    connection.settimeout(None)
+    threading.Thread(target=connection.sendall, args=[file], daemon=True).start()
+
+    def expect_progress(what: str) -> None:
+        goal = len(received) + 1_000_000
+        expect_soon(lambda: len(received) > goal, f"the upload to go on {what}")
+
+    expect_progress("at first")
+    for blocked in ["udp", "tcp", "udp", "tcp"] * (not control):
+        mend = drop(f'iifname "to-wifi" meta l4proto {blocked}')
+        expect_progress(f"without {blocked}")
+        mend()
+    site.device.sh("tc qdisc del dev wifi root")
+    expect_soon(lambda: len(received) >= len(file), "the upload's end")
+    expect(received == file, "the service got other bytes")
+
+
+@case()
+def a_photo_leaves_udp_flows_that_are_cut(control: bool) -> None:
+    site, by_tcp = Depot(), Meter("wifi", "tcp")
+    if not control:
+        depot.cut_flows("wifi", 40)
+    site.deliver(site.courier(), "parcel", 2_500_000)
+    expect(control or by_tcp.bytes() > 1_250_000, "the photo stays on UDP")
+
+
+@case()
+def a_photo_leaves_udp_that_is_policed(control: bool) -> None:
+    """By UDP it would take 156 s."""
+    site = Depot()
+    if not control:
+        depot.police_udp("wifi", 128)
+    site.deliver(site.courier(), "parcel", 2_500_000)
+
+
+@case()
+def a_restarted_app_remembers_that_udp_was_blocked(control: bool) -> None:
+    """UDP works at the second start, so only memory makes it dial by TCP at once."""
+    site = Depot()
+    mend, first = depot.block_udp("wifi"), site.courier()
+    first.do("ping")
+    memory = Path("queue/v1/networks")
+    expect_soon(lambda: memory.exists() and memory.read_bytes(), "the folder's record")
+    first.kill()
+    mend()
+    dials = Meter("wifi", "tcp tcp flags syn")
+    site.courier().do("ping")
+    expect(until(dials.bytes, 10), "the second start does not dial by TCP")
 
 
 @case()
@@ -168,3 +236,15 @@ def connect_has_no_standby_beside_a_vpn(control: bool) -> None:
     connection.sendall(b"lost")
     has_leaked = until(lambda: any(it.bytes() for it in bypasses), 4)
     expect(not has_leaked, "the VPN is bypassed")
+
+
+@case()
+def a_phone_on_battery_wakes_cellular_only_when_wifi_is_poor(control: bool) -> None:
+    """On the poor Wi-Fi the photo would take 100 s."""
+    site, by_cell = Depot("cell"), Meter("cell", "udp")
+    app = site.courier("app")
+    app.do(f"up wifi 2 {PUBLIC_IP}", "open", "ping", f"up cell 1 {PUBLIC_IP}")
+    expect(not until(by_cell.bytes, 1), "cellular is woken beside a healthy Wi-Fi")
+    if not control:
+        site.device.sh("tc qdisc add dev wifi root tbf rate 200kbit burst 4k limit 20k")
+    site.deliver(app, "parcel", 2_500_000)
