@@ -9,6 +9,9 @@ It was found by the test of other routing rules. With a rule `fwmark 7` and an n
 **Fix.** While any IPv6 rule names a mark, the socket is held to its interface by `IPV6_UNICAST_IF`, as an IPv4 one always is. The kernel then reroutes it by the mark.
 Whether such a rule exists is part of the route, so adding one starts a path with a fresh ID.
 
+**A second fault of the same binding.** Where a rule on the source address chose another link, answers came by the address's own link, and the bound socket never got them. The case had passed on the unanswered
+copies alone, and failed once those had a budget. Such a route's socket now has only its address, which that rule itself keeps to the route.
+
 **Why not always.** That option holds a socket to its interface only while it has no source address. So when the interface gains a preferred address, the old ID is sent from it
 until the next check of routes, 50 ms at most, which looks like a NAT's rebinding. Joining another network takes longer than that, and the path is dropped first. Machines without such rules keep the strict binding.
 

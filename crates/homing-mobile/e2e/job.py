@@ -219,23 +219,30 @@ class Job:
         self.phone.start()
         self.phone.tell("up wifi 2", "up cell 1", "wake")
 
-    def restart_on_wifi(self, *commands: str) -> None:
-        """Wi-Fi is its only network, and must carry its first session by TCP."""
-        since = len(self.phone.lines)
+    def shut_down(self) -> None:
+        since = len(self.dispatcher.lines)
         assert self.phone.process.stdin
         self.phone.process.stdin.close()
+        expect(self.phone.process.wait(60) == 0, "the app did not shut down cleanly")
+        self.dispatcher.expect(f"departed {DRIVER}", since)
         self.phone.reader.join()
+
+    def restart(self, *commands: str) -> None:
+        since = len(self.dispatcher.lines)
         self.phone.start()
-        self.phone.tell("up wifi 2", *commands)
-        self.phone.expect(f"update {ROUTE}", since)
-        self.phone.ask("state", "on wifi by tcp")
+        self.phone.tell(*commands)
+        self.dispatcher.expect(f"route {DRIVER} read", since)
 
     def visit_depots(self) -> None:
         def work_behind(name: str, mend: Mend, *commands: str) -> None:
-            self.restart_on_wifi(*commands)
+            """Wi-Fi is the only network, and must carry the app's first session by TCP."""
+            self.restart("up wifi 2", *commands)
+            self.phone.ask("state", "on wifi by tcp")
             self.work_through(lambda: None, name)
+            self.shut_down()
             mend()
 
+        self.shut_down()
         work_behind("firewall", depot.block_udp("wifi"))
         resolve("")
         for name, has_password in ("proxy", False), ("proxy_with_password", True):
@@ -245,8 +252,8 @@ class Job:
         allow_udp = depot.block_udp("wifi")
         work_behind("nginx", depot.Nginx(self.fleet).enforce("wifi"))
         allow_udp()
-        self.phone.tell("up cell 1")
-        self.phone.ask("charging", "standby cell")
+        self.restart("up wifi 2")
+        self.phone.ask("up cell 1\ncharging", "standby cell")
 
     def try_streams_and_mistakes(self) -> None:
         data = self.file(random.Random(0).randbytes(PHOTO_BYTES))
@@ -281,11 +288,7 @@ class Job:
 
     def check_everything(self) -> None:
         self.phone.ask("list", "waiting ")
-        since = len(self.dispatcher.lines)
-        assert self.phone.process.stdin
-        self.phone.process.stdin.close()
-        expect(self.phone.process.wait(60) == 0, "the app did not shut down cleanly")
-        self.dispatcher.expect(f"departed {DRIVER}", since)
+        self.shut_down()
 
         updates = self.phone.said("update")
         own = [update for update in updates if update != ROUTE]

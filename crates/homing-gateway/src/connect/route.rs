@@ -33,8 +33,18 @@ pub(super) struct HostRoute {
     pub source: IpAddr,
     /// A route to one of this machine's own addresses has none.
     interface: Option<NonZeroU32>,
-    /// It is IPv6, and a rule routes by marks, which a firewall may set after this route was chosen.
-    yields_to_marks: bool,
+    hold: Hold,
+}
+
+/// How a socket is kept to its route. IPv6 takes the interface of a socket that has an address as a mere hint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Hold {
+    /// This suits IPv4, and an IPv6 route that a rule on the address has chosen.
+    AddressAndInterface,
+    /// This suits IPv6 where a rule routes by marks, which a firewall may set after the route was chosen.
+    InterfaceAlone,
+    /// The socket is bound to the interface, for its answers too.
+    Binding,
 }
 
 impl HostRoute {
@@ -92,6 +102,7 @@ impl HostRoute {
         let Some(source) = found.as_ref().and_then(source_of) else {
             return Ok(None);
         };
+        let usual_interface = found.as_ref().and_then(interface_of);
         if by.is_none() {
             // The kernel looks again once it has picked a source, since rules may name that too.
             flow.head[SOURCE_BITS] = flow.head[DESTINATION_BITS];
@@ -100,11 +111,18 @@ impl HostRoute {
         }
         let rules =
             || RouteMessage::about_family_of(source).ask(libc::RTM_GETRULE, libc::NLM_F_DUMP);
+        let interface = found.as_ref().and_then(interface_of);
+        let hold = if source.is_ipv4() || interface != usual_interface {
+            Hold::AddressAndInterface
+        } else if rules()?.iter().any(|rule| rule.get(FRA_FWMASK).is_some()) {
+            Hold::InterfaceAlone
+        } else {
+            Hold::Binding
+        };
         let route = Self {
             source,
-            interface: found.as_ref().and_then(interface_of),
-            yields_to_marks: source.is_ipv6()
-                && rules()?.iter().any(|rule| rule.get(FRA_FWMASK).is_some()),
+            interface,
+            hold,
         };
         Ok(found.map(|_| (route, flow)))
     }
@@ -167,16 +185,17 @@ fn interface_of(route: &RouteMessage) -> Option<NonZeroU32> {
 impl Network for HostRoute {
     fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
         let mut address = SocketAddr::new(self.source, 0);
-        match (self.interface, &mut address) {
+        if let SocketAddr::V6(address) = &mut address {
+            address.set_scope_id(self.interface.map_or(0, NonZeroU32::get));
+        }
+        match (self.interface, self.hold) {
             (None, _) => UdpSocket::bind(address),
-            (Some(interface), SocketAddr::V4(_)) => sending_by(interface, address),
-            // IPv6 heeds that interface only while the socket has no address.
-            (Some(interface), _) if self.yields_to_marks => {
+            (Some(interface), Hold::AddressAndInterface) => sending_by(interface, address),
+            (Some(interface), Hold::InterfaceAlone) => {
                 sending_by(interface, (Ipv6Addr::UNSPECIFIED, 0).into())
             }
-            (Some(interface), SocketAddr::V6(address)) => {
-                address.set_scope_id(interface.get());
-                let socket = UdpSocket::bind(*address)?;
+            (Some(_), Hold::Binding) => {
+                let socket = UdpSocket::bind(address)?;
                 SockRef::from(&socket).bind_device_by_index_v6(self.interface)?;
                 Ok(socket)
             }
