@@ -193,7 +193,7 @@ class Fleet:
         """Bridge N is 127.0.2.N, and listens there on port 443."""
         n = len(self.bridges) + 1
         ip = f"127.0.2.{n}"
-        argv = HOMING, "bridge", "--listen", f"{ip}:443", *more
+        argv: list[Word] = [HOMING, "bridge", "--listen", f"{ip}:443", *more]
         self.bridges.append(
             Node(self.home, f"bridge{n}", f"{ip}:{self.port}", *argv, admin_ip=ip)
         )
