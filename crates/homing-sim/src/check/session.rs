@@ -212,7 +212,7 @@ impl Session {
         self.ignored = (!excused && !black_hole).then_some((count + 1, at));
         if !excused {
             results.check(Promise::P4, at, !black_hole, || {
-                format!("{self}: {count} packets in a row drew no answer, the last at {since:.3?}; this one went through balancer {balancer}")
+                format!("{self}: {count} packets in a row drew no answer, the last at {since:.3?}; this one went through {}", Node::Balancer(balancer))
             });
         }
     }

@@ -232,7 +232,9 @@ impl Phone {
             }
             match message {
                 Message::Datagram(packet) if way == Way::Down => return Some(packet),
-                Message::Datagram(packet) => {
+                Message::Datagram(mut packet) => {
+                    // The phone has given up this connection and its ID, and is owed no answer there.
+                    packet.note.elicits &= !connection.is_closed;
                     let (bytes, origin) = (packet.datagram.to_vec(), Origin::Phone(packet.note));
                     let at = stage.at();
                     (stage.judge).reached_fleet(at, address, Some(BRIDGED), bytes.len(), origin);
