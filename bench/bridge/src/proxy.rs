@@ -163,7 +163,7 @@ impl Proxy {
         let mut phone = StreamOwned::new(tls, socket.into());
         if self.kind == Kind::Bridge {
             phone.write_all(&clients::request(""))?;
-            while (&mut phone).skip_until(b'\n')? > 2 {}
+            while phone.skip_until(b'\n')? > 2 {}
         }
         phone.flush()?;
         Ok(phone)

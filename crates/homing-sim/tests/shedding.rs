@@ -15,7 +15,6 @@ fn report(load: &str) -> Report {
         [fleet]
         balancers = 1
         backends = 2
-        bridges = 0
         links.bottleneck = {{ packets = {CAPACITY}, queue = "3s", of = "thread" }}
         [networks.cell]
         rtt = ["40ms", "90ms"]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use homing_route::tunnel::HEADER_LEN;
+use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 use homing_udp::{Shedding, Sieve};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -52,18 +52,26 @@ impl Thread {
         if self.queue.is_empty() {
             self.shedding.review(now, Duration::default);
         }
-        let Arrival::FromPhone(sender, buffer) = arrival else {
-            return true;
+        let (sender, buffer) = match arrival {
+            Arrival::FromPhone(sender, buffer) => (*sender, buffer),
+            Arrival::FromNode(_, buffer) => match buffer
+                .first_chunk()
+                .and_then(Header::read_unchecked)
+            {
+                Some(header) if header.kind == Kind::FromBridge => (header.client.into(), buffer),
+                _ => return true,
+            },
+            _ => return true,
         };
         let bytes = &buffer[HEADER_LEN..];
         let random = self.random.random();
-        let is_let_in = self.shedding.lets_in(*sender, bytes, random);
+        let is_let_in = self.shedding.lets_in(sender, bytes, random);
         if is_let_in {
             let (came, bytes) = (now, bytes.to_vec());
             self.queue.push_back(Queued {
                 came,
                 leaves,
-                sender: *sender,
+                sender,
                 bytes,
             });
         }
