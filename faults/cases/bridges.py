@@ -172,7 +172,7 @@ def a_phone_on_a_bridge_hears_of_its_backends_death(control: bool) -> None:
 
 @case()
 def a_bridge_reloads_its_certificate(control: bool) -> None:
-    fleet, renewed = Fleet().start(1, 1), Fleet(name="renewed")
+    fleet, renewed = Fleet(), Fleet(name="renewed")
     bridge = fleet.bridge().start()
     shutil.copy(renewed.home / "server.pem", bridge.folder)
     bridge.signal(signal.SIGHUP)
