@@ -37,8 +37,10 @@ So that socket got a sieve, which passes heartbeats and replies.
 | Before | 185, 898 and 6,861 ms | 2,967, 1,060 and 6,861 ms |
 | After | 0.5 to 0.7 ms | 112 to 144 ms |
 
-Those runs gave the tunnel's socket a sieve of its own, which was wrong too. New phones that a full balancer turns away take that for a firewall, and came back by TCP, where no queue had
-yet formed. In the simulator they cut the sessions opened from 450 a second to 50. One sieve now serves both sockets.
+A sieve of the tunnel's own was not enough. New phones that a full balancer turns away take that for a firewall, and came back by TCP, where no queue had
+yet formed. In the simulator they cut the sessions opened from 450 a second to 50. So the public socket's sieve also serves the tunnel's, while that has none of its own.
+One sieve for both was simpler, but it sheds phones on UDP for a flood through a bridge. On a machine with twice as much work as cores, the median echo was 9 to 38 ms with one
+(four runs; slowest 1.0 to 1.8 s), and 1 to 5 ms with two (three runs; slowest 0.5 to 1.3 s).
 
 The sieve names only a few hogs, so under so wide a flood honest phones on bridges are shed with it. While it sheds, workers hold back photos as for any overloaded balancer.
 

@@ -62,17 +62,20 @@ pub(crate) struct PacketThread {
     control: SyncSender<Input>,
     crowd: Crowd,
     meter: Meter,
-    shedding: Shedding,
     received: RecvBatch,
     stride: Stride,
 }
 
-/// A socket, and what is waiting to leave by it.
+/// A socket, what is waiting to leave by it, and what it turns away.
 struct Outlet {
     socket: Arc<Socket>,
     batch: SendBatch,
     /// Since the last flush.
     sent: Sent,
+    /// Of phones' datagrams, which come to the tunnel's socket from bridges.
+    shedding: Shedding,
+    /// This turn has left it unemptied.
+    is_behind: bool,
 }
 
 impl PacketThread {
@@ -100,7 +103,6 @@ impl PacketThread {
             control,
             crowd: Crowd::default(),
             meter: Meter::default(),
-            shedding: Shedding::of_balancer(),
             stride: Stride::default(),
             received: RecvBatch::resident(RECV_SLOTS),
         }
@@ -121,7 +123,7 @@ impl PacketThread {
                 PollFd::new(&*self.tunnel.socket, PollFlags::IN),
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
-            let has_chores = sightings_due.is_some() || self.shedding.sieve().is_some();
+            let has_chores = sightings_due.is_some() || self.public.sheds() || self.tunnel.sheds();
             let [public, tunnel, waker] = match sleeps {
                 0 => match poll(&mut waiting, has_chores.then_some(&timeout)) {
                     Ok(_) | Err(Errno::INTR) => waiting.map(|fd| fd.revents()),
@@ -138,24 +140,22 @@ impl PacketThread {
             if tunnel.contains(PollFlags::ERR) {
                 self.report_closed_ports(now, &lane.tally);
             }
-            // A thread that empties a socket is not past its capacity, however long it was stalled.
-            let sheds = self.shedding.sieve().is_some();
-            let (mut bytes, mut has_queue) = (0, [false; 2]);
+            let mut bytes = 0;
             if !tunnel.is_empty() {
-                bytes = self.read_tunnel(now, &lane.tally);
-                has_queue[0] = self.received.is_full() || sheds && bytes > 0;
+                bytes += self.read_tunnel(now, &lane.tally);
+                self.tunnel.is_behind = self.received.is_full();
                 self.flush(&lane.tally);
             }
             if !public.is_empty() {
-                let read = self.read_public(now, &lane.tally);
-                has_queue[1] = self.received.is_full() || sheds && read > 0;
-                bytes += read;
+                bytes += self.read_public(now, &lane.tally);
+                self.public.is_behind = self.received.is_full();
                 self.flush(&lane.tally);
             }
 
             self.stride.end_turn(shared.now() - now);
-            self.review_load(has_queue, &lane.tally);
-            self.meter.look(&shared, self.shedding.sieve().is_some());
+            self.review_load(&lane.tally);
+            self.meter
+                .look(&shared, self.public.sheds() || self.tunnel.sheds());
 
             if *sightings_due.get_or_insert(now + SIGHTINGS_EVERY) <= now {
                 sightings_due = None;
@@ -175,25 +175,33 @@ impl PacketThread {
         Ok(())
     }
 
-    /// Phones on bridges come by the tunnel's socket. One sieve serves both, or those that it turns away would come back by TCP.
-    fn review_load(&mut self, has_queue: [bool; 2], tally: &Tally) {
-        let sockets = [&self.tunnel.socket, &self.public.socket];
-        let wait_at =
-            |it: usize| sockets[it].last_wait().unwrap_or_default() * u32::from(has_queue[it]);
-        let wait = || wait_at(0).max(wait_at(1));
-        if self
-            .shedding
-            .review(self.shared.now() - homing_fleet::Time::ZERO, wait)
-        {
-            let sieve = self.shedding.sieve();
-            // Without its sieve the thread still forwards, from a longer queue.
-            for (socket, framing) in sockets.into_iter().zip([Framing::Tunnel, Framing::Bare]) {
-                let _ = self.shedding.apply(socket, framing);
-            }
-            tally.set_shedding(&self.shedding);
-            if sieve.is_some() && wait_at(1) > STALE {
-                self.drop_backlog(tally);
-            }
+    fn review_load(&mut self, tally: &Tally) {
+        let now = self.shared.now() - Time::ZERO;
+        let public_changed = self.public.review_load(now);
+        if self.tunnel.review_load(now) || public_changed {
+            // Without its sieves the thread still forwards, from longer queues.
+            let _ = self
+                .public
+                .shedding
+                .apply(&self.public.socket, Framing::Bare);
+            // Phones that the public socket turns away come back by TCP, so its sieve serves bridges too.
+            // A flood through bridges gets a sieve of its own, which spares the phones on UDP.
+            let judge = if self.tunnel.sheds() {
+                &self.tunnel
+            } else {
+                &self.public
+            };
+            let _ = judge.shedding.apply(&self.tunnel.socket, Framing::Tunnel);
+            let shown = if self.public.sheds() {
+                &self.public
+            } else {
+                &self.tunnel
+            };
+            tally.set_shedding(&shown.shedding);
+        }
+        let is_stale = || self.public.socket.last_wait().is_ok_and(|it| it > STALE);
+        if public_changed && self.public.sheds() && is_stale() {
+            self.drop_backlog(tally);
         }
     }
 
@@ -211,7 +219,9 @@ impl PacketThread {
                 .filter(|_| is_read)
                 .unwrap_or_default();
         }
-        self.shedding.resume(self.shared.now() - Time::ZERO, wait);
+        self.public
+            .shedding
+            .resume(self.shared.now() - Time::ZERO, wait);
     }
 
     fn take_up_changes(&mut self, tally: &Tally) {
@@ -279,7 +289,9 @@ impl PacketThread {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
                 self.crowd.note(datagram.from);
-                self.shedding.took(datagram.bytes, || datagram.from.into());
+                self.public
+                    .shedding
+                    .took(datagram.bytes, || datagram.from.into());
                 let len = HEADER_LEN + datagram.bytes.len();
                 let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);
@@ -337,7 +349,10 @@ impl PacketThread {
                     && let Some(packet) = datagram.bytes.get(HEADER_LEN..)
                 {
                     let sender = || Framing::Tunnel.sender(datagram.from, datagram.bytes);
-                    self.shedding.took(packet, sender);
+                    self.tunnel.shedding.took(packet, sender);
+                    if !self.tunnel.sheds() {
+                        self.public.shedding.took(packet, sender);
+                    }
                 }
                 match self
                     .forwarder
@@ -461,7 +476,21 @@ impl Outlet {
             socket,
             batch: SendBatch::with_room(room),
             sent: Sent::default(),
+            shedding: Shedding::of_balancer(),
+            is_behind: false,
         }
+    }
+
+    fn sheds(&self) -> bool {
+        self.shedding.sieve().is_some()
+    }
+
+    /// Gives whether its sieve has changed.
+    fn review_load(&mut self, now: Duration) -> bool {
+        // A thread that empties its socket is not past its capacity, however long it was stalled.
+        let is_queue = std::mem::take(&mut self.is_behind) || self.sheds();
+        let wait = || self.socket.last_wait().unwrap_or_default() * u32::from(is_queue);
+        self.shedding.review(now, wait)
     }
 
     /// The batch, with room for one more datagram.
