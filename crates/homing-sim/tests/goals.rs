@@ -14,8 +14,6 @@ const OPEN: &[(&str, &str)] = &[
         "groups.starting.first_update_round_trips.p99",
     ),
     ("fades/large-update", "update_delay_ms.p99"),
-    ("fades/stalls", "groups.traced.bytes_per_phone_hour"),
-    ("fades/stalls", "groups.stalling.bytes_per_phone_hour"),
     ("tcp/large-photo", "groups.clean.ping_ms.p99"),
     ("tcp/no-stampede", "tcp_share"),
 ];

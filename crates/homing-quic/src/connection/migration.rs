@@ -78,11 +78,13 @@ impl Connection {
             // A fading radio loses packets too, but it also delays them, and a standby is the better cure.
             let is_steady =
                 self.recovery.rtt() <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN;
+            // So does a slow link with a short queue, but a firewall passes single packets at speed.
+            let is_fast = self.recovery.time_of_full_packet() < STEADY_MARGIN;
             ways.on_carried(
                 now,
                 port,
                 &paths.meter,
-                is_steady && !paths.has_standby_left(now),
+                is_steady && is_fast && !paths.has_standby_left(now),
             );
         }
     }

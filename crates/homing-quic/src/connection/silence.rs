@@ -109,7 +109,7 @@ impl Connection {
         let is_sign_of_loss =
             self.homing && self.confirmed && load < Load::Full && !self.paths.is_reliable();
         if let Some(paths) = self.paths.client().filter(|_| is_sign_of_loss) {
-            paths.on_sign_of_loss(now);
+            paths.signs.has_ping = true;
             self.ping_owed |= load == Load::Normal && paths.search_at_once(now);
         }
     }

@@ -152,7 +152,11 @@ impl Connection {
         }
         if silence >= OUTAGE && self.recovery.is_backing_off() && !self.data.sent.packets.is_empty()
         {
-            self.owe_probes(now, Space::Data, 1);
+            self.owe_probes(
+                now,
+                Space::Data,
+                usize::from(!self.recovery.is_prone_to_stall()),
+            );
         }
         self.recovery.clear_backoff();
     }
@@ -257,8 +261,9 @@ impl Connection {
         // A server that has probed in vain may have thousands of sessions doing the same, behind a
         // link that is full. A bare packet's acknowledgement shows what to send again.
         // Through a bridge a packet is seldom lost, and more likely waits for TCP's own repair.
-        let is_bare =
-            self.paths.is_reliable() || (self.paths.is_server() && self.recovery.is_backing_off());
+        let is_bare = self.paths.is_reliable()
+            || self.recovery.is_prone_to_stall()
+            || (self.paths.is_server() && self.recovery.is_backing_off());
         self.recovery.on_probe_timeout();
         if space == Space::Data {
             if is_bare {

@@ -16,6 +16,7 @@ const SUSPECT_AFTER: u8 = 4;
 const NARROW_AFTER: u8 = 3;
 /// The same for the server's signs of loss, each of which follows several losses.
 const NARROW_AFTER_SIGNS: u8 = 2;
+const SIGN_LASTS: Duration = Duration::from_secs(10);
 
 /// How often full packets have been lost since one arrived.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,14 +76,37 @@ impl Tests {
     }
 }
 
+/// A server's bare PING says that its packets go unacknowledged. That is a sign of loss only if one
+/// has lately gone missing, since a stalled uplink draws them too.
+#[derive(Debug, Default)]
+pub(crate) struct Signs {
+    /// The packet that is being read has such a PING.
+    pub has_ping: bool,
+    expected_number: u64,
+    /// When a packet last went missing, until a sign has counted that, and when one last did.
+    gap: Option<Time>,
+    last: Time,
+}
+
+impl Signs {
+    /// Takes the number of the packet that has been read. If it is a sign, says whether it follows another.
+    pub(super) fn read(&mut self, now: Time, number: u64) -> Option<bool> {
+        if number > self.expected_number {
+            self.gap = Some(now);
+        }
+        self.expected_number = self.expected_number.max(number + 1);
+        let has_ping = std::mem::take(&mut self.has_ping);
+        self.gap.take_if(|at| has_ping && now < *at + SIGN_LASTS)?;
+        Some(now < std::mem::replace(&mut self.last, now) + SIGN_LASTS)
+    }
+}
+
 /// A client's doubts about a path. All its ports share them, and a padded challenge's answer ends them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Width {
     pub up: FullLosses,
     /// The server's signs of loss since a full packet came.
     pub signs: u8,
-    /// One of its packets has gone missing since then. Otherwise it only lacks our acknowledgements.
-    pub has_gap: bool,
     /// A session would leave another path for this one, so it must prove its width first.
     pub is_on_trial: bool,
     pub tests: Tests,
@@ -90,7 +114,7 @@ pub(super) struct Width {
 
 impl Width {
     pub fn may_be_narrow(&self) -> bool {
-        self.up.are_many() || (self.signs >= NARROW_AFTER_SIGNS && self.has_gap)
+        self.up.are_many() || self.signs >= NARROW_AFTER_SIGNS
     }
 
     /// Whether only the answer to a padded challenge counts. A full fleet

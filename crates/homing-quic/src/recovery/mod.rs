@@ -53,6 +53,9 @@ const PROBE_LIFETIME: Duration = Duration::from_secs(20);
 const CLIENT_BRIDGED_WINDOW: u32 = 1_100_000;
 const SERVER_BRIDGED_WINDOW: u32 = 64 << 10;
 
+/// After so many stalls, a packet that times out is taken to be waiting, and is not sent again.
+const STALLS: u8 = 3;
+
 pub(crate) type Settled = SmallVec<[(SentFrame, Fate); 16]>;
 
 /// Both directions of one packet number space.
@@ -103,6 +106,10 @@ pub(crate) struct Recovery {
     backoff: u8,
     /// Probe timeouts since the last acknowledgement.
     timeouts: u8,
+    /// By how many the packets that timed out and then arrived lately outnumber those that were lost.
+    stalls: u8,
+    /// The least round trips of a small and of a full packet by any port of this path, in milliseconds.
+    least_by_size: [u16; 2],
     /// When the last outage ended. Earlier packets show that outage, and nothing of the link.
     answered_again: Time,
     peer_ack_delay_exponent: u8,
@@ -127,6 +134,8 @@ impl Recovery {
             owes_message_copy: false,
             backoff: 0,
             timeouts: 0,
+            stalls: 0,
+            least_by_size: [u16::MAX; 2],
             answered_again: Time::ZERO,
             peer_ack_delay_exponent: 3,
             peer_max_ack_delay: 25_000,
@@ -364,6 +373,7 @@ impl Recovery {
         settled: &mut Settled,
     ) -> Result<(), TransportError> {
         let silence = (log.packets.first()).map_or(0, |oldest| now.micros_since(oldest.time));
+        let oldest = log.packets.first().map(|it| it.number);
         let is_new_largest = log.largest_acked.is_none_or(|acked| acked < ack.largest);
         let newest = log
             .newest
@@ -386,6 +396,14 @@ impl Recovery {
             settled.extend(packet.frames.into_iter().map(|frame| (frame, Fate::Acked)));
         })?;
         let any_acked = last_acked.is_some();
+        if any_acked && self.timeouts > 0 {
+            // If one probe draws the acknowledgement of everything, only an earlier one was lost.
+            self.stalls = match log.packets.first().map(|it| it.number) {
+                left if left == oldest => self.stalls.saturating_sub(1),
+                None if self.timeouts == 1 => self.stalls,
+                _ => (self.stalls + 1).min(2 * STALLS),
+            };
+        }
         if let Some(reordering) = log.suspects.on_ack(now, ack) {
             self.rtt.on_reordering(reordering.took);
             if reordering.clears_cut {
@@ -396,6 +414,10 @@ impl Recovery {
             log.loss_horizon = log.loss_horizon.max(ack.largest + 1);
             if any_acked {
                 let rtt = self.sample_rtt(now, space, sent, ack.delay);
+                let least = &mut self.least_by_size[usize::from(is_full)];
+                if space == Space::Data {
+                    *least = (rtt / 1000).min((*least).into()) as u16;
+                }
                 let overtook = log
                     .packets
                     .first()
@@ -488,6 +510,17 @@ impl Recovery {
         if self.backoff > 1 { self.timeouts } else { 0 }
     }
 
+    /// Whether the path holds packets up more often than it loses them, as a cellular radio may.
+    pub fn is_prone_to_stall(&self) -> bool {
+        self.stalls >= STALLS
+    }
+
+    /// What a packet's size adds to its round trip, which shows the link's own speed.
+    pub fn time_of_full_packet(&self) -> Duration {
+        let [small, full] = self.least_by_size;
+        Duration::from_millis(full.saturating_sub(small).into())
+    }
+
     pub fn is_backing_off(&self) -> bool {
         self.backoff > 0
     }
@@ -501,8 +534,9 @@ impl Recovery {
     pub fn on_new_port(&mut self, rtt: Option<Duration>) {
         let mut mtu = self.mtu.clone();
         mtu.on_new_port();
+        let least_by_size = self.least_by_size;
         self.on_new_path(rtt, false);
-        self.mtu = mtu;
+        (self.mtu, self.least_by_size) = (mtu, least_by_size);
     }
 
     /// Starts afresh on another path. The caller has taken what was in flight (RFC 9000 §9.4).
@@ -514,7 +548,9 @@ impl Recovery {
                 ..Bulk::default()
             };
         }
-        self.rtt = Rtt::new(rtt);
+        self.least_by_size = [u16::MAX; 2];
+        // It may be the same radio. If not, its first loss will show that.
+        (self.rtt, self.stalls) = (Rtt::new(rtt), self.stalls.min(STALLS));
         self.congestion = Congestion::new(if is_server {
             WINDOW_AFTER_MOVE
         } else {

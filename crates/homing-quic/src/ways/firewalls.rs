@@ -114,7 +114,11 @@ impl Firewalls {
         let network = entry(&mut self.networks, path.network);
         network.is_barred &= now < network.retry_at;
         if Kind::of(port) == Kind::Tcp {
-            network.udp = Udp::Suspect;
+            network.udp = if now < network.slow_until {
+                Udp::Works
+            } else {
+                Udp::Suspect
+            };
             if let Some(rate) = meter.rate()
                 && (network.rate_to_beat.take()).is_some_and(|udp| rate < udp * 3 / 2)
             {

@@ -20,7 +20,7 @@ pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use self::standby::{Reserve, swapped};
 use super::challenge::Purpose;
-use super::width::Tests;
+use super::width::{Signs, Tests};
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{Event, PathEvent, Route, Time};
@@ -78,8 +78,7 @@ pub(crate) struct ClientPaths {
     /// A move gets one of the last IDs only when a handshake has found it a port.
     pub awaits_port: bool,
     last_heard: Time,
-    /// The number of the server's next packet.
-    expected_number: u64,
+    pub signs: Signs,
     last_answer: Time,
     /// A dialer gives it further ports, and looks for one with handshakes when it is silent.
     has_dialer: bool,
@@ -129,7 +128,7 @@ impl ClientPaths {
             waiting_for_id: false,
             awaits_port: false,
             last_heard: now,
-            expected_number: 0,
+            signs: Signs::default(),
             last_answer: now,
             has_dialer: false,
             found_ports: 0,
@@ -355,13 +354,12 @@ impl ClientPaths {
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
-        if let Some(active) = &mut self.active {
-            active.width.has_gap |= arrival.number > self.expected_number;
-            if arrival.len >= MIN_DATAGRAM && active.local == arrival.route.local {
-                (active.width.signs, active.width.has_gap) = (0, false);
-            }
+        if let Some(active) = self.active.as_mut().filter(|_| arrival.len >= MIN_DATAGRAM)
+            && active.local == arrival.route.local
+        {
+            active.width.signs = 0;
         }
-        self.expected_number = self.expected_number.max(arrival.number + 1);
+        self.read_sign_of_loss(context.now, arrival.number);
         // A balancer that sheds load drops whole ports, so a further one that is answered must win.
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
         if context.crowded && (arrival.responses.is_empty() || !is_by_trial) {
@@ -685,9 +683,11 @@ impl ClientPaths {
             }
             // Another path has overtaken the chosen one, whose search goes on.
             Some(mut old) if self.choice.chosen == Some(old.path) && self.next.is_none() => {
+                // Ports that are being tried there need no new proof of a width that is not in doubt.
+                let needs_proof = old.rtt.is_none() || old.width.may_be_narrow();
                 (old.rtt, old.challenged) = (None, None);
                 let trials = self.trials.iter_mut().filter(|it| it.path == old.path);
-                trials.for_each(|trial| trial.width.is_on_trial = true);
+                trials.for_each(|trial| trial.width.is_on_trial = needs_proof);
                 old.width.is_on_trial = true;
                 old.rest(now + RETURN_AFTER);
                 (self.next, self.copies_left) = (Some(old), 0);

@@ -171,10 +171,10 @@ impl ClientPaths {
         self.active.as_ref().is_some_and(|leg| leg.width.up.any())
     }
 
-    /// The server has said that its packets are being lost, in a small one that was not.
-    pub fn on_sign_of_loss(&mut self, now: Time) {
-        if let Some(active) = &mut self.active {
-            active.width.signs = active.width.signs.saturating_add(1);
+    /// The server may have said that its packets are being lost, in a small one that was not.
+    pub(super) fn read_sign_of_loss(&mut self, now: Time, number: u64) {
+        if let Some((follows, active)) = self.signs.read(now, number).zip(self.active.as_mut()) {
+            active.width.signs = (active.width.signs * u8::from(follows)).saturating_add(1);
             if active.width.may_be_narrow() && !active.awaits_response() {
                 active.challenge_by(now);
             }
