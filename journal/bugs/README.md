@@ -5,24 +5,21 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
-- [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A few uploads stall for about 5 s after a worker has been busy](upload-stalls-after-a-busy-moment.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
 
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
-- [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
+- [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
@@ -31,7 +28,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
-- [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
@@ -96,6 +92,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing check` and SIGHUP refused a chain that phones accept](check-refuses-a-working-chain.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
+- [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
@@ -121,9 +118,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
-- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [After a dead zone and a move, a few connections still waited long for a paused balancer](dead-zone-move-still-waits.md)
@@ -227,6 +224,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`retire-secret` waited for a lost balancer, and did not name the remedy](lost-balancer-holds-the-old-secret.md)
 - [One lost echo stopped a backend's events for good](lost-echo-stops-events.md)
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
+- [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
@@ -242,6 +240,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [In a move between buckets, a backend gave receipts before the last copy was done](moved-bucket-is-used-before-create.md)
 - [After a move, the new backends gave no receipt, even after `photos create`](moved-store-stays-unproven.md)
+- [A session that has spent every ID on dead paths cannot make its next move](moves-after-the-last-id.md)
 - [A balancer that can receive from the fleet but not send to it stays ready](mute-balancer-stays-ready.md)
 - [A download stalls for good on a path that drops full packets, beside a working standby](narrow-path-stalls-download.md)
 - [A NATS password reached the log, and files that anyone could read](nats-password-leaks.md)
@@ -397,6 +396,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
+- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)

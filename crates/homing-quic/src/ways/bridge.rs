@@ -94,3 +94,39 @@ impl Bridge {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When, in a minute of need, UDP is asked and attempts begin, and for how long one is under way.
+    fn silence(udp: Udp) -> (Vec<u64>, Vec<u64>, usize) {
+        let (mut bridge, mut asked, mut began) = (Bridge::default(), Vec::new(), Vec::new());
+        let under_way = (0..60_000).filter(|&ms| {
+            let now = Time::from_micros(1000 * ms);
+            asked.extend(bridge.tend(now, udp, Time::ZERO, Time::NEVER).then_some(ms));
+            if std::mem::take(&mut bridge.owes_attempt) {
+                bridge.add_attempt(ms as u32);
+                began.push(ms);
+            }
+            assert!(bridge.due > Some(now) && bridge.ports.len() <= ATTEMPTS.into());
+            !bridge.ports.is_empty()
+        });
+        let under_way = under_way.count();
+        (asked, began, under_way)
+    }
+
+    #[test]
+    fn where_udp_has_worked_attempts_are_few_and_brief_and_udp_goes_first() {
+        let (asked, began, under_way_ms) = silence(Udp::Works);
+        assert!(began.len() == 4 && under_way_ms < 6000);
+        assert!(asked.iter().map(|at| at + 250).eq(began));
+    }
+
+    #[test]
+    fn where_udp_has_failed_attempts_begin_quickly_and_back_off() {
+        let (_, began, _) = silence(Udp::Suspect);
+        assert_eq!(began[..3], [0, 400, 800]);
+        assert!(began.len() < 30);
+    }
+}
