@@ -25,7 +25,23 @@ Four cases shaped the rules:
 
 **The result.** Each cell has the bytes sent over the photos' bytes, and the p99 in seconds. The scenario kills a backend at the end of its grace, so all of this gain comes from pieces.
 
-@TABLE@
+| Photos, link and fault | c18dcb62 | With pieces | With no fault |
+|---|---|---|---|
+| `slow-photos.toml` | 1.62; 170 | 1.07; 90 | |
+| The same on real processes | | 1.07; 93 | |
+| 8 MB, 3 Mbit/s, a pause | 1.48; 40 | 1.06; 27 | 1.03; 24 |
+| 3 MB, 2 Mbit/s, 3% loss, a crash | 1.43; 27 | 1.10; 17 | 1.03; 15 |
+| 5 MB, 600 kbit/s, two short drains | 1.77; 126 | 1.09; 77 | 1.03; 72 |
+| 1.2 MB, 500 kbit/s, a cut | 1.49; 36 | 1.08; 25 | 1.04; 22 |
+| 1.5 MB, 350 kbit/s, 600 ms, a pause | 1.66; 79 | 1.09; 44 | 1.04; 40 |
+| 2.5 MB, 250 kbit/s, a crash in 30 s without coverage | 1.34; 152 | 1.07; 122 | 1.03; 86 |
+| 2.5 MB, 5 Mbit/s, a crash; too quick for pieces | 1.09; 8 | 1.09; 8 | 1.03; 5 |
+| 800 kB, 96 kbit/s, 2% loss, a crash | 1.47; 119 | 1.116; 90 | 1.08; 88 |
+| 250 kB, 64 kbit/s, a crash | 1.50; 57 | 1.23; 53 | 1.13; 43 |
+| 400 kB, 48 kbit/s, a short drain | 1.53; 118 | 1.20; 123 | 1.14; 149 |
+
+The last two miss the goal of 1.12. On such links phones keep dialling a bridge, and those dials fill the queue. In a fleet with no bridge they gave 1.124; 41 and 1.10; 89.
+Only one constant was changed after a measurement: pieces were first at least 32 KiB, which gave 1.16 at 64 kbit/s, and are now at least 8 KiB.
 
 On real processes, a photo of 1.4 MB at 1 Mbit/s cost 1.07 times its bytes, with Ethernet's headers, through a drain that outlasted its grace. That is the longer drain's gain by itself.
 It cost 1.16 after a crash, a pause or a killed app, since each loses up to a second.

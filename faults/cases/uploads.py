@@ -14,9 +14,9 @@ from rig.case import case, expect, expect_soon, need, say, until
 from rig.fleet import Fleet, Node
 from rig.nats import Nats
 from rig.network import Device
-from rig.process import HOMING, Probe
+from rig.process import HOMING, Probe, sh
 
-PUBLIC = "10.1.0.1:4433"
+PUBLIC = "192.0.2.1:4433"
 STORED = 'homing_photos_total{outcome="stored"}'
 # It takes about 12 s to go up.
 PHOTO = random.Random(1).randbytes(1_400_000)
@@ -24,6 +24,7 @@ PHOTO = random.Random(1).randbytes(1_400_000)
 
 class Site:
     def __init__(self, *settings: str) -> None:
+        sh("ip address add 192.0.2.1 dev lo")
         self.device = Device("cell")
         self.device.sh(
             "tc qdisc add dev cell root tbf rate 1mbit burst 3000 latency 200ms"

@@ -9,10 +9,6 @@ use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet, by scenario and figure.
 const OPEN: &[(&str, &str)] = &[
-    (
-        "fades/cold-start",
-        "groups.starting.first_update_round_trips.p99",
-    ),
     ("fades/large-update", "update_delay_ms.p99"),
     ("tcp/large-photo", "groups.clean.ping_ms.p99"),
     ("tcp/no-stampede", "tcp_share"),

@@ -28,7 +28,7 @@ pub use client::network::Interface;
 pub use client::network::resolve_through;
 #[cfg(feature = "client")]
 pub use client::{
-    Client, ClientEvent, DefaultRoute, Destination, LinkState, Network, PathId, Proxy,
+    Client, ClientEvent, DefaultRoute, Destination, Greeter, LinkState, Network, PathId, Proxy,
     has_mains_power,
 };
 pub use error::StreamError;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ClientError;
 use super::credentials::Credentials;
+use super::hello::Hello;
 use super::queue::{News, Tray};
 use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Outgoing, Phone, PhoneEvent, Sessions};
@@ -44,6 +45,7 @@ pub(super) enum Command {
 pub(super) struct Driver {
     client: Client,
     phone: Phone,
+    hello: Hello,
     credentials: Credentials,
     updates: Hatch,
     links: Links,
@@ -76,8 +78,14 @@ struct Link {
 }
 
 impl Driver {
-    pub fn new(client: Client, phone: Phone, credentials: Credentials, updates: Hatch) -> Self {
+    pub fn new(
+        client: Client,
+        (phone, instance): (Phone, u64),
+        credentials: Credentials,
+        updates: Hatch,
+    ) -> Self {
         Self {
+            hello: Hello::new(&client, instance),
             client,
             phone,
             credentials,
@@ -196,15 +204,19 @@ impl Driver {
         self.name_network();
         match (outcome, self.credentials.token()) {
             (Ok(session), Some(token)) => {
-                let number = self.links.add(session, token);
-                let opened = self.phone.open(&mut self.links, number, token, None);
-                // The token is well formed, so the session is another courier's.
-                if let Some(taken) = opened.err().and_then(|_| self.links.take_back(number)) {
+                self.hello.set_token(Some(token));
+                let Some((protocol, shown)) = self.hello.greet(&session) else {
                     let client = self.client.clone();
                     self.next_session = Some(Box::pin(async move {
-                        taken.closed().await;
+                        session.closed().await;
                         client.session().await
                     }));
+                    return;
+                };
+                let number = self.links.add(session, &shown);
+                self.phone.adopt(&mut self.links, number, protocol);
+                if shown != token {
+                    self.renew();
                 }
             }
             (Ok(_), None) => {}
@@ -280,6 +292,7 @@ impl Driver {
         if *self.progress.borrow() != progress {
             self.progress.send_replace(progress);
         }
+        self.hello.set_token(self.credentials.token());
         match (self.credentials.token(), &self.next_session) {
             (None, _) => self.next_session = None,
             (Some(_), None) => self.dial(Duration::ZERO),
@@ -352,12 +365,6 @@ impl Links {
             token: token.to_owned(),
         });
         self.opened
-    }
-
-    /// Undoes [`Self::add`].
-    fn take_back(&mut self, number: u32) -> Option<Session> {
-        self.opened = self.opened.wrapping_sub(1);
-        self.remove(number).map(|link| link.session)
     }
 
     fn get(&self, number: u32) -> Option<&Link> {

@@ -5,6 +5,7 @@ mod driver;
 mod entry;
 mod folder;
 mod gate;
+mod hello;
 mod queue;
 mod update_log;
 mod updates;
@@ -326,7 +327,7 @@ impl CourierClient {
         let (updates, reader) = updates::channel(gate.clone(), folder.clone());
         let credentials = Credentials::new(driver, token, source);
         let hurry_source = credentials.hurry.clone();
-        let task = Driver::new(client, phone, credentials, updates);
+        let task = Driver::new(client, (phone, instance), credentials, updates);
         let (rejection, progress) = (task.rejection.subscribe(), task.progress.subscribe());
         tasks.push(tokio::spawn(task.run(received)).abort_handle());
         let shared = Shared {

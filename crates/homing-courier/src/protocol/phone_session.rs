@@ -2,7 +2,7 @@
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, Bytes};
-use homing::quic::{Connection, Dir, Event as Transport, StreamId};
+use homing::quic::{Connection, Dir, Event as Transport, ReadError, StreamId};
 
 use super::outbox::Outbox;
 use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
@@ -150,10 +150,23 @@ impl PhoneSession {
         })
     }
 
-    /// Says that this phone marks its pings, can keep them, answers updates, renews its token and resumes uploads.
-    pub fn introduce(&mut self, session: &mut Connection, origin: Origin) {
+    /// Sends the hello, and says that this phone marks its pings, can keep them, answers updates, renews
+    /// its token and resumes uploads. It counts the session in `origin`. It fails on a malformed token,
+    /// and on a session that has been greeted already, which it leaves alone.
+    pub fn greet(
+        session: &mut Connection,
+        origin: &mut Origin,
+        token: &str,
+        plan: Option<&LoadPlan>,
+    ) -> Result<Self, Fault> {
+        let mut protocol = Self::new(token, plan)?;
+        if session.peek(CONTROL_STREAM) != Err(ReadError::UnknownStream) {
+            return Err(Fault::Malformed);
+        }
         let body = [origin.encode(), vec![wire::KEEPS_PINGS, wire::RESUMES]].concat();
-        self.send_message(session, kind::ORIGIN, &body);
+        protocol.send_message(session, kind::ORIGIN, &body);
+        origin.session = origin.session.wrapping_add(1);
+        Ok(protocol)
     }
 
     pub fn send_network(&mut self, session: &mut Connection, name: &str) {

@@ -220,11 +220,21 @@ impl Connection {
     }
 
     /// A handshake may yet be given up, so it acknowledges no stream's bytes. Homing's servers send
-    /// them only once it is complete, so theirs confirm it. Another's will be sent again.
+    /// them only once it is complete, so theirs confirm it. Another's will be sent again. An application's
+    /// close counts as such bytes, since it may answer what was said early.
     #[cold]
     fn may_take_early(&mut self, now: Time, payload: &[u8]) -> bool {
         let frames = || Frames::new(payload).flatten();
-        if !frames().any(|frame| matches!(frame, Frame::Stream { .. })) {
+        if !frames().any(|frame| {
+            matches!(
+                frame,
+                Frame::Stream { .. }
+                    | Frame::Close {
+                        application: true,
+                        ..
+                    }
+            )
+        }) {
             return true;
         }
         if self.homing || frames().any(|frame| matches!(frame, Frame::HandshakeDone)) {

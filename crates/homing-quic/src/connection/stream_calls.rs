@@ -5,9 +5,18 @@ use crate::streams::Streams;
 use crate::{Dir, Inflow, Owed, ReadError, StreamId, WriteError};
 
 impl Connection {
-    /// `None` until connected, after a close, or at the peer's limit (`Event::Openable` follows).
+    /// Client: the handshake needs only the server's confirmation, and no stream is open. One may be
+    /// opened now, and what is written before the next `poll_transmit` leaves with the last flight.
+    pub fn may_speak_early(&self) -> bool {
+        !self.confirmed
+            && self.is_tls_complete()
+            && self.closing.is_none()
+            && self.open_streams() == 0
+    }
+
+    /// `None` until TLS is complete, after a close, or at the peer's limit (`Event::Openable` follows).
     pub fn open(&mut self, dir: Dir) -> Option<StreamId> {
-        if self.is_established() {
+        if self.is_tls_complete() && self.closing.is_none() {
             self.streams.open(dir)
         } else {
             None

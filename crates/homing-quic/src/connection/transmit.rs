@@ -19,6 +19,8 @@ const UNANSWERED_WINDOW: u64 = 2400;
 /// first flight. So, unless the link's rate is known, that takes only this share of the window,
 /// which a slow uplink clears in time.
 const WINDOW_PERCENT_AFTER_SILENCE: u64 = 66;
+/// IDs would fill the packet that confirms a handshake. They leave this much for an answer to the client's early words.
+const FIRST_ANSWER: usize = 80;
 /// Keeps an acknowledgement from crowding out data.
 const MAX_ACK: usize = 160;
 /// One in a probe takes this much, and this part of its address's budget, which the probe's copy needs.
@@ -300,7 +302,11 @@ impl Connection {
         let mut frames = SentFrames::new();
         if plan.small {
             self.drain.write_frame(now, out, &mut frames);
-            self.write_control_frames(out, &mut frames, source);
+            let is_answering =
+                self.handshake_done == Some(Delivery::Unsent) && self.streams.backlog().small;
+            out.leaving(FIRST_ANSWER * usize::from(is_answering), |out| {
+                self.write_control_frames(out, &mut frames, source)
+            });
         }
         if plan.small || plan.bulk {
             self.streams.write_frames(out, &mut frames, plan.bulk);

@@ -79,6 +79,17 @@ impl<'a> Writer<'a> {
         self.buffer.len() - self.len
     }
 
+    /// Lets `write` use all of the room but `spare` bytes.
+    pub fn leaving(&mut self, spare: usize, write: impl FnOnce(&mut Writer<'_>)) {
+        let (len, end) = (self.len, self.len + self.room().saturating_sub(spare));
+        let mut narrower = Writer {
+            buffer: &mut self.buffer[..end],
+            len,
+        };
+        write(&mut narrower);
+        self.len = narrower.len;
+    }
+
     pub fn advance(&mut self, len: usize) -> &mut [u8] {
         self.len += len;
         &mut self.buffer[self.len - len..self.len]

@@ -3,6 +3,7 @@
 mod addresses;
 mod destination;
 mod driver;
+mod greeter;
 mod memory;
 pub(crate) mod network;
 mod paths;
@@ -25,6 +26,7 @@ use tokio::sync::{broadcast, watch};
 pub use self::destination::Destination;
 use self::destination::Host;
 use self::driver::Driver;
+pub use self::greeter::Greeter;
 use self::memory::NetworksFile;
 use self::network::Siblings;
 pub use self::network::{DefaultRoute, Network};

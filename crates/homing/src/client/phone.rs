@@ -9,6 +9,7 @@ use homing_quic::{CloseReason, Connection, Dialer, Event, Time};
 use tokio::sync::broadcast;
 
 use super::ClientEvent;
+use super::greeter::Greeters;
 use super::memory::NetworksFile;
 use super::paths::PathSockets;
 use crate::clock::SleepWatch;
@@ -21,6 +22,7 @@ pub(super) struct Phone {
     pub dialer: Dialer,
     pub paths: PathSockets,
     pub networks_file: Option<NetworksFile>,
+    pub greeters: Greeters,
     pub events: broadcast::Sender<ClientEvent>,
     /// The newest session. The client counts as one of its handles.
     pub held: Option<u32>,
@@ -43,6 +45,7 @@ impl Phone {
             paths,
             networks_file: None,
             events: broadcast::Sender::new(16),
+            greeters: Greeters::default(),
             held: None,
             is_claimed: false,
             unclaimed: VecDeque::new(),
@@ -136,6 +139,7 @@ fn let_go(state: &mut State<Phone>, now: Time, key: u32) {
 }
 
 pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Waker>) {
+    state.core.greeters.greet(&mut state.core.dialer);
     while let Some(event) = state.core.dialer.poll_event() {
         let (key, event) = match event {
             DialerEvent::Session(number, Event::Path(event)) => {

@@ -7,7 +7,7 @@ mod link;
 mod memory;
 mod pings;
 
-use homing::quic::{Connection, Dialer, Event as Transport, ReadError, dialer::SessionNumber};
+use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber};
 use smallvec::SmallVec;
 
 use self::inbox::Inbox;
@@ -85,8 +85,9 @@ pub enum End {
 /// are sent on the newest as well only if it stays silent.
 #[derive(Debug)]
 pub struct Phone {
-    instance: u64,
-    sessions_opened: u32,
+    /// Of the next session that it greets.
+    origin: Origin,
+    early: Option<Box<(u32, PhoneSession)>>,
     network: Box<str>,
     /// The oldest is first.
     links: SmallVec<[Link; 1]>,
@@ -102,8 +103,11 @@ impl Phone {
     /// `instance` must be random, and new each time the application starts.
     pub fn new(instance: u64) -> Self {
         Self {
-            instance,
-            sessions_opened: 0,
+            origin: Origin {
+                instance,
+                session: 0,
+            },
+            early: None,
             network: Box::default(),
             links: SmallVec::new(),
             pings: Pings::default(),
@@ -114,8 +118,7 @@ impl Phone {
         }
     }
 
-    /// Greets the backend of a session that has just connected. It fails on a malformed token, and
-    /// on a session that has been greeted already, which it leaves alone.
+    /// Greets and adopts a session that has just connected. It fails as [`PhoneSession::greet`] does.
     pub fn open(
         &mut self,
         sessions: &mut impl Sessions,
@@ -123,23 +126,43 @@ impl Phone {
         token: &str,
         plan: Option<&LoadPlan>,
     ) -> Result<(), Fault> {
-        let mut protocol = PhoneSession::new(token, plan)?;
-        let origin = Origin {
-            instance: self.instance,
-            session: self.sessions_opened,
+        let protocol = match self.early.take().filter(|it| it.0 == session) {
+            Some(early) => early.1,
+            None => sessions.with(session, |it| {
+                PhoneSession::greet(it, &mut self.origin, token, plan)
+            })?,
         };
-        sessions.with(session, |connection| {
-            let is_unused = connection.peek(CONTROL_STREAM) == Err(ReadError::UnknownStream);
-            let greeted = is_unused.then(|| protocol.introduce(connection, origin));
-            greeted.ok_or(Fault::Malformed)
-        })?;
+        self.adopt(sessions, session, protocol);
+        Ok(())
+    }
+
+    /// Greets a handshake that [may speak early](Connection::may_speak_early), which saves a phone
+    /// with no session a round trip. [`Self::open`] must still follow if it connects.
+    pub fn greet_early(
+        &mut self,
+        sessions: &mut impl Sessions,
+        session: u32,
+        token: &str,
+        plan: Option<&LoadPlan>,
+    ) {
+        let greeted = sessions.with(session, |it| {
+            PhoneSession::greet(it, &mut self.origin, token, plan)
+        });
+        self.early = greeted.ok().map(|it| Box::new((session, it)));
+    }
+
+    /// Takes on a session that has been greeted and has connected.
+    pub(crate) fn adopt(
+        &mut self,
+        sessions: &mut impl Sessions,
+        session: u32,
+        mut protocol: PhoneSession,
+    ) {
         if !self.network.is_empty() {
             sessions.with(session, |it| protocol.send_network(it, &self.network));
         }
-        self.sessions_opened = self.sessions_opened.wrapping_add(1);
         self.links.push(Link::new(session, protocol));
         self.items.resume();
-        Ok(())
     }
 
     pub fn handle_event(
@@ -335,7 +358,7 @@ impl Phone {
                 return self.events.push(PhoneEvent::Session(session, event));
             }
         };
-        let (links, luck) = (&mut self.links, self.instance ^ now_us);
+        let (links, luck) = (&mut self.links, self.origin.instance ^ now_us);
         if let Some(item) = (self.items).answer(sessions, links, &id, outcome, now_us, luck) {
             self.events.push(PhoneEvent::ItemDone(item, outcome));
         }

@@ -156,6 +156,7 @@ impl Phone {
                 }
             }
         }
+        self.greet_early(stage);
         let events = (self.courier).advance(&mut self.dialer, stage.now.as_micros());
         acted |= !events.is_empty();
         for event in events {
@@ -163,6 +164,17 @@ impl Phone {
             self.report(event, stage);
         }
         acted
+    }
+
+    fn greet_early(&mut self, stage: &Stage) {
+        let is_early =
+            |(_, it): &(_, &Connection)| self.sessions.is_empty() && it.may_speak_early();
+        let Some((number, _)) = self.dialer.connections().find(is_early) else {
+            return;
+        };
+        let token = stage.token_key.sign(&self.driver(), u64::MAX);
+        let plan = self.plan_updates(number, stage);
+        (self.courier).greet_early(&mut self.dialer, number.0, &token, Some(&plan));
     }
 
     fn start_session(&mut self, number: SessionNumber, stage: &mut Stage) {
