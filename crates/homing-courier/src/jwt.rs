@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 
 use arc_swap::ArcSwap;
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -60,7 +62,7 @@ impl JwtVerifier {
         }
     }
 
-    /// Returns once a token has named a key that may be newer than the set.
+    /// Returns once a token may have a key that is newer than the set.
     pub async fn wants_keys(&self) {
         self.wanted.notified().await;
     }
@@ -113,7 +115,11 @@ impl JwtVerifier {
                     .claims,
             )
         });
-        let claims = claims.ok_or(Fault::InvalidToken)?;
+        let Some(claims) = claims else {
+            // A new key may have its forerunner's ID, or none.
+            self.wanted.notify_one();
+            return Err(Fault::InvalidToken);
+        };
         let driver = token::name_in(&claims[&self.claim]).ok_or(Fault::InvalidToken)?;
         let [start_s, expiry_s] =
             ["nbf", "exp"].map(|it| claims[it].as_f64().unwrap_or(0.0) as u64);
@@ -142,7 +148,13 @@ impl JwtVerifier {
 impl Key {
     /// Gives `None` for anything but a public key for signatures.
     fn read(listed: &Value) -> Option<Self> {
-        let jwk: Jwk = serde_json::from_value(listed.clone()).ok()?;
+        let mut jwk: Jwk = serde_json::from_value(listed.clone()).ok()?;
+        // Java writes a modulus with a leading zero (RFC 7518, 6.3.1.1), under which nothing verifies.
+        if let AlgorithmParameters::RSA(rsa) = &mut jwk.algorithm
+            && let Ok([0, modulus @ ..]) = BASE64.decode(&rsa.n).as_deref()
+        {
+            rsa.n = BASE64.encode(modulus);
+        }
         let key = DecodingKey::from_jwk(&jwk).ok()?;
         let mut algorithms = key.family().algorithms().to_vec();
         if let Some(stated) = listed["alg"].as_str() {
@@ -163,8 +175,6 @@ impl Key {
 
 #[cfg(test)]
 mod tests {
-    use base64::Engine;
-    use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
     use jsonwebtoken::{EncodingKey, Header};
     use serde_json::json;
 
@@ -226,6 +236,38 @@ mod tests {
                 Err(Fault::InvalidToken),
                 "{token}"
             );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_key_under_an_old_id_starts_a_fetch() {
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(_, old), (key, _)] = ["a", "a"].map(new_key);
+        verifier.set_keys(&old).unwrap();
+        assert!(verifier.verify(&sign(&key, "a", &json!({})), 0).is_err());
+        let wanted = tokio::time::timeout(Default::default(), verifier.wants_keys());
+        assert!(wanted.await.is_ok());
+    }
+
+    #[test]
+    fn a_modulus_may_have_a_leading_zero() {
+        use aws_lc_rs::signature::{KeyPair, RSA_PKCS1_SHA256};
+        use aws_lc_rs::{rand::SystemRandom, rsa};
+
+        let pair = rsa::KeyPair::generate(rsa::KeySize::Rsa2048).unwrap();
+        let claims = json!({"iss": "login", "aud": "homing", "exp": 2000, "sub": "ann"});
+        let parts = [json!({"alg": "RS256"}), claims].map(|it| BASE64.encode(it.to_string()));
+        let (text, mut signature) = (parts.join("."), [0; 256]);
+        let random = SystemRandom::new();
+        (pair.sign(&RSA_PKCS1_SHA256, &random, text.as_bytes(), &mut signature)).unwrap();
+        let token = format!("{text}.{}", BASE64.encode(signature));
+        let modulus = pair.public_key().modulus();
+        for zeros in [&[][..], &[0]] {
+            let n = BASE64.encode([zeros, modulus.big_endian_without_leading_zero()].concat());
+            let jwks = json!({"keys": [{"kty": "RSA", "n": n, "e": "AQAB"}]}).to_string();
+            let verifier = JwtVerifier::new("login", "homing", "sub");
+            verifier.set_keys(jwks.as_bytes()).unwrap();
+            assert!(verifier.verify(&token, 0).is_ok());
         }
     }
 
