@@ -26,6 +26,13 @@ Order comes from the backend, which sends no such update ahead of a mailbox that
 
 Without the ledger, a backend cannot tell an outage from its own lapse. It trusts its mailboxes only while it hears exactly the roll that it last read.
 
+## An app that dies with one in its hands
+
+At first a kept update was shown at most once, like any other. The phone then answered `unknown` for one that an earlier run had not confirmed, and the backend deleted it.
+A plain update's dispatcher hears that `unknown`, but this one had been told `kept`. Apps that were killed while they read their mailboxes lost one update in 11 of 15 kills.
+Sending it again under a new ID would have helped old phones too, but it would then follow later updates, and even its own replacement.
+So the update is marked as kept, and the phone remembers it across runs only once it is confirmed. An app that takes no updates leaves it in the mailbox.
+
 ## Lists
 
 A list is split into ordinary requests, whose answers come back through NATS to the backend that took it. That costs one message more for each driver, and needs no second set of rules.

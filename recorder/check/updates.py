@@ -16,10 +16,18 @@ def identity(event: Event) -> tuple[str, str, int]:
 
 def showings(r: Record) -> None:
     pushes, last = {it["head"]: it for it in r["push"]}, dict[tuple[str, str], int]()
+    to_keep, in_hand = {it["head"] for it in r["asked_to_keep"]}, dict[int, Event]()
     for it in r["shown"]:
         driver, sender, sequence = identity(it)
         is_intact = pushes[it["head"]]["sha"] == it["sha"] and driver == it["driver"]
         r.holds("B1/D1 an update is intact and its driver's", is_intact, it["t"], it)
+        # A run of the app may have ended before it confirmed its last update.
+        previous, in_hand[it["phone"]] = in_hand.get(it["phone"], it), it
+        is_carried_over = (
+            previous["head"] == it["head"] and previous["run"] != it["run"]
+        )
+        if is_carried_over and it["head"] in to_keep:
+            continue
         before = last.get((driver, sender), -1)
         rule = "C10/D2 updates show once and in rising order"
         r.holds(rule, sequence > before, it["t"], f"{it['head']} came after {before}")

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::agent::MAX_MISSES;
 use crate::events::Events;
-use crate::message::{Push, Since, Verdict, update_id};
+use crate::message::{Purpose, Push, Since, Verdict, update_id};
 
 /// How long a phone gets to read an update before the dispatcher is told `unknown`.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -103,7 +103,7 @@ impl Deliveries {
         );
         let visit = courier.visit(&driver).filter(|&it| since(it) == session)?;
         let pending = courier
-            .send_update_on(&driver, visit, update_id(id), body)
+            .send_update_on(&driver, visit, update_id(id), true, body)
             .ok()?;
         self.kept.push(Box::pin(async move {
             let mut answer = pin!(pending.answer());
@@ -166,7 +166,10 @@ impl Deliveries {
         if let Some((_, pending)) = self.unanswered.get(&key).filter(|it| it.0 == visit) {
             return Ok(pending.clone());
         }
-        let sent = self.courier.send_update_on(driver, visit, id, &push.body);
+        let is_kept = matches!(push.purpose, Purpose::KeptUpdate { .. });
+        let sent = self
+            .courier
+            .send_update_on(driver, visit, id, is_kept, &push.body);
         let sent = sent.map_err(|error| match error {
             UpdateError::NoSession => Verdict::Offline,
             UpdateError::Backlog => Verdict::BackedUp,

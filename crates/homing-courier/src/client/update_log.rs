@@ -13,10 +13,13 @@ use crate::UpdateId;
 use crate::protocol::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 
 /// A record is a `u64` that counts the updates from 1, an update's ID, unused bytes, and a last
-/// byte that is 1 while the update is being handed over.
+/// byte that is 1 while the update is being handed over. For a kept update that byte is 2, and a
+/// later run ignores the record.
 /// Its size keeps it inside one sector, so a loss of power cannot tear it.
 const RECORD_BYTES: usize = 32;
 const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * RECORD_BYTES;
+
+const KEPT_AND_UNCONFIRMED: u8 = 2;
 
 type Record = [u8; RECORD_BYTES];
 
@@ -92,8 +95,8 @@ impl UpdateLog {
         Ok((log, ids))
     }
 
-    /// Says that the application is about to get this update, so that no later run shows it.
-    pub fn begin(&mut self, id: UpdateId) {
+    /// Says that the application is about to get this update. Unless it is kept, no later run shows it.
+    pub fn begin(&mut self, id: UpdateId, is_kept: bool) {
         let offset = self.free.pop().unwrap_or(self.end);
         self.end = self.end.max(offset + RECORD_BYTES as u64);
         self.count = self.count.saturating_add(1);
@@ -106,7 +109,7 @@ impl UpdateLog {
             record,
             was_shown: false,
         });
-        record[RECORD_BYTES - 1] = 1;
+        record[RECORD_BYTES - 1] = if is_kept { KEPT_AND_UNCONFIRMED } else { 1 };
         self.unwritten.insert(offset, record);
         self.write();
     }
@@ -149,7 +152,7 @@ fn decode(record: &Record) -> Option<(u64, Logged)> {
         id: UpdateId::decode(id).ok()?,
         is_doubtful: record[RECORD_BYTES - 1] != 0,
     };
-    (count > 0).then_some((count, logged))
+    (count > 0 && record[RECORD_BYTES - 1] != KEPT_AND_UNCONFIRMED).then_some((count, logged))
 }
 
 #[cfg(test)]
@@ -167,7 +170,7 @@ mod tests {
             sender: 1,
             sequence: 2,
         };
-        log.begin(id);
+        log.begin(id, false);
         log.confirm();
         assert_eq!(UpdateLog::open(&path).unwrap().1, []);
         log.file = writable;
@@ -194,7 +197,7 @@ mod tests {
             for run in ids.chunks(900) {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
-                    log.begin(id);
+                    log.begin(id, false);
                     log.confirm();
                     unbroken.remember(id);
                 }

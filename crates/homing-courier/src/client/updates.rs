@@ -11,11 +11,11 @@ use super::gate::Gate;
 use super::update_log::UpdateLog;
 use crate::UpdateId;
 
-/// An update's ID and its bytes.
-type Offer = (UpdateId, Vec<u8>);
+/// An update's ID, whether it is kept, and its bytes.
+type Offer = (UpdateId, bool, Vec<u8>);
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
-/// discard them.
+/// discard them, except for those that dispatch keeps, which wait for a later run.
 #[derive(Debug)]
 pub struct Updates {
     offers: mpsc::Receiver<Offer>,
@@ -91,7 +91,8 @@ impl Updates {
     }
 
     /// Says that the application has dealt with the update that it was last given, if any. Only then
-    /// is it read. If the application ends first, no later run shows it, and its outcome is unknown.
+    /// is it read. If the application ends first, the next run gets a kept update again. No later run
+    /// shows any other, and its outcome is unknown.
     pub fn confirm(&mut self) {
         if self.next.take_if(|next| next.was_shown).is_some() {
             // If a loss of power undoes this, a retry is called unknown, and is still not shown.
@@ -123,8 +124,8 @@ impl Updates {
         Some(())
     }
 
-    fn record(&mut self, (id, update): Offer) -> Option<()> {
-        self.log(|log| log.begin(id))?;
+    fn record(&mut self, (id, is_kept, update): Offer) -> Option<()> {
+        self.log(|log| log.begin(id, is_kept))?;
         self.next = Some(Next {
             update,
             ..Next::default()

@@ -148,7 +148,8 @@ pub enum Report {
     /// Offer it to [`BackendSession::take_ping`] before passing it on.
     Ping(Arc<[u8]>, Option<Mark>),
     /// The outcome of the oldest update for which [`BackendSession::send_update`] promised one.
-    Answer(UpdateOutcome),
+    /// It is `None` if the phone has left a kept update for a later run of its application.
+    Answer(Option<UpdateOutcome>),
     /// An item of this size is durable.
     Item(ItemId, u64),
 }
@@ -364,6 +365,7 @@ impl BackendSession {
         &mut self,
         session: &mut Connection,
         id: UpdateId,
+        is_kept: bool,
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
@@ -384,7 +386,8 @@ impl BackendSession {
         self.answer_pings(true);
         let answers = self.origin.is_some();
         if answers {
-            self.outbox.push_message(kind::UPDATE_ID, &id.encode());
+            let body = Vec::from_iter(id.encode().into_iter().chain(is_kept.then_some(1)));
+            self.outbox.push_message(kind::UPDATE_ID, &body);
         }
         self.outbox.push_message(kind::UPDATE, update);
         let end = (!answers).then_some(self.outbox.end());

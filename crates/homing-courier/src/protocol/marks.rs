@@ -98,11 +98,17 @@ impl UpdateId {
 }
 
 impl UpdateOutcome {
-    pub(super) fn decode(mut body: &[u8]) -> Result<Self, Fault> {
+    /// `None` leaves a kept update for a later run of the application.
+    pub(super) fn encode(answer: Option<Self>) -> u8 {
+        answer.map_or(3, |it| it as u8)
+    }
+
+    pub(super) fn decode(mut body: &[u8]) -> Result<Option<Self>, Fault> {
         Ok(match body.try_get_u8()? {
-            0 => Self::Read,
-            1 => Self::Overtaken,
-            _ => Self::Unknown,
+            0 => Some(Self::Read),
+            1 => Some(Self::Overtaken),
+            3 => None,
+            _ => Some(Self::Unknown),
         })
     }
 }

@@ -55,8 +55,9 @@ impl Contents {
 pub enum Event {
     /// The token was accepted. The owner is given in a load test.
     Welcomed(Option<Owner>),
-    /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order.
-    Update(Option<UpdateId>, Vec<u8>),
+    /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order. Beside the ID
+    /// is whether the update is kept.
+    Update(Option<(UpdateId, bool)>, Vec<u8>),
     /// This became of the pings below this number, that have had no outcome yet.
     PingsSettled(u64, PingOutcome),
     /// The backend wants again every ping that has no outcome.
@@ -103,7 +104,7 @@ pub struct PhoneSession {
     /// The number that the backend will give the next ping, unless it is told another.
     next_ping: u64,
     /// The ID of the update that comes next.
-    update_id: Option<UpdateId>,
+    update_id: Option<(UpdateId, bool)>,
     probes: Probes,
     pub(super) items: Sendings,
 }
@@ -178,8 +179,16 @@ impl PhoneSession {
     }
 
     /// Returns the offset at which the answer ends, for comparing with [`Self::acknowledged`].
-    pub fn answer_update(&mut self, session: &mut Connection, outcome: UpdateOutcome) -> u64 {
-        self.send_message(session, kind::UPDATE_ANSWER, &[outcome as u8]);
+    pub fn answer_update(
+        &mut self,
+        session: &mut Connection,
+        answer: Option<UpdateOutcome>,
+    ) -> u64 {
+        self.send_message(
+            session,
+            kind::UPDATE_ANSWER,
+            &[UpdateOutcome::encode(answer)],
+        );
         self.control.end()
     }
 
@@ -304,7 +313,10 @@ impl PhoneSession {
                 match kind {
                     kind::WELCOME if bytes.is_empty() => emit(Event::Welcomed(None)),
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
-                    kind::UPDATE_ID => self.update_id = Some(UpdateId::decode(bytes)?),
+                    kind::UPDATE_ID => {
+                        let is_kept = bytes.get(UpdateId::BYTES) == Some(&1);
+                        self.update_id = Some((UpdateId::decode(bytes)?, is_kept));
+                    }
                     kind::UPDATE => emit(Event::Update(self.update_id.take(), bytes.to_vec())),
                     kind::PINGS_SETTLED => {
                         let below = bytes.try_get_u64()?;

@@ -57,7 +57,7 @@ impl PendingUpdate {
     }
 
     /// The phone's own word, or `None` if the session ends without it. The phone may then still
-    /// show the update.
+    /// show the update. It is also `None` for a kept update if the application takes no updates.
     pub async fn answer(self) -> Option<UpdateOutcome> {
         self.outcome.await.ok()
     }
@@ -117,13 +117,17 @@ impl Line {
     pub fn send_update(
         &self,
         id: impl FnOnce() -> UpdateId,
+        is_kept: bool,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
         let (id, now_us) = (id(), self.clock.now_us());
         let heard = self.bytes_heard();
-        let answers = (self.session)
-            .with_connection(|session| state.protocol.send_update(session, id, update, now_us))?;
+        let answers = (self.session).with_connection(|session| {
+            state
+                .protocol
+                .send_update(session, id, is_kept, update, now_us)
+        })?;
         if state
             .unheard
             .as_ref()
@@ -169,12 +173,13 @@ impl Line {
         (self.session).with_connection(|session| session.stats().bytes_received)
     }
 
-    pub fn answer(&self, answer: UpdateOutcome) {
+    pub fn answer(&self, answer: Option<UpdateOutcome>) {
         let State {
             waiting, unheard, ..
         } = &mut *self.state.lock();
         if !waiting.is_empty() {
-            _ = waiting.remove(0).send(answer);
+            let waiter = waiting.remove(0);
+            _ = answer.map(|it| waiter.send(it));
         }
         if waiting.is_empty() {
             waiting.shrink_to_fit();

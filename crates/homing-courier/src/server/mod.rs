@@ -149,7 +149,8 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.served(self.session(driver))?.send_update(id, update)
+        self.served(self.session(driver))?
+            .send_update(id, false, update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -160,21 +161,23 @@ impl Courier {
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         self.served(self.session(driver))?
-            .send_update(|| id, update)
+            .send_update(|| id, false, update)
     }
 
-    /// Like [`Self::send_numbered_update`], but on this session or none.
+    /// Like [`Self::send_numbered_update`], but on this session or none. If the caller keeps the update
+    /// until it is answered, each run of the application is shown it until one confirms it.
     pub fn send_update_on(
         &self,
         driver: &Name,
         visit: Visit,
         id: UpdateId,
+        is_kept: bool,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let session = (self.0.roster.lock().sessions(driver).iter())
             .find(|it| it.0 == visit)
             .cloned();
-        self.served(session)?.send_update(|| id, update)
+        self.served(session)?.send_update(|| id, is_kept, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the

@@ -210,7 +210,7 @@ impl World {
             .ok_or(UpdateError::NoSession)?;
         let connection = backend.listener.session_mut(SessionId(key)).unwrap();
         let (update, now_us) = (id.sequence.to_be_bytes(), self.now.as_micros());
-        if (served.protocol).send_update(connection, id, &update, now_us)? {
+        if (served.protocol).send_update(connection, id, false, &update, now_us)? {
             served.unanswered.push_back(id);
         }
         Ok(())
@@ -297,7 +297,7 @@ impl World {
             }
         }
         while self.is_reading
-            && let Some((_, update)) = self.phone.next_update(dialer)
+            && let Some((.., update)) = self.phone.next_update(dialer)
         {
             self.seen.read_updates.push(update.to_vec());
             self.phone.finish_update(dialer, true);
@@ -434,7 +434,7 @@ impl Backend {
                 }
                 Report::Answer(answer) => {
                     let id = served.unanswered.pop_front().unwrap();
-                    seen.outcomes.push((id, answer));
+                    seen.outcomes.push((id, answer.unwrap()));
                 }
                 Report::Item(..) => {}
             }

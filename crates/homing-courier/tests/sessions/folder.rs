@@ -409,6 +409,37 @@ async fn an_update_from_recv_is_read_only_when_the_application_asks_for_the_next
 }
 
 #[tokio::test]
+async fn a_kept_update_comes_to_each_run_until_one_confirms_it() {
+    let (depot, _server) = Depot::start(config()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let run = async || {
+        until(|| depot.courier.present().is_empty()).await;
+        let (courier, updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
+        soon(courier.upload(0.into(), vec![0])).await.unwrap();
+        let visit = depot.courier.visit(&driver()).unwrap();
+        let sent = (depot.courier).send_update_on(&driver(), visit, id(1), true, b"route");
+        (courier, updates, sent.unwrap())
+    };
+    let (courier, mut updates, _) = run().await;
+    soon(updates.peek()).await.unwrap();
+    drop(courier);
+
+    let (courier, updates, sent) = run().await;
+    drop(updates);
+    assert_eq!(soon(sent.answer()).await, None);
+    drop(courier);
+
+    let (courier, mut updates, sent) = run().await;
+    assert_eq!(soon(updates.peek()).await.unwrap(), b"route");
+    updates.confirm();
+    assert_eq!(soon(sent).await, UpdateOutcome::Read);
+    drop(courier);
+
+    let (_courier, _unread, sent) = run().await;
+    assert_eq!(soon(sent).await, UpdateOutcome::Read);
+}
+
+#[tokio::test]
 async fn an_outcome_from_next_outcome_stays_in_the_folder_until_the_next_is_asked_for() {
     let (depot, _server) = Depot::start(config()).await;
     let (folder, _) = folder_with(&depot, 2).await;

@@ -30,14 +30,16 @@ struct Update {
     /// `None` once its session has ended.
     session: Option<u32>,
     id: UpdateId,
+    is_kept: bool,
     bytes: Vec<u8>,
 }
 
 impl Inbox {
-    pub fn push(&mut self, session: u32, id: UpdateId, bytes: Vec<u8>) {
+    pub fn push(&mut self, session: u32, id: UpdateId, is_kept: bool, bytes: Vec<u8>) {
         self.unread.push_back(Update {
             session: Some(session),
             id,
+            is_kept,
             bytes,
         });
     }
@@ -71,22 +73,24 @@ impl Inbox {
         &mut self,
         sessions: &mut impl Sessions,
         links: &mut [Link],
-    ) -> Option<(UpdateId, &[u8])> {
+    ) -> Option<(UpdateId, bool, &[u8])> {
         while let Some(answer) = self.recall(self.unread.front()?.id) {
-            self.answer(sessions, links, answer);
+            self.answer(sessions, links, Some(answer));
         }
         let next = self.unread.front()?;
-        Some((next.id, &next.bytes))
+        Some((next.id, next.is_kept, &next.bytes))
     }
 
     pub fn finish(&mut self, sessions: &mut impl Sessions, links: &mut [Link], was_read: bool) {
         if !was_read {
-            return self.answer(sessions, links, UpdateOutcome::Unknown);
+            let discarded = self.unread.front().filter(|it| !it.is_kept);
+            let answer = discarded.map(|_| UpdateOutcome::Unknown);
+            return self.answer(sessions, links, answer);
         }
         if let Some(id) = self.unread.front().map(|update| update.id) {
             self.read.remember(id);
         }
-        self.answer(sessions, links, UpdateOutcome::Read);
+        self.answer(sessions, links, Some(UpdateOutcome::Read));
     }
 
     fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
@@ -95,7 +99,12 @@ impl Inbox {
     }
 
     /// Removes the first update, and tells its backend.
-    fn answer(&mut self, sessions: &mut impl Sessions, links: &mut [Link], answer: UpdateOutcome) {
+    fn answer(
+        &mut self,
+        sessions: &mut impl Sessions,
+        links: &mut [Link],
+        answer: Option<UpdateOutcome>,
+    ) {
         if let Some(update) = self.unread.pop_front()
             && let Some(link) = (links.iter_mut()).find(|it| Some(it.session) == update.session)
         {

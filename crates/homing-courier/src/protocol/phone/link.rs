@@ -55,7 +55,7 @@ impl Link {
         (self.session, number)
     }
 
-    pub fn answer_update(&mut self, sessions: &mut impl Sessions, answer: UpdateOutcome) {
+    pub fn answer_update(&mut self, sessions: &mut impl Sessions, answer: Option<UpdateOutcome>) {
         self.answers_end = self.act(sessions, |protocol, it| protocol.answer_update(it, answer));
     }
 

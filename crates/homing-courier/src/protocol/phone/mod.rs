@@ -266,8 +266,8 @@ impl Phone {
     }
 
     /// The update for the application to read next. It stays the next until [`Self::finish_update`].
-    /// Repeats and latecomers are answered here, and never returned.
-    pub fn next_update(&mut self, sessions: &mut impl Sessions) -> Option<(UpdateId, &[u8])> {
+    /// Repeats and latecomers are answered here, and never returned. Beside the ID is whether it is kept.
+    pub fn next_update(&mut self, sessions: &mut impl Sessions) -> Option<(UpdateId, bool, &[u8])> {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
@@ -342,8 +342,10 @@ impl Phone {
                     .events
                     .push(PhoneEvent::Broken(session, Fault::Malformed));
             }
-            Event::Update(Some(id), update) => {
-                self.inbox.get_or_insert_default().push(session, id, update);
+            Event::Update(Some((id, is_kept)), update) => {
+                self.inbox
+                    .get_or_insert_default()
+                    .push(session, id, is_kept, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::PingsWanted => return self.pings.repeat(session),
