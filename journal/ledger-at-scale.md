@@ -76,6 +76,15 @@ The relay's SQL takes 25 µs an event, so its limit was round trips: three commi
 **The collapse in the third row was a second trap of busy drivers.** 149 sessions waited for a row, and 72 for the lock manager. PostgreSQL wakes everyone who waits for an upsert's row, and all but one wait again,
 so a queue costs the square of its length. A claim now first takes an advisory lock, whose queue is in order. On six busy cores that were offered 12,000 a second, that took the timeouts from 23,969 to none, in one run each.
 
+| All of that, quiet | Asked | Got | Receipts' p50; p99; p99.9, ms | Renewals' p99 | Events' p99 | Cores |
+|---|--:|--:|--:|--:|--:|--:|
+| 20 million rows, 20 s, just after the fill | 8,300 | 8,427 | 6; 16; 26 | 13 | 66 | 9.7 |
+| The same ledger again | 8,300 | 8,489 | 6; 14; 20 | 12 | 62 | 9.4 |
+| And again | 8,300 | 8,468 | 6; 12; 19 | 11 | 68 | 9.2 |
+| Two parts, 4 million rows, 15 s | 16,600 | 16,891 | 16; 210; 517 | 311 | 632 | 17.8 |
+
+**The goal is met.** Each table's machine was another of the same kind, and the one that collapsed also lost CPU time to its host, so that run and these are not strictly alike.
+
 ## What is left is CPU for each statement
 
 A receipt costs the primary about 0.85 ms, where the trial's single statement cost 0.42. The profile is flat, with no function above 3.1%, and its top is
@@ -88,11 +97,10 @@ three times. It went from 0.90 ms to between 0.89 and 1.07, which is within that
 
 ## Five times the target
 
-That is 41,500 receipts a second from 2,000 backends. **This is a plan, and has not been measured whole.** At 0.85 ms each it takes 35 cores and 200 MB/s of log, which is more than
-one test machine has. Eight parts take 5,200 a second each, which is under the 8,300 that one part has shown. Parts share nothing on a receipt's path, and hashing spread 600 drivers evenly in a test.
+That is 41,500 receipts a second from 2,000 backends. **This is a plan, and has not been measured whole.** At 1.1 ms each it takes 46 cores and 185 MB/s of log, which is more than
+one test machine has. Eight parts take 5,200 a second each, which is under the 8,300 that one part has shown. Parts share nothing on a receipt's path, two carried twice the load for twice the cores, and hashing spread 600 drivers evenly in a test.
 Each part then has 2,000 connections. The trial ran 4,150 a second over 2,000 connections on 2.5 cores, at 1.4 times the cost of 400.
 
-The first part also renews 2,000 leases a second, and that work grows with the square of the fleet. Each renewal scans the leases twice, and each join or goodbye sends every backend the whole roll.
-We tried 2,000 backends that all joined within one second, on the busy machine. The joins queued for the roll's lock until they timed out, and the retries used up `max_connections`. A join now commits before it reads
-the roll. The next try, at 2,000 photos a second, gave only right answers but took 16 s for each, with the machine's load near 190. The one after it failed as before, and a quiet run at 5,200 a second gave no result in the 46 s that it had. So 2,000 backends are unproven. The next steps are to send only the roll's changes,
-and to keep the least applied revision in a row instead of scanning for it.
+The first part also renews 2,000 leases a second. **2,000 backends that all join within one second still stall it,** though a renewal now carries only the roll's changes: a quiet run at 5,200 a second gave no result in 125 s.
+On eight busy cores, at 200 a second, over 1,000 sessions waited for the lock manager, statements timed out, and the backends reconnected. Later samples showed hundreds waiting for one row. That looks like the busy drivers' trap on the head's row,
+which every join locks. The next step is to queue joins in the same way. So 2,000 backends are unproven.

@@ -51,10 +51,14 @@ Those runs were bound by latency, since each phone has one photo under way, and 
 | MinIO, a backend | 64 | 1,124 (1,111 to 1,136) | 1.06, and 1.02 with 256 | 2.5 |
 | Garage, bare; 3 runs of 3 s | 64 | 89 (83 to 93) | | 2.1 |
 | Garage, a backend | 64 | 77 (76 to 81) | 0.86 | 4.0 |
+| Garage, bare; 3 runs of 8 s | 64 | 100 (100 to 102) | | 1.6 |
+| Garage, a backend | 64 | 93 (91 to 99) | 0.92 | 3.2 |
 | Folder, bare; 3 runs | 192 | 5,672 (5,308 to 6,715) | | 0.8 |
 | The same, with a digest and a second name | 192 | 4,582 (4,495 to 5,276) | 0.81 | 1.9 |
 | The store alone | 192 | 3,620 (1,316 to 4,456) | 0.64 | 1.9 |
 | A backend | 192 | 3,789 (3,543 to 3,932) | 0.67 | 2.6 |
+
+The short runs on Garage probably include the growth of the backend's window, which starts at three writes.
 
 **A folder still misses 0.9, and cannot reach it while the link is synced before the answer,** since a bare client that does so misses it too. With enough phones the transport costs no rate.
 Two ways remain, and we took neither. The link could be left unsynced and made again from the ledger after a power cut, but readers would miss a confirmed photo until a backend had started.
