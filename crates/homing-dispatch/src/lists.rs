@@ -10,6 +10,8 @@ use crate::message::{Push, Verdict};
 const PATIENCE: Duration = Duration::from_secs(8);
 /// How much of all lists may be on its way, so that they overflow no backend's backlog.
 const WINDOW_BYTES: usize = 8 << 20;
+/// A list may have this much on its way however full the window is, so that none stops another.
+const SHARE_BYTES: usize = 32 << 10;
 const MAX_LISTS: usize = 64;
 
 #[derive(Default)]
@@ -50,7 +52,9 @@ impl Lists {
     /// The next update to start. Its answer is awaited on `inbox`, followed by two numbers.
     pub fn next(&mut self, now: Duration, inbox: &str) -> Option<Push> {
         let mut lists = self.open.iter_mut().filter(|it| it.1.has_more(now));
-        let (number, list) = lists.next().filter(|_| self.started_bytes < WINDOW_BYTES)?;
+        let has_room = self.started_bytes < WINDOW_BYTES;
+        let (number, list) =
+            lists.find(|(_, it)| has_room || it.awaited * it.push.weight() < SHARE_BYTES)?;
         let place = list.verdicts.len();
         list.verdicts.push(None);
         (list.awaited, list.last_started_at) = (list.awaited + 1, now);
@@ -98,6 +102,19 @@ impl List {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_list_whose_phones_are_silent_stops_no_other() {
+        let (mut lists, now) = (Lists::default(), Duration::ZERO);
+        let large = Push {
+            body: vec![0; 65_536].into(),
+            ..Push::default()
+        };
+        lists.add(now, large, (0..500).map(|it| it.to_string()).collect());
+        while lists.next(now, "").is_some() {}
+        lists.add(now, Push::default(), vec!["ann".into()]);
+        assert_eq!(lists.next(now, "").unwrap().driver, "ann");
+    }
 
     #[test]
     fn only_a_driver_whose_update_was_never_started_is_called_backed_up() {
