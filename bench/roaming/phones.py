@@ -25,6 +25,8 @@ PATIENCE = 40
 NAMES = (f"m{number}" for number in itertools.count())
 PHOTOS = {size: random.Random(size).randbytes(size) for size in (250_000, 2_500_000)}
 
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
 
 class Site:
     """The fleet, with a dispatcher on NATS for couriers, and a service for `homing connect` and bare TCP."""
@@ -73,11 +75,13 @@ class Site:
     async def serve(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        """A connection begins with a photo's size or a driver's name."""
+        """A connection carries photos, each after its size, or begins with a driver's name."""
         try:
             first = (await reader.readline()).decode().strip()
-            if first.isdigit():
+            while first.isdigit():
                 assert await reader.readexactly(int(first)) == PHOTOS[int(first)]
+                writer.write(b"stored\n")
+                first = (await reader.readuntil()).decode().strip()
             self.lines[first] = writer
             writer.write(f"{first}\n".encode())
             await self.hear(reader)
@@ -128,24 +132,18 @@ class Phone:
     async def ping(self) -> float:
         return await self.site.time(lambda name: self.send_ping(name.ljust(200, ".")))
 
-    async def dial(
-        self, address: str
-    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    async def dial(self, address: str) -> Connection:
         connection = await asyncio.to_thread(self.device.dial, address)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return await asyncio.open_connection(sock=connection)
 
-    async def photo_by_tcp(
-        self, size: int, address: str = f"{PUBLIC_IP}:{BARE_PORT}"
-    ) -> float:
-        """The connection's handshake is not timed."""
-        reader, writer = await self.dial(address)
+    async def photo_by_tcp(self, size: int, connection: Connection) -> float:
+        reader, writer = connection
         began = time.monotonic()
         writer.write(b"%d\n%b" % (size, PHOTOS[size]))
         done, _ = await asyncio.wait(
             [asyncio.create_task(reader.readuntil())], timeout=PATIENCE
         )
-        writer.close()
         return (
             time.monotonic() - began if done and done.pop().result() else float("inf")
         )
@@ -233,4 +231,4 @@ class Connect(Phone):
         self.line.write(f"{text}\n".encode())
 
     async def photo(self, size: int) -> float:
-        return await self.photo_by_tcp(size, gateway.LOCAL)
+        return await self.photo_by_tcp(size, await self.dial(gateway.LOCAL))

@@ -16,12 +16,13 @@ from pathlib import Path
 from statistics import median
 
 from link import Conditions
-from phones import Bindings, Connect, Library, Phone, Site
+from phones import BARE_PORT, PUBLIC_IP, Bindings, Connect, Library, Phone, Site
 
 from rig import depot, sandbox
 from rig.network import drop, resolve
 from rig.process import sh
 
+BARE = f"{PUBLIC_IP}:{BARE_PORT}"
 SMALL, LARGE = 250_000, 2_500_000
 # The steps of scenarios/failures/depot-fade.toml: loss, jitter and kbit/s.
 FADE = [(0.005, 0.007, 12861), (0.033, 0.023, 5318), (0.089, 0.057, 2199)]
@@ -30,7 +31,8 @@ FIGURES = defaultdict[tuple[str, str], list[float]](list)
 
 
 def note(phone: Phone, what: str, figure: float) -> None:
-    FIGURES[what, type(phone).__name__].append(figure)
+    for client in type(phone).__name__, "All":
+        FIGURES[what, client].append(figure)
 
 
 async def within(seconds: float) -> None:
@@ -166,14 +168,25 @@ async def beside_bare_tcp(phone: Phone, controller: str = "cubic") -> None:
     await asyncio.to_thread(depot.block_udp, phone.wifi.name)
     phone.wifi.set(rtt=0.065)
     await phone.start(True)
+    kept = await phone.dial(BARE)
     for size in SMALL, LARGE, SMALL:
         await asyncio.sleep(2)
-        note(phone, f"{size} bytes by bare TCP, s", await phone.photo_by_tcp(size))
+        for age, bare in ("new", await phone.dial(BARE)), ("kept", kept):
+            note(
+                phone,
+                f"{size} bytes by {age} TCP, s",
+                await phone.photo_by_tcp(size, bare),
+            )
         await asyncio.sleep(2)
         photo = asyncio.create_task(phone.photo(size))
         while not (await asyncio.wait([photo], timeout=1))[0]:
             note(phone, "ping beside a photo, s", await phone.ping())
         note(phone, f"{size} bytes by a bridge, s", photo.result())
+
+
+async def beside_lossless_tcp(phone: Phone) -> None:
+    phone.wifi.set(loss=0)
+    await beside_bare_tcp(phone)
 
 
 async def beside_bare_bbr(phone: Phone) -> None:
@@ -195,6 +208,7 @@ ALONE: list[Case] = [
     cut_flows,
     policed,
     beside_bare_tcp,
+    beside_lossless_tcp,
     beside_bare_bbr,
 ]
 CASES = {case.__name__.replace("_", "-"): case for case in WITH_CELLULAR + ALONE}
@@ -202,7 +216,7 @@ CASES = {case.__name__.replace("_", "-"): case for case in WITH_CELLULAR + ALONE
 
 async def main(case: Case, count: int) -> None:
     sandbox.go_first()
-    resolve("192.0.2.1 fleet.test")
+    resolve(f"{PUBLIC_IP} fleet.test")
     sh("mount -t tmpfs none /sys/class")
     if case is sleeping_radio:
         battery = Path("/sys/class/power_supply/BAT0")

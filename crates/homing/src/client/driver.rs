@@ -6,11 +6,13 @@ use std::io::IoSliceMut;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 use std::{io, thread};
 
 use homing_quic::{Ecn, Kind, MAX_DATAGRAM, PathEvent, Route, Time};
 use quinn_udp::RecvMeta;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use super::phone::{Phone, dispatch};
 use super::socket::Port;
@@ -27,6 +29,8 @@ const RUN_DATAGRAMS: usize = 40;
 const TCP_RUN_DATAGRAMS: usize = 3;
 /// Runs sent before the sockets and other tasks get a turn.
 const RUNS_PER_TURN: usize = 4;
+/// How long a TCP port's last bytes get to arrive.
+const LINGER: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Shared by a thread's clients, so that an idle one holds no buffer.
@@ -41,6 +45,7 @@ pub(super) struct Driver {
     /// Ports whose sockets have died. They get no other, which would send their ID on a second path.
     dead: Vec<u32>,
     tcp_ports: Vec<TcpPort>,
+    closing: JoinSet<()>,
     woken: Vec<Waker>,
     _alive: watch::Sender<()>,
 }
@@ -61,6 +66,7 @@ impl Driver {
             ports: Vec::new(),
             dead: Vec::new(),
             tcp_ports: Vec::new(),
+            closing: JoinSet::new(),
             woken: Vec::new(),
             _alive: alive,
         }
@@ -69,6 +75,8 @@ impl Driver {
     pub async fn run(mut self) {
         let mut alarm = Alarm::new(self.hub.clock);
         poll_fn(|cx| BUFFER.with_borrow_mut(|buffer| self.turn(cx, buffer, &mut alarm))).await;
+        (self.closing).extend(self.tcp_ports.into_iter().map(|port| port.close(LINGER)));
+        self.closing.join_all().await;
     }
 
     fn turn(&mut self, cx: &mut Context<'_>, buffer: &mut [u8], alarm: &mut Alarm) -> Poll<()> {
@@ -90,7 +98,7 @@ impl Driver {
         self.ports
             .retain(|port| phone.paths.needs(&phone.dialer, port));
         self.dead.retain(|local| phone.dialer.uses_path(*local));
-        again |= mind_tcp_ports(&mut self.tcp_ports, phone, now);
+        again |= mind_tcp_ports(&mut self.tcp_ports, &mut self.closing, phone, now);
         phone.paths.forget_unused(&phone.dialer);
         if let Some(file) = &mut phone.networks_file {
             file.keep_up_with(&phone.dialer);
@@ -267,8 +275,15 @@ fn flush(hub: &Hub<Phone>, port: &mut TcpPort, cx: &mut Context<'_>) {
 }
 
 /// Closes and opens TCP ports as the dialer wants. True if it wanted a new one.
-fn mind_tcp_ports(ports: &mut Vec<TcpPort>, phone: &mut Phone, now: Time) -> bool {
-    ports.retain(|port| phone.dialer.uses_path(port.local));
+fn mind_tcp_ports(
+    ports: &mut Vec<TcpPort>,
+    closing: &mut JoinSet<()>,
+    phone: &mut Phone,
+    now: Time,
+) -> bool {
+    let unused = ports.extract_if(.., |port| !phone.dialer.uses_path(port.local));
+    closing.extend(unused.map(|port| port.close(LINGER)));
+    while closing.try_join_next().is_some() {}
     let Some(local) = phone.dialer.poll_tcp_dial() else {
         return false;
     };

@@ -3,14 +3,20 @@
 mod opening;
 mod proxy;
 mod stream;
+#[cfg(all(test, feature = "server"))]
+mod tests;
 mod wire;
 
+use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::SockRef;
 
 pub(super) use self::opening::Bridges;
 use self::opening::Opened;
@@ -97,6 +103,23 @@ impl TcpPort {
             cx.waker().wake_by_ref();
         }
         self.queued == 0
+    }
+
+    /// Sends what is left, and waits for the other end to close. A socket that is merely dropped
+    /// answers any unread byte with a reset, which can overtake a session's goodbye.
+    pub async fn close(self, patience: Duration) {
+        if let Stage::Open(mut opened) = self.stage {
+            let close = async {
+                poll_fn(|cx| opened.poll_flush(cx)).await?;
+                let tcp = &opened.datagrams.stream().tcp;
+                SockRef::from(tcp).shutdown(Shutdown::Write)?;
+                while unless_blocked(tcp.try_read(&mut [0; 4096]))? != Some(0) {
+                    poll_fn(|cx| tcp.poll_read_ready(cx)).await?;
+                }
+                io::Result::Ok(())
+            };
+            _ = tokio::time::timeout(patience, close).await;
+        }
     }
 }
 
