@@ -80,11 +80,15 @@ impl Connection {
                 self.recovery.rtt() <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN;
             // So does a slow link with a short queue, but a firewall passes single packets at speed.
             let is_fast = self.recovery.time_of_full_packet() < STEADY_MARGIN;
+            let is_busy = self.fleet_load(now) > Load::Normal;
+            if is_busy {
+                ways.be_wary(now);
+            }
             ways.on_carried(
                 now,
                 port,
                 &paths.meter,
-                is_steady && is_fast && !paths.has_standby_left(now),
+                is_steady && is_fast && !is_busy && !paths.has_standby_left(now),
             );
         }
     }

@@ -293,11 +293,8 @@ impl Dialer {
         let tail = datagram.last_chunk().copied();
         let index = self.offer(now, route, ecn, datagram);
         let index = index.or_else(|reason| self.offer_doubt(now, route, tail).ok_or(reason));
-        if let Some(way) = self.ways.of_port(route.local).filter(|_| index.is_ok())
-            && Kind::of(route.local) == Kind::Udp
-        {
-            let network = way.path.network;
-            self.ways.firewalls.on_udp_answer(network);
+        if index.is_ok() {
+            self.ways.on_datagram(now, route.local);
         }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
@@ -461,7 +458,11 @@ impl Dialer {
                 (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);
             }
             (false, _) if self.is_for_silence => {
-                if !self.is_doubt_heeded {
+                let is_by_udp = current
+                    .active_port()
+                    .is_some_and(|it| Kind::of(it.1) == Kind::Udp);
+                if is_by_udp && !self.is_doubt_heeded {
+                    self.ways.be_wary(now);
                     self.ways.budget.spend(FALSE_ALARM);
                 }
                 self.stop_dialing(now);

@@ -19,8 +19,9 @@ use crate::{Kind, Path, Time, path_of};
 /// UDP has this long to answer before TCP is tried too.
 pub(crate) const UDP_HEAD_START: Duration = Duration::from_millis(250);
 /// Where UDP has worked, a silence is far more likely a stall, lost coverage or a full fleet than
-/// a new firewall. So it must last this long before TCP is tried: as a rule, and after false alarms.
+/// a new firewall. So it must last this long before TCP is tried: as a rule, and after one of those.
 const SILENCE_WHERE_UDP_WORKED: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(25)];
+const WARY_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Ways {
@@ -30,6 +31,7 @@ pub(crate) struct Ways {
     pub firewalls: Firewalls,
     /// When a doubt or a handshake's answer last showed that the fleet is within reach.
     fleet_heard: Time,
+    wary_until: Time,
     ports_named: u32,
 }
 
@@ -39,6 +41,8 @@ pub(crate) struct Way {
     port: u32,
     /// The state of that connection, if the way is by TCP.
     bridge: Option<Bridge>,
+    /// When a datagram last came by it.
+    heard: Time,
     pub turns: Turns,
 }
 
@@ -100,6 +104,7 @@ impl Ways {
                     path,
                     port,
                     bridge: (Kind::of(port) == Kind::Tcp).then(Bridge::default),
+                    heard: Time::ZERO,
                     turns: Turns::default(),
                 });
                 self.list.len() - 1
@@ -134,6 +139,20 @@ impl Ways {
         self.begin_dials_at(port);
         self.firewalls
             .on_carried(now, (path, port), meter, blames_firewall && path.has_tcp);
+    }
+
+    /// An authentic datagram has come to this port.
+    pub fn on_datagram(&mut self, now: Time, port: u32) {
+        if let Some(way) = self.of_port(port).filter(|way| way.kind() == Kind::Udp) {
+            way.heard = now;
+            let network = way.path.network;
+            self.firewalls.on_udp_answer(network);
+        }
+    }
+
+    /// A silence has ended by UDP, or the fleet is busy. So the next silence is no firewall either.
+    pub fn be_wary(&mut self, now: Time) {
+        self.wary_until = now + WARY_FOR;
     }
 
     /// A doubt or the answer to a handshake has come to this port.
@@ -226,10 +245,11 @@ impl Ways {
         let limit = match self.firewalls.udp(network) {
             Udp::Works => standing
                 .limit
-                .max(SILENCE_WHERE_UDP_WORKED[usize::from(!self.budget.is_ample())]),
+                .max(SILENCE_WHERE_UDP_WORKED[usize::from(standing.since < self.wary_until)]),
             Udp::Suspect if standing.is_new => return Time::ZERO,
             Udp::Unknown | Udp::Suspect => standing.limit,
         };
-        standing.since.max(self.fleet_heard) + limit
+        let heard = self.list.iter().filter(|way| way.owns(standing.port));
+        (heard.map(|way| way.heard)).fold(standing.since.max(self.fleet_heard), Time::max) + limit
     }
 }
