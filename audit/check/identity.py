@@ -79,12 +79,11 @@ def dead_paths(record: Record, verdict: Verdict) -> None:
             if record.death(session, before=burst.t + 3):
                 continue
             reasons = [event.reason for event in events["ended"]]
-            if burst.count > 16:
+            # A session that has long had no answer keeps its last ID, and lives.
+            lived = any(event.t > burst.t for event in events["read"] + events["eof"])
+            if burst.count > 16 and not lived:
                 verdict.require(
                     reasons == ["OutOfIds"], f"{session} ran dry as {reasons}"
                 )
             elif not record.death(session, before=burst.t + 12):
-                alive = any(
-                    event.t > burst.t for event in events["read"] + events["eof"]
-                )
-                verdict.require(alive, f"{session} did not outlast 16 dead paths")
+                verdict.require(lived, f"{session} did not outlast 16 dead paths")

@@ -252,7 +252,8 @@ impl Dialer {
             connection,
             number,
             // The silence has cost many packets already, and the session notices its end by itself.
-            role: match is_searching && has_ports {
+            // TCP repeats for itself.
+            role: match (is_searching && has_ports) || Kind::of(port) == Kind::Tcp {
                 true => Role::Listening,
                 false => Role::Handshake,
             },

@@ -59,6 +59,10 @@ impl Bridge {
             *self = Self::default();
         } else if self.is_open && dead_at <= now {
             self.give_up(now, self.ports[0]);
+            // If TCP has never done better than UDP here, the fleet is probably full.
+            if udp != Udp::Suspect {
+                self.attempts = self.attempts.saturating_add(ATTEMPTS);
+            }
         }
         let is_wary = udp == Udp::Works;
         let is_due = !self.is_open && needed_at.max(self.next_attempt(udp)) <= now;
