@@ -7,11 +7,12 @@ use homing_sim::check::Promise;
 use homing_sim::deterministic::{Settings, Simulation, play};
 use homing_sim::scenario::Scenario;
 
-/// The goals that are not met yet, by scenario and figure.
-const OPEN: &[(&str, &str)] = &[
-    ("fades/large-update", "update_delay_ms.p99"),
-    ("tcp/large-photo", "groups.clean.ping_ms.p99"),
-    ("tcp/no-stampede", "tcp_share"),
+/// The goals that are not met yet: the scenario, the figure, and a value that it may not grow past.
+/// Each must be missed, so that a fix takes its line out.
+const OPEN: &[(&str, &str, f64)] = &[
+    ("fades/large-update", "update_delay_ms.p99", 800.0),
+    ("tcp/large-photo", "groups.clean.ping_ms.p99", 1000.0),
+    ("tcp/no-stampede", "tcp_share", 0.1),
 ];
 
 fn check(name: &str) {
@@ -21,15 +22,16 @@ fn check(name: &str) {
         group.count = group.count.min(500);
     }
     let report = play(&scenario).unwrap();
-    for (promise, count) in &report.violations {
-        assert!(
-            *count == 0 || OPEN.contains(&(name, &format!("{promise:?}"))),
-            "{report}"
-        );
-    }
+    assert!(report.violations.values().all(|it| *it == 0), "{report}");
     assert!(!report.goals.is_empty());
     for goal in &report.goals {
-        assert!(goal.met || OPEN.contains(&(name, &goal.figure)), "{report}");
+        match OPEN.iter().find(|it| (it.0, it.1) == (name, &goal.figure)) {
+            None => assert!(goal.met, "{report}"),
+            Some((.., most)) => {
+                assert!(!goal.met, "{goal}, so take it out of OPEN");
+                assert!(goal.value.is_some_and(|it| it <= *most), "{report}");
+            }
+        }
     }
 }
 
