@@ -33,6 +33,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
+- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 
 ## Proven impossible to fix
 
@@ -396,7 +397,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
-- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)

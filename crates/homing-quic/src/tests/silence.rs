@@ -349,8 +349,9 @@ fn a_session_with_no_id_left_outlasts_a_silence_on_its_first_path() {
     assert_ne!(reason, Some(&CloseReason::OutOfIds), "P3 is broken");
 }
 
-/// In a silence, the phone spends every ID but the last on new paths, and keeps its standby.
-fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
+/// In a silence, the phone spends its IDs on new paths, and keeps its standby.
+/// Only moves in quick succession take the last one.
+fn out_of_ids_with_a_standby(keeps_wifi: bool, gap_ms: u64) -> (Fleet, Event) {
     let mut fleet = with_standby();
     fleet.loses = Box::new(|_, _| true);
     let finished = fleet.write(200);
@@ -359,9 +360,9 @@ fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
     }
     for name in 2..40 {
         fleet.dialer.migrate(fleet.now, path(name));
-        fleet.run(200);
+        fleet.run(gap_ms);
     }
-    assert_eq!(fleet.first().stats().spare_ids, 1);
+    assert_eq!(fleet.first().stats().spare_ids, (gap_ms >= 50).into());
     fleet.run(60_000);
     assert_eq!(fleet.first().close_reason(), None);
     (fleet, finished)
@@ -369,17 +370,34 @@ fn out_of_ids_with_a_standby(keeps_wifi: bool) -> (Fleet, Event) {
 
 #[test]
 fn a_session_with_no_id_left_outlasts_a_silence_on_its_standby() {
-    for keeps_wifi in [false, true] {
-        let (mut fleet, finished) = out_of_ids_with_a_standby(keeps_wifi);
+    for (keeps_wifi, gap_ms) in [(false, 200), (false, 40), (true, 200), (true, 40)] {
+        let (mut fleet, finished) = out_of_ids_with_a_standby(keeps_wifi, gap_ms);
         fleet.loses = Box::new(|port, _| path_of(port) == WIFI);
         assert!(fleet.await_event(15_000, finished).is_some());
         assert!(fleet.run_until(3000, |it| runs_on(it, 39)).is_some());
     }
 }
 
+/// An open bug: `journal/bugs/soft-moves-end-a-session-that-has-its-path.md`.
+#[test]
+#[should_panic(expected = "OutOfIds")]
+fn a_session_outlasts_a_silence_that_begins_with_a_burst_of_moves() {
+    out_of_ids_with_a_standby(true, 20);
+}
+
+#[test]
+fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_while() {
+    let (mut fleet, _) = out_of_ids_with_a_standby(false, 40);
+    fleet.loses = Box::new(|port, _| path_of(port) != 39);
+    let is_followed = |it: &Fleet| it.dialer.current() > FIRST;
+    assert!(fleet.run_until(60_000, is_followed).is_some());
+    assert!(fleet.await_event(11_000, Event::Closed) > Some(9000));
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::OutOfIds));
+}
+
 #[test]
 fn a_session_with_a_dead_standby_spends_its_last_id_where_a_handshake_is_answered() {
-    let (mut fleet, finished) = out_of_ids_with_a_standby(false);
+    let (mut fleet, finished) = out_of_ids_with_a_standby(false, 200);
     fleet.loses = Box::new(|port, _| path_of(port) != 39);
     assert!(fleet.await_event(10_000, finished).is_some());
 }
