@@ -196,7 +196,7 @@ impl Phone {
                 _ => self.dialer.dial(now),
             }
         }
-        while let Some((_, update)) = self.courier.next_update(&mut self.dialer) {
+        while let Some((.., update)) = self.courier.next_update(&mut self.dialer) {
             let expected = record.read[self.number].fetch_add(1, Relaxed) + 1;
             match Label::check(update, self.number, UPDATE_BYTES) {
                 Some(label) if label.number == expected => {
