@@ -9,9 +9,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [A few uploads stall for about 5 s after a worker has been busy](upload-stalls-after-a-busy-moment.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
@@ -32,8 +32,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
-- [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
+- [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 
 ## Proven impossible to fix
 
@@ -108,6 +108,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
 - [`homing connect` gave up its working path when a route came back briefly](connect-flap-drops-working-path.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
+- [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
@@ -119,9 +120,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A phone gives up a living session when its balancer is cut off with another backend](cut-off-balancer-supersedes-a-session.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
+- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
-- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [After `switch_to` a network that never answers, no new session is dialled on the one that works](dead-choice-is-the-only-one-dialled.md)
 - [After a dead zone and a move, a few connections still waited long for a paused balancer](dead-zone-move-still-waits.md)
@@ -460,6 +461,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing up` waits a minute on an older state of its store, and gives no cause](up-waits-on-an-older-store.md)
 - [`homing check` and `/ready` passed a bucket that refuses CopyObject](upgrade-gate-passes-a-bucket-without-copy.md)
 - [A spare backend's note from before a move stopped every receipt after the upgrade](upgraded-spare-stops-the-fleet.md)
+- [A few uploads stall for about 5 s after a worker has been busy](upload-stalls-after-a-busy-moment.md)
 - [Uploads lost their sessions when the service paused for two seconds](uploads-evicted-while-service-pauses.md)
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
 - [On a bucket that keeps versions, each receipt was slower than the last](versioned-bucket-slows-with-every-photo.md)
