@@ -61,7 +61,7 @@ One attempt at a time, with a timeout of 3 s, made a paused bridge cost 7.4 s. A
 Silence by UDP has the same look whether a firewall or a full balancer causes it.
 
 - With a quarter of the balancers dead, 22% of cold starts begin a TCP connection, because the second port's answer comes after 250 ms. Two of 700 phones finished opening one.
-- At ten times a balancer's capacity, about 70% of bystanders are unheard for 5 s, and dial a bridge. Counting any datagram as proof of UDP hardly changed that. A wait of 25 s would, and a firewall that rises under a session would cost as long.
+- At ten times a balancer's capacity, about 70% of bystanders are unheard for 5 s, and dial a bridge. Counting any datagram as proof of UDP hardly changed that, and stranded phones whose uplink alone was blocked. A wait of 25 s would, and a firewall that rises under a session would cost as long.
 - At four times its capacity for handshakes, bridges nearly doubled the datagrams. Until the balancer shed bridged datagrams as it does others, these overloads never ended.
 
 The cure is for a bridge to say "full" itself, since it is the one node that such a phone can hear.

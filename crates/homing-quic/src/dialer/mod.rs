@@ -294,7 +294,7 @@ impl Dialer {
         let index = self.offer(now, route, ecn, datagram);
         let index = index.or_else(|reason| self.offer_doubt(now, route, tail).ok_or(reason));
         if index.is_ok() {
-            self.ways.on_datagram(now, route.local);
+            self.ways.on_datagram(route.local);
         }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
@@ -458,9 +458,10 @@ impl Dialer {
                 (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);
             }
             (false, _) if self.is_for_silence => {
-                let is_by_udp = current
-                    .active_port()
-                    .is_some_and(|it| Kind::of(it.1) == Kind::Udp);
+                let is_by_udp = current.active_port().is_some_and(|it| {
+                    Kind::of(it.1) == Kind::Udp
+                        && self.networks_without_udp().all(|id| id != it.0.network)
+                });
                 if is_by_udp && !self.is_doubt_heeded {
                     self.ways.be_wary(now);
                     self.ways.budget.spend(FALSE_ALARM);

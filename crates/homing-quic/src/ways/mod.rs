@@ -41,8 +41,6 @@ pub(crate) struct Way {
     port: u32,
     /// The state of that connection, if the way is by TCP.
     bridge: Option<Bridge>,
-    /// When a datagram last came by it.
-    heard: Time,
     pub turns: Turns,
 }
 
@@ -104,7 +102,7 @@ impl Ways {
                     path,
                     port,
                     bridge: (Kind::of(port) == Kind::Tcp).then(Bridge::default),
-                    heard: Time::ZERO,
+
                     turns: Turns::default(),
                 });
                 self.list.len() - 1
@@ -142,9 +140,8 @@ impl Ways {
     }
 
     /// An authentic datagram has come to this port.
-    pub fn on_datagram(&mut self, now: Time, port: u32) {
+    pub fn on_datagram(&mut self, port: u32) {
         if let Some(way) = self.of_port(port).filter(|way| way.kind() == Kind::Udp) {
-            way.heard = now;
             let network = way.path.network;
             self.firewalls.on_udp_answer(network);
         }
@@ -249,7 +246,6 @@ impl Ways {
             Udp::Suspect if standing.is_new => return Time::ZERO,
             Udp::Unknown | Udp::Suspect => standing.limit,
         };
-        let heard = self.list.iter().filter(|way| way.owns(standing.port));
-        (heard.map(|way| way.heard)).fold(standing.since.max(self.fleet_heard), Time::max) + limit
+        standing.since.max(self.fleet_heard) + limit
     }
 }
