@@ -17,6 +17,11 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [copies-by-the-standby](copies-by-the-standby.md) | Copies by the standby path |
 | [narrow-and-changing-links](narrow-and-changing-links.md) | Links that grow longer, reorder, or are narrow |
 | [what-a-move-leaves-in-flight](what-a-move-leaves-in-flight.md) | What a move leaves in flight |
+| [early-hello](early-hello.md) | The hello goes with the handshake's last flight |
+| [one-list-of-ways](one-list-of-ways.md) | One list of ways, one budget, and when to take TCP |
+| [leaving-a-poor-path](leaving-a-poor-path.md) | Leaving a poor path |
+| [fades-beside-noq](fades-beside-noq.md) | Fades, with real processes and beside noq |
+| [tcp-in-the-client](tcp-in-the-client.md) | The client's TCP ports |
 
 ## The fleet
 
@@ -41,6 +46,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [operating](operating.md) | The settings, commands and signals |
 | [doubts](doubts.md) | What a phone does with a balancer's doubt |
 | [quorum](quorum.md) | A stated quorum in place of a census |
+| [what-a-balancer-can-know](what-a-balancer-can-know.md) | What a balancer can know |
+| [bridges](bridges.md) | Bridges |
 
 ## Overload
 
@@ -80,6 +87,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [only-the-app-says-read](only-the-app-says-read.md) | Only the app says that it has something |
 | [order-of-photos](order-of-photos.md) | One phone's photos get their receipts in order |
 | [revoking-tunnels](revoking-tunnels.md) | A revocation closes the driver's tunnels |
+| [items](items.md) | Items |
+| [resumed-uploads](resumed-uploads.md) | Resumed uploads |
+| [kept-updates](kept-updates.md) | Updates for drivers who are away |
+| [jwts](jwts.md) | A company's own tokens |
 
 ## The photo store
 
@@ -120,6 +131,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
 | [one-rig](one-rig.md) | One rig for real processes |
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
+| [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
 
 ## Past runs
 
