@@ -20,6 +20,9 @@ The danger is a holder that wakes during the copy. So the link is made first, as
 Either the offer is gone and can never be renamed, or the commit counts as unknown. Waiters need not agree with each other, and one that is paused itself holds nobody up.
 We first planned a marker that would forbid commits, but its owner can die too.
 
+A copy of the folder by `cp -rL` followed the link, and so parted the file from its log. It opened without the last commits, and the log was then deleted as a spare.
+Such a folder is now refused until its link is back.
+
 **Cost.** Each commit reads one directory. A takeover needs room and time for a copy of the ledger. A disk that stalls for 3 s can start one that is then withdrawn.
 
 **Tests.** `faults/run paused-backend-locks-a-folders-ledger`, and `homing-ledger`'s `tests/takeover.rs`.

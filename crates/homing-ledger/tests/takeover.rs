@@ -79,3 +79,31 @@ async fn a_commit_withdraws_the_offer_of_a_copy_that_may_lack_it() {
     revoke(&ledger, "ann".into()).await;
     assert!(!offer.is_symlink());
 }
+
+#[tokio::test]
+async fn a_folder_that_was_copied_without_its_link_is_refused_until_it_has_one() {
+    let folder = support::new_folder();
+    let [path, copy] = ["ledger", "ledger-copy-0123456789abcdef"].map(|it| folder.path().join(it));
+    let source = support::new_folder();
+    let original = Ledger::new(Location::File(source.path().join("ledger")));
+    original.create().await.unwrap();
+    revoke(&original, "ann".into()).await;
+    for suffix in ["", "-wal", "-shm"] {
+        let from = source.path().join(format!("ledger{suffix}"));
+        std::fs::copy(from, format!("{}{suffix}", copy.display())).unwrap();
+    }
+    for was_followed in [true, false] {
+        if was_followed {
+            std::fs::copy(&copy, &path).unwrap();
+        }
+        let ledger = Ledger::new(Location::File(path.clone()));
+        let refusal = ledger.run(&ReadHead).await.unwrap_err().to_string();
+        assert!(refusal.contains("symbolic link"), "{refusal}");
+        _ = std::fs::remove_file(&path);
+    }
+    // An operator may reach the same file by another way.
+    let alias = source.path().join("alias");
+    std::os::unix::fs::symlink(folder.path(), &alias).unwrap();
+    std::os::unix::fs::symlink(alias.join(copy.file_name().unwrap()), &path).unwrap();
+    assert_eq!(count(&path).await, 1);
+}

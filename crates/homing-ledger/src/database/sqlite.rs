@@ -94,6 +94,7 @@ impl Database for Sqlite {
 
     async fn connect(&mut self) -> Result<(), Error> {
         self.open = None;
+        takeover::expect_link(&self.path).map_err(|error| self.failed(error))?;
         while self.open.is_none() {
             let current = Current::at(&self.path).map_err(|error| self.failed(error))?;
             takeover::sync_names(&self.path).map_err(|error| self.failed(error))?;

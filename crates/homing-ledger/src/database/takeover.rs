@@ -83,20 +83,42 @@ pub(super) fn take_over(path: &Path, stuck: &Version) -> io::Result<()> {
 
 /// Also deletes the copies that are not in place, since one whose offer is gone never will be.
 pub(super) fn withdraw_offers(path: &Path) -> io::Result<()> {
+    for (copy, file) in copies(path)? {
+        if_found(fs::remove_file(with_suffix(&copy, OFFER)))?;
+        if Current::at(path)?.file.file_name() != copy.file_name() {
+            sync_names(path)?;
+            if_found(fs::remove_file(file))?;
+        }
+    }
+    Ok(())
+}
+
+/// A tool that copies the folder may drop the link, or follow it and so part the file from its log.
+/// Only a copy that has been in place has a log's index.
+pub(super) fn expect_link(path: &Path) -> io::Result<()> {
+    let was_in_place =
+        |(copy, file): &(PathBuf, PathBuf)| *file == with_suffix(copy, LOG_INDEX) || !path.exists();
+    match copies(path)?.into_iter().find(was_in_place) {
+        Some((copy, _)) if !path.is_symlink() => Err(io::Error::other(format!(
+            "it was a symbolic link to {0}: make it one again, or delete {0}* to give up that ledger",
+            copy.file_name().unwrap_or_default().display()
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Each file that belongs to a copy, after that copy's own path.
+fn copies(path: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
     let start = format!("{}{COPY}", path.file_name().unwrap_or_default().display());
+    let mut files = Vec::new();
     for entry in fs::read_dir(folder(path))? {
         let name = entry?.file_name().into_string().unwrap_or_default();
         let copy = name.get(..start.len() + 2 * RANDOM_BYTES);
         if let Some(copy) = copy.filter(|it| it.starts_with(&start)) {
-            let copy = path.with_file_name(copy);
-            if_found(fs::remove_file(with_suffix(&copy, OFFER)))?;
-            if Current::at(path)?.file != copy {
-                sync_names(path)?;
-                if_found(fs::remove_file(path.with_file_name(&name)))?;
-            }
+            files.push((path.with_file_name(copy), path.with_file_name(&name)));
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Whoever put a copy in place may not have lived to do this.
