@@ -24,6 +24,7 @@ from rig.process import HOMING, ROOT, Process, run
 from rig.up import Up
 
 PUBLIC_IP, PHONE_IP = "192.0.2.1", "10.1.0.2"
+SYN_BYTES = 60
 
 
 def start_haproxy(bridges: list[Node]) -> None:
@@ -101,6 +102,22 @@ class Site:
 def a_killed_bridge_costs_only_a_move(control: bool) -> None:
     site = Site()
     site.transfer_through(lambda: site.carrier(site.fleet.bridges).kill(), control)
+
+
+@case()
+def a_session_outlasts_the_loss_of_every_bridge(control: bool) -> None:
+    """Meanwhile the load balancer accepts each connection, and closes it during the TLS handshake."""
+    site = Site()
+
+    def fault() -> None:
+        for bridge in site.fleet.bridges:
+            bridge.kill()
+        dials = depot.Meter("wifi", "tcp tcp flags syn")
+        expect_soon(lambda: dials.bytes() >= 6 * SYN_BYTES, "the phone to dial on")
+        for bridge in site.fleet.bridges:
+            bridge.start()
+
+    site.transfer_through(fault, control)
 
 
 @case()

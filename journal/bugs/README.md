@@ -99,6 +99,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
 - [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [An import into a healthy MinIO failed for one photo](closed-connection-fails-a-claim.md)
+- [A connection that closed during its TLS handshake hung the client](closed-handshake-hangs-the-client.md)
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)

@@ -50,9 +50,13 @@ impl TlsStream {
 
     fn read_records(&mut self) -> io::Result<()> {
         let Self { tcp, tls } = self;
-        tcp.try_io(Interest::READABLE, || {
+        let len = tcp.try_io(Interest::READABLE, || {
             tls.read_tls(&mut &*SockRef::from(&*tcp))
         })?;
+        if len == 0 {
+            let why = "it closed the connection";
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, why));
+        }
         let processed = tls.process_new_packets().map(drop);
         processed.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
