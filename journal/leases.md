@@ -96,3 +96,5 @@ An update's own way is unchanged, and so is its cost. These are from `bench/disp
 | With one server killed | 7.4, 8.1, 6.2 | 6.6, 10.5, 19.9 |
 
 The two slow runs after the kill are not explained. The host kept the machine's cores waiting for 14 and 34 s in those runs, but for 28 s in the earlier release's second, which added 8.1 ms.
+A second series, with kept updates, gave 6.5, 6.5 and 6.7 steady, and 7.2, 6.8 and 20.9 after the kill, on a calm host. So three runs of six were slow, against none of the earlier release's six, and the host is not the cause.
+The slow run also had twice the retries. Pings that are now published again after the kill are a suspect, which has not been tested.
