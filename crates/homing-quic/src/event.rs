@@ -150,6 +150,11 @@ pub struct Plaintext<'a> {
 /// Sees each packet of one session, for traces.
 pub trait Observer: Send {
     fn packet(&mut self, now: Time, direction: Direction, route: Route, packet: Plaintext<'_>);
+
+    /// Follows each packet, once it has had its effect. After a `false` the observer is dropped.
+    fn recovery(&mut self, _now: Time, _figures: &crate::RecoveryFigures) -> bool {
+        true
+    }
 }
 
 /// One session's figures.

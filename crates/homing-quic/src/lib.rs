@@ -44,6 +44,7 @@ pub use id::*;
 #[cfg(feature = "server")]
 pub use listener::*;
 pub use paths::{Kind, Path, path_of};
+pub use recovery::figures::RecoveryFigures;
 pub use streams::{Dir, Inflow, Owed, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, parameters};

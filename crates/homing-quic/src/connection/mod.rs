@@ -14,6 +14,7 @@ mod intake;
 mod load;
 mod long_packets;
 mod migration;
+mod observing;
 mod packet_writer;
 mod receive;
 mod repeats;
@@ -201,10 +202,6 @@ impl Connection {
             id_waits,
             ports_tried: self.paths.as_client().map_or(0, |paths| paths.ports_tried),
         }
-    }
-
-    pub fn set_observer(&mut self, observer: Box<dyn Observer>) {
-        self.observer = Some(observer);
     }
 
     /// Decrypts, in place, the 1-RTT packet of a datagram that this session sent or would receive,

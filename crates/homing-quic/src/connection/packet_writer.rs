@@ -217,6 +217,7 @@ impl Connection {
                 );
             }
         }
+        self.show_recovery(now);
         Some(len)
     }
 

@@ -325,6 +325,7 @@ impl Connection {
         if let Err(error) = result {
             self.fail(envelope.now, error);
         }
+        self.show_recovery(envelope.now);
         self.closing.is_none().then_some(eliciting)
     }
 

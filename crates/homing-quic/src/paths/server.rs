@@ -193,6 +193,13 @@ impl ServerPaths {
         (self.candidates.iter_mut()).for_each(|it| it.lateness = Lateness::NONE);
     }
 
+    /// The other addresses whose proofs still hold, with their round trips.
+    pub fn proven(&self, now: Time) -> impl Iterator<Item = (Route, Duration)> {
+        let proofs =
+            (self.candidates.iter()).filter_map(move |it| Some((it.route, it.live_proof(now)?)));
+        proofs.map(|(route, proof)| (route, proof.answered - proof.asked))
+    }
+
     /// The standby path that is due a copy of late data, and which of the `late_bytes` it takes.
     pub fn take_standby(
         &mut self,

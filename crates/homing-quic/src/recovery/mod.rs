@@ -1,6 +1,7 @@
 //! Loss recovery and the right to send (RFC 9002): all that is known of the active path.
 
 mod congestion;
+pub(crate) mod figures;
 mod flight;
 mod mtu;
 mod networks;

@@ -37,6 +37,8 @@ pub(crate) struct ReceivedLog {
     ranges: RangeSet,
     /// Numbers below this are no longer tracked, and count as seen.
     floor: u64,
+    /// The numbers that never came, below the lowest range.
+    forgotten_gaps: u32,
     largest_time: Time,
     /// `expected()` at the start of the last period and of this one, which began at `period_start`.
     marks: [u64; 2],
@@ -53,6 +55,7 @@ impl Default for ReceivedLog {
         Self {
             ranges: RangeSet::default(),
             floor: 0,
+            forgotten_gaps: 0,
             largest_time: Time::ZERO,
             marks: [0; 2],
             period_start: Time::ZERO,
@@ -132,6 +135,12 @@ impl ReceivedLog {
     /// Several packets have gone missing in about the last second.
     pub fn is_lossy(&self) -> bool {
         self.ranges.len() > 4
+    }
+
+    /// How many of the peer's packets have not come, of those before its newest.
+    pub fn missing(&self) -> u64 {
+        let gaps = self.ranges.windows(2).map(|it| it[1].start - it[0].end);
+        gaps.sum::<u64>() + u64::from(self.forgotten_gaps)
     }
 
     pub fn ack_due(&self) -> Time {
@@ -231,5 +240,7 @@ impl ReceivedLog {
             .ranges
             .take_lowest(u64::MAX)
             .map_or(self.floor, |range| range.end);
+        let gap = self.ranges.first().map_or(0, |it| it.start - self.floor);
+        self.forgotten_gaps = self.forgotten_gaps.saturating_add(gap as u32);
     }
 }

@@ -14,8 +14,8 @@ const MAX_LATENESS: u64 = 250_000;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rtt {
     pub smoothed: u64,
-    variation: u64,
-    latest: u64,
+    pub variation: u64,
+    pub latest: u64,
     /// `u64::MAX` until the first sample.
     least: u64,
     /// The least sample of the round trip before this one, and of this one.

@@ -104,6 +104,11 @@ impl Congestion {
         self.model.as_ref().is_none_or(|it| it.is_cold())
     }
 
+    /// A name for traces.
+    pub fn phase(&self) -> &'static str {
+        (self.model.as_ref()).map_or("application_limited", |it| it.phase())
+    }
+
     pub fn base_rtt(&self) -> u64 {
         self.signs.delay.base()
     }

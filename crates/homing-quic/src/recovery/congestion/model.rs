@@ -120,6 +120,15 @@ impl Model {
         self.fit_window(signs);
     }
 
+    pub fn phase(&self) -> &'static str {
+        match self.phase {
+            Phase::Opening => "slow_start",
+            Phase::Searching => "congestion_avoidance",
+            Phase::Draining { .. } => "recovery",
+            Phase::Competing(_) => "competing",
+        }
+    }
+
     pub fn window(&self) -> u64 {
         match self.policer.loses_whole_windows() {
             true => self.window.min(INITIAL_WINDOW),
