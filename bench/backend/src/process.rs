@@ -108,6 +108,7 @@ fn start_balancer(identity: &Identity, workers: u16) -> Result<Balancer> {
         rotate_every: Duration::from_secs(86_400),
         state_dir: tempfile::tempdir_in(&identity.directory)?.keep(),
         new_fleet_file: None,
+        zone: None,
         shared_address: false,
         pin: None,
         xdp: None,

@@ -69,6 +69,7 @@ pub struct Config {
     pub shared_address: bool,
     /// An interface to forward on in the kernel.
     pub xdp: Option<String>,
+    pub zone: Option<homing_fleet::Zone>,
 }
 
 /// What the operator states, for a balancer to grade itself by.
@@ -126,6 +127,7 @@ impl Balancer {
         let (state_file, stored) = StateFile::open(&config.state_dir, new_fleet_file.clone())?;
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
+            zone: config.zone,
             new_fleet: new_fleet_file.is_some() && stored.is_none(),
             publics: public_addresses(sockets.public_addr())?,
             ..BalancerConfig::new(sockets.tunnel_addr(), config.range, config.seeds)

@@ -20,6 +20,7 @@ pub mod replacement;
 mod report;
 
 mod secret;
+mod share;
 mod shed;
 mod stored;
 mod ticket;
@@ -34,6 +35,7 @@ pub use homing_route::BackendRange;
 
 pub use report::{Report, Role, SecretUse, State, Takers, Wait};
 pub use secret::{Fingerprint, SecretError, Secrets};
+pub use share::{DEFAULT_WEIGHT, Zone};
 pub use shed::Shed;
 pub use stored::StoredError;
 pub use worker::{Transmit, Worker, WorkerConfig, can_send_from};

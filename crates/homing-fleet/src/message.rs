@@ -1,6 +1,6 @@
 //! Messages between nodes: postcard, under a tunnel header whose MAC covers all of it.
 //!
-//! A reader ignores what follows a message, so a new field, such as a backend's weight or zone, goes
+//! A reader ignores what follows a message, so a new field goes
 //! after the last one of its body. A new variant goes at the end of its enum, and older nodes drop
 //! it. Any other change needs a new [`VERSION`].
 
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
-use crate::{Fingerprint, Report, SecretUse, State, Takers};
+use crate::share::Pool;
+use crate::{Fingerprint, Report, SecretUse, State, Takers, Zone};
 
 const VERSION: u8 = 2;
 /// The most entries in a message's list, which keeps it within 1,400 bytes even over IPv6.
@@ -78,6 +79,7 @@ pub(crate) struct BackendBeat {
     pub workers: Vec<WorkerNews>,
     /// No balancer but this one answers the backend.
     pub has_no_other: bool,
+    pub zone: Option<Zone>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ pub(crate) struct WorkerNews {
     /// Whatever else its state has to say.
     pub is_impaired: bool,
     pub busy: bool,
+    pub weight: u16,
     pub sessions: u32,
     pub oldest_epoch: Option<u32>,
 }
@@ -123,6 +126,8 @@ pub(crate) struct Answer {
     pub dead: Vec<u32>,
     /// The other backends' workers.
     pub others: Takers,
+    /// All the workers that are ready.
+    pub ready: Pool,
 }
 
 /// One incarnation of one worker.

@@ -20,6 +20,8 @@ pub struct Report {
     pub sessions: u32,
     /// A worker is getting new sessions fast, and wants no more than an even share of them.
     pub busy: bool,
+    /// A worker's `backend.weight`.
+    pub weight: u16,
     pub secrets: SecretUse,
 }
 
@@ -33,6 +35,7 @@ impl Report {
             oldest_epoch: None,
             sessions: 0,
             busy: false,
+            weight: 0,
             secrets: SecretUse::of(&keys.secrets),
         };
         report.needing([keys.in_use().fingerprint])

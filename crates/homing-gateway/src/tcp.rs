@@ -46,6 +46,7 @@ impl TcpGateway {
 
     /// Serves a session until it ends.
     pub async fn serve(self, session: Session) {
+        session.allow_moving(0);
         let tab = Tab::open(session.clone());
         while let Ok((send, recv)) = session.accept_bi().await {
             tokio::spawn(self.clone().forward(send, recv, tab.clone()));

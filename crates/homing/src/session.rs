@@ -113,6 +113,12 @@ impl Session {
         .await
     }
 
+    /// Lets a backend that holds more than its share ask this session to [make way](Self::draining),
+    /// whenever it has no more than `lasting_streams` open.
+    pub fn allow_moving(&self, lasting_streams: u8) {
+        self.with_connection(|connection| connection.allow_moving(lasting_streams));
+    }
+
     pub fn is_draining(&self) -> bool {
         self.lock().entry(self.key).draining
     }

@@ -42,6 +42,7 @@ pub fn config(
         rotate_every: Duration::from_secs(86_400),
         state_dir: state_dir.into(),
         new_fleet_file: None,
+        zone: None,
         shared_address: false,
         xdp: None,
     }

@@ -69,6 +69,13 @@ fn one_day() -> Duration {
 pub struct Node {
     pub state: Option<PathBuf>,
     pub admin: SocketAddr,
+    pub zone: String,
+}
+
+impl Node {
+    pub fn zone(&self) -> Option<homing_fleet::Zone> {
+        (!self.zone.is_empty()).then(|| homing_fleet::Zone::named(&self.zone))
+    }
 }
 
 impl Default for Node {
@@ -76,6 +83,7 @@ impl Default for Node {
         Self {
             state: None,
             admin: ([127, 0, 0, 1], 9464).into(),
+            zone: String::new(),
         }
     }
 }
@@ -120,6 +128,7 @@ pub struct Backend {
     pub drain: Duration,
     #[serde(deserialize_with = "values::duration")]
     pub drain_limit: Duration,
+    pub weight: u16,
     pub max_sessions: NonZeroU32,
     pub memory_mib: NonZeroU32,
     pub always_retry: bool,
@@ -137,6 +146,7 @@ impl Default for Backend {
             key: "server.key".into(),
             drain: Duration::from_secs(30),
             drain_limit: Duration::from_secs(120),
+            weight: homing_fleet::DEFAULT_WEIGHT,
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
             memory_mib: const { NonZeroU32::new(512).unwrap() },
             always_retry: false,

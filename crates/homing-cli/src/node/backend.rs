@@ -105,6 +105,8 @@ impl Service for Backend {
         let first = Offer::load(config, &courier, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
+            weight: config.backend.weight,
+            zone: config.node.zone(),
             ..WorkerConfig::new(config.tunnel(Self::ROLE)?, config.range()?, seeds)
         };
         let fleet = FleetConfig {
@@ -153,6 +155,8 @@ impl Service for Backend {
     fn metrics(&self, metrics: &mut Metrics) {
         let stats = self.server.stats();
         add_sessions(metrics, &stats);
+        let weight: u64 = self.reports().iter().map(|it| u64::from(it.weight)).sum();
+        metrics.gauge("weight", "backend.weight times the workers", weight);
         add_packets(metrics, &stats);
         overload::add_metrics(metrics, &stats);
         self.courier.photos.metrics(metrics);
@@ -172,6 +176,7 @@ impl Service for Backend {
         self.courier.attach(config, &self.server);
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
+        self.server.set_weight(config.backend.weight);
         self.server.set_drain_grace(config.backend.drain);
         self.server.set_drain_limit(config.backend.drain_limit);
         Ok(())

@@ -52,6 +52,7 @@ impl Service for Balancer {
             rotate_every: config.fleet.rotate_every,
             state_dir: config.state_dir(Self::ROLE)?,
             new_fleet_file: Some(config.origin.path(crate::init::NEW_FLEET)),
+            zone: config.node.zone(),
             shared_address: config.balancer.shared,
             xdp: config.balancer.xdp.clone(),
         })?)

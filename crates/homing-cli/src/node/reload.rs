@@ -85,6 +85,7 @@ fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
         fleet.rotate_every,
         node.state,
         node.admin,
+        node.zone,
         balancer.listen,
         balancer.tunnel,
         balancer.threads,

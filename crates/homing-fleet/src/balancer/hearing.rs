@@ -96,6 +96,7 @@ impl Balancer {
             can_route: true,
             dead: Vec::new(),
             others: self.totals.takers.without(takers),
+            ready: self.totals.ready,
         };
         for news in &beat.workers {
             let address = SocketAddr::new(sender.ip(), news.port);
@@ -174,16 +175,19 @@ impl Balancer {
             oldest_epoch: news.oldest_epoch,
             sessions: news.sessions,
             busy: news.busy,
+            weight: news.weight,
             secrets: beat.secrets,
         };
         member.life(now, incarnation).0.is_reported = true;
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
+        member.zone = beat.zone;
         let before = member.report.replace(report);
         let routing = |it: Report| {
             (
                 it.state,
                 it.busy,
+                it.weight,
                 it.secrets.old,
                 it.secrets.new,
                 it.secrets.uses_new,

@@ -14,8 +14,9 @@ use super::search::Search;
 use super::verdict::Ballot;
 use crate::message::{Progress, WorkerNews};
 use crate::node::Contact;
+use crate::share::Pool;
 use crate::timing::{MEMORY, NEXT_BEAT, SILENCE, THREE_BEATS};
-use crate::{Report, State, Takers};
+use crate::{Report, State, Takers, Zone};
 
 /// Workers that are known only from IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
@@ -75,6 +76,7 @@ pub(super) struct Member {
     pub run: Option<u64>,
     pub report: Option<Report>,
     pub is_impaired: bool,
+    pub zone: Option<Zone>,
     /// By that report, no other balancer answers it.
     pub has_no_other: bool,
     /// When that report came.
@@ -111,6 +113,7 @@ pub(super) struct Totals {
     /// The workers that have reported, and are reached directly.
     pub heard: u32,
     pub takers: Takers,
+    pub ready: Pool,
     pub oldest_epoch: Option<u32>,
 }
 
@@ -261,6 +264,9 @@ impl Members {
                 .min();
             if member.is_direct() {
                 totals.heard += 1;
+                if report.state == State::Ready {
+                    totals.ready.add(&report);
+                }
                 totals.takers.count(report.state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
                     process.takers.count(report.state, member.is_impaired);

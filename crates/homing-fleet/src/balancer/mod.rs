@@ -59,6 +59,8 @@ pub struct BalancerConfig {
     /// Public addresses that it can send from. Other nodes are told the first eight. Workers learn
     /// of any other when a packet for it comes through this balancer.
     pub publics: Vec<SocketAddr>,
+    /// New sessions go to this zone's workers, while it holds no more than its share.
+    pub zone: Option<crate::Zone>,
 }
 
 impl BalancerConfig {
@@ -72,6 +74,7 @@ impl BalancerConfig {
             phone_memory: PHONE_MEMORY,
             new_fleet: false,
             publics: Vec::new(),
+            zone: None,
         }
     }
 }

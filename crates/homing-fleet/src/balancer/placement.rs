@@ -1,4 +1,5 @@
-//! Which worker gets a new session: multi-probe consistent hashing, weighted by load.
+//! Which worker gets a new session: multi-probe consistent hashing, weighted by load
+//! and by the operator.
 //!
 //! Balancers with the same view agree, and a change to one worker moves few first IDs. It costs
 //! the same few searches whatever the fleet's size.
@@ -10,16 +11,17 @@ use rustc_hash::FxBuildHasher;
 use siphasher::sip::SipHasher13;
 
 use crate::Report;
+use crate::share::Pool;
 
 const POINTS_PER_WORKER: u64 = 4;
 const PROBES: u64 = 16;
 
-/// The weight of a worker with the mean load. An empty one gets at most four times its share.
-const USUAL_WEIGHT: u64 = 16;
-const MOST_WEIGHT: u64 = 4 * USUAL_WEIGHT;
+/// What the weight of a worker that holds its share is multiplied by. An empty one gets at most four times its share.
+const USUAL_FACTOR: u64 = 16;
+const MOST_FACTOR: u64 = 4 * USUAL_FACTOR;
 
 /// Added to every load, so that a difference of a few sessions sways nothing.
-const SLACK: u64 = 200;
+const SLACK: u64 = 32;
 
 pub(super) struct Placement {
     key: [u8; 16],
@@ -29,31 +31,42 @@ pub(super) struct Placement {
 
 struct Point {
     position: u32,
-    weight: u16,
+    weight: u32,
     worker: SocketAddrV4,
 }
 
 impl Placement {
-    /// `workers` are those that take sessions.
+    /// Takes only the near workers, while they have room. That ends well before they would send sessions away.
+    pub fn preferring(
+        key: [u8; 16],
+        workers: &[(SocketAddrV4, Report)],
+        is_near: impl Fn(&SocketAddrV4) -> bool,
+    ) -> Self {
+        let near = Vec::from_iter(workers.iter().copied().filter(|it| is_near(&it.0)));
+        let [zone, fleet] = [&near, workers].map(|all| Pool::from_iter(all.iter().map(|it| &it.1)));
+        let share = fleet.share(zone.weight);
+        let most = share + (share / 50).max(2 * near.len() as u64);
+        let has_room = u64::from(zone.sessions) < most && !zone.is_busy;
+        Self::new(key, if has_room { &near } else { workers })
+    }
+
+    /// `workers` are those that take sessions, and none has a weight of 0.
     pub fn new(key: [u8; 16], workers: &[(SocketAddrV4, Report)]) -> Self {
-        let total: u64 = workers
-            .iter()
-            .map(|(_, report)| u64::from(report.sessions))
-            .sum();
-        let mean = total / workers.len().max(1) as u64;
+        let pool = Pool::from_iter(workers.iter().map(|it| &it.1));
         let mut points = Vec::with_capacity(workers.len() * POINTS_PER_WORKER as usize);
         for &(worker, report) in workers {
             let load = u64::from(report.sessions) + SLACK;
             let most = if report.busy {
-                USUAL_WEIGHT
+                USUAL_FACTOR
             } else {
-                MOST_WEIGHT
+                MOST_FACTOR
             };
-            let weight = ((USUAL_WEIGHT * (mean + SLACK) + load / 2) / load).clamp(1, most);
+            let share = pool.share(report.weight) + SLACK;
+            let factor = ((USUAL_FACTOR * share + load / 2) / load).clamp(1, most);
             let name = FxBuildHasher.hash_one((worker.ip().to_bits(), worker.port()));
             points.extend((0..POINTS_PER_WORKER).map(|index| Point {
                 position: draw(name, index),
-                weight: weight as u16,
+                weight: factor as u32 * u32::from(report.weight),
                 worker,
             }));
         }
@@ -70,7 +83,7 @@ impl Placement {
                 .points
                 .partition_point(|point| point.position < position);
             let point = self.points.get(after).or(self.points.first())?;
-            let distance = u64::from(point.position.wrapping_sub(position)) << 8;
+            let distance = u64::from(point.position.wrapping_sub(position)) << 24;
             Some((distance / u64::from(point.weight), point.worker))
         };
         (0..PROBES)

@@ -15,7 +15,7 @@ use super::way_out::WayOut;
 use super::{Balancer, BalancerConfig};
 use crate::keys::Keys;
 use crate::shed::SharedShed;
-use crate::{SecretUse, State};
+use crate::{Report, SecretUse, State};
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
 /// ID to that ID's owner or nowhere.
@@ -117,8 +117,11 @@ impl View {
         let shares_secrets = |worker: SecretUse| {
             worker.holds(keys.in_use().fingerprint) && keys.secrets.find(worker.in_use()).is_some()
         };
+        let is_open = |it: &Member| it.is_direct() && it.report.is_some_and(|it| it.weight > 0);
         let sorts = [
-            (State::Ready, Member::is_direct as fn(&Member) -> bool),
+            (State::Ready, is_open as fn(&Member) -> bool),
+            (State::Impaired, is_open),
+            (State::Ready, Member::is_direct),
             (State::Impaired, Member::is_direct),
             (State::Full, Member::is_direct),
             (State::Ready, may_run),
@@ -128,7 +131,8 @@ impl View {
             let fit = members.by_address.iter().filter(|(_, member)| fit(member));
             fit.filter_map(|(worker, it)| {
                 let report = it.report.filter(|it| it.state == state)?;
-                shares_secrets(report.secrets).then_some((*worker, report))
+                let weight = report.weight.max(1);
+                shares_secrets(report.secrets).then_some((*worker, Report { weight, ..report }))
             })
             .collect()
         });
@@ -138,7 +142,9 @@ impl View {
         if !(workers.first()).is_some_and(|(it, _)| members.by_address[it].is_direct()) {
             view.placer = members.by_address.values().find_map(Member::relay);
         }
-        view.placement = Placement::new(keys.placement, &workers);
+        let zone = balancer.config.zone;
+        let is_near = |it: &SocketAddrV4| zone.is_some() && members.by_address[it].zone == zone;
+        view.placement = Placement::preferring(keys.placement, &workers, is_near);
         view
     }
 

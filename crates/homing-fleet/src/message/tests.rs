@@ -33,6 +33,7 @@ fn largest() -> Vec<Message> {
         oldest_epoch: Some(u32::MAX),
         sessions: u32::MAX,
         busy: true,
+        weight: u16::MAX,
         secrets,
     };
     let worker = WorkerNews {
@@ -42,6 +43,7 @@ fn largest() -> Vec<Message> {
         state: State::Ready,
         is_impaired: true,
         busy: true,
+        weight: u16::MAX,
         sessions: u32::MAX,
         oldest_epoch: Some(u32::MAX),
     };
@@ -72,6 +74,7 @@ fn largest() -> Vec<Message> {
             worker_count: u16::MAX,
             workers: vec![worker; PAGE],
             has_no_other: true,
+            zone: Some(Zone::named("a")),
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -85,6 +88,11 @@ fn largest() -> Vec<Message> {
             answer: Some(Answer {
                 can_route: true,
                 dead: vec![u32::MAX; PAGE],
+                ready: Pool {
+                    sessions: u32::MAX,
+                    weight: u32::MAX,
+                    is_busy: true,
+                },
                 others: Takers {
                     workers: u32::MAX,
                     ready: u32::MAX,

@@ -68,6 +68,7 @@ impl Worker {
             }
             self.control.next_look = now + LOOK;
             self.heartbeat().check(now);
+            self.even_out(now);
             self.share(now);
         }
         if now >= self.impairment.next_step {
@@ -89,6 +90,7 @@ impl Worker {
         let report = Report {
             sessions: news.sessions,
             busy: news.busy,
+            weight: news.weight,
             oldest_epoch: news.oldest_epoch,
             ..Report::new(&self.keys, role, self.state)
         };
@@ -105,12 +107,13 @@ impl Worker {
             state: self.state,
             is_impaired: self.impairment.is_on(),
             busy: self.intake.is_busy(),
+            weight: self.config.weight,
             sessions: self.sessions(),
             oldest_epoch: keys.next().map(|(epoch, _)| epoch),
         }
     }
 
-    fn sessions(&self) -> u32 {
+    pub(super) fn sessions(&self) -> u32 {
         self.listener
             .stats()
             .sessions

@@ -11,10 +11,13 @@ use homing_quic::Time;
 use homing_route::Owner;
 use rand_chacha::rand_core::RngCore;
 
-use crate::message::{BackendBeat, BalancerBeat, Body, Message, PAGE, Progress, WorkerNews};
+use crate::message::{
+    Answer, BackendBeat, BalancerBeat, Body, Message, PAGE, Progress, WorkerNews,
+};
 use crate::node::{Contact, Node};
+use crate::share::Pool;
 use crate::timing::{BEAT, FRESH, MEMORY, UNANSWERED};
-use crate::{Event, Fingerprint, Role, SecretUse, State, Takers};
+use crate::{Event, Fingerprint, Role, SecretUse, State, Takers, Zone};
 
 pub(super) const MAX_BALANCERS: usize = 1024;
 /// Anyone inside the network can replay a tunnel packet from another address.
@@ -34,6 +37,7 @@ pub(super) struct Heartbeat {
     pub version: u64,
     /// When the last heartbeat left that a balancer with a quorum has answered.
     pub vouched: Time,
+    pub zone: Option<Zone>,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
     /// The balancers that wait for a heartbeat before the next is due.
@@ -42,7 +46,8 @@ pub(super) struct Heartbeat {
     posts: Vec<Post>,
     /// Its workers' incarnations that a balancer has called dead.
     dead: Vec<u32>,
-    others: Option<(Time, Takers)>,
+    /// A recent answer from the balancer that reaches the most workers, and when it came.
+    counted: Option<(Time, Answer)>,
 }
 
 struct Post {
@@ -102,7 +107,8 @@ impl Heartbeat {
             named: Ipv4Addr::UNSPECIFIED,
             posts: Vec::new(),
             dead: Vec::new(),
-            others: None,
+            counted: None,
+            zone: None,
         };
         remembered.iter().for_each(|it| heartbeat.hear_of(now, *it));
         heartbeat.set_seeds(now, seeds);
@@ -118,6 +124,7 @@ impl Heartbeat {
             state: State::Starting,
             is_impaired: false,
             busy: false,
+            weight: 0,
             sessions: 0,
             oldest_epoch: None,
         };
@@ -152,10 +159,17 @@ impl Heartbeat {
         self.balancers.iter().map(|(address, it)| (*address, it))
     }
 
+    fn count(&self, now: Time) -> Option<&Answer> {
+        let (came, answer) = self.counted.as_ref()?;
+        (now - *came <= FRESH).then_some(answer)
+    }
+
     pub fn others(&self, now: Time) -> Option<Takers> {
-        self.others
-            .filter(|(came, _)| now - *came <= FRESH)
-            .map(|(_, it)| it)
+        self.count(now).map(|it| it.others)
+    }
+
+    pub fn ready_pool(&self, now: Time) -> Option<Pool> {
+        self.count(now).map(|it| it.ready)
     }
 
     pub fn is_dead(&self, incarnation: u32) -> bool {
@@ -280,11 +294,11 @@ impl Heartbeat {
         self.dead.retain(is_present);
         self.dead.sort_unstable();
         self.dead.dedup();
-        let gives_way = |(came, last): (Time, Takers)| {
-            now - came > COUNT_LASTS || answer.others.workers >= last.workers
+        let gives_way = |(came, last): &(Time, Answer)| {
+            now - *came > COUNT_LASTS || answer.others.workers >= last.others.workers
         };
-        if state.is_fit() && self.others.is_none_or(gives_way) {
-            self.others = Some((now, answer.others));
+        if state.is_fit() && self.counted.as_ref().is_none_or(gives_way) {
+            self.counted = Some((now, answer.clone()));
         }
     }
 
@@ -386,6 +400,7 @@ impl Heartbeat {
             worker_count: self.worker_count(),
             workers: posts.iter().map(as_it_stands).collect(),
             has_no_other: false,
+            zone: self.zone,
         };
         self.posts.chunks(PAGE).map(page).collect()
     }

@@ -2,6 +2,7 @@
 
 mod control;
 mod drain;
+mod evening;
 mod heartbeat;
 mod impairment;
 mod intake;
@@ -32,7 +33,7 @@ use self::{
 use crate::keys::Keys;
 use crate::node::Node;
 use crate::ticket::Ticketer;
-use crate::{AddressError, Event, Secrets, State};
+use crate::{AddressError, DEFAULT_WEIGHT, Event, Secrets, State, Zone};
 
 /// Resets past this many between two calls of `poll_transmit` are dropped.
 const MAX_QUEUED_RESETS: usize = 1024;
@@ -52,6 +53,10 @@ pub struct WorkerConfig {
     /// A resumed session skips client authentication, so tickets open only on workers that have
     /// the same value here. Give the certificates that clients are checked against, if any.
     pub ticket_context: Vec<u8>,
+    /// See [`Worker::set_weight`].
+    pub weight: u16,
+    /// Balancers prefer the workers of their own zone.
+    pub zone: Option<Zone>,
 }
 
 impl WorkerConfig {
@@ -64,6 +69,8 @@ impl WorkerConfig {
 
             direct_return: Vec::new(),
             ticket_context: Vec::new(),
+            weight: DEFAULT_WEIGHT,
+            zone: None,
         }
     }
 }
@@ -108,6 +115,7 @@ pub struct Worker {
     server: ServerConfig,
     control: Control,
     impairment: Impairment,
+    evening: evening::Evening,
     intake: Intake,
     queues: queues::Queues,
     drain: Option<Drain>,
@@ -135,7 +143,8 @@ impl Worker {
         seed: [u8; 32],
     ) -> Result<Self, AddressError> {
         let (node, remembered) = Node::new(now, config.address, false, secrets, stored, seed)?;
-        let heartbeat = Heartbeat::new(now, node, config.seeds.clone(), &remembered.balancers);
+        let mut heartbeat = Heartbeat::new(now, node, config.seeds.clone(), &remembered.balancers);
+        heartbeat.zone = config.zone;
         Self::join(now, config, server, Arc::new(Mutex::new(heartbeat)))
     }
 
@@ -184,6 +193,7 @@ impl Worker {
             ticketer,
             control: Control::new(now),
             impairment: Impairment::default(),
+            evening: Default::default(),
             intake: Intake::default(),
             queues: Default::default(),
             drain: None,

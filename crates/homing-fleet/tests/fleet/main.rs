@@ -8,6 +8,7 @@ mod doubts;
 mod impairment;
 mod quorum;
 mod ranges;
+mod shares;
 mod siblings;
 
 mod draining;

@@ -1,4 +1,4 @@
-//! A stopping server's request that the client open another session.
+//! A server's request that the client open another session.
 
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub(super) struct Drain {
     notice: Option<Delivery>,
     /// The time that the notice names.
     due: Time,
+    /// See [`Connection::allow_moving`].
+    lasting_streams: Option<u8>,
 }
 
 impl Drain {
@@ -25,6 +27,7 @@ impl Drain {
             request: None,
             notice: None,
             due: Time::NEVER,
+            lasting_streams: None,
         }
     }
 
@@ -82,6 +85,18 @@ impl Connection {
             self.streams.events.push(Event::Draining);
         }
         self.homing
+    }
+
+    /// Server: lets a fleet ask the client to move in order to even out its load, whenever no more than
+    /// `lasting_streams` are open. Those are the ones that the application would simply open again.
+    pub fn allow_moving(&mut self, lasting_streams: u8) {
+        self.drain.lasting_streams = Some(lasting_streams);
+    }
+
+    /// Whether moving is allowed now, and the client can be asked.
+    pub fn is_movable(&self) -> bool {
+        let lasting = self.drain.lasting_streams.map(usize::from);
+        self.homing && lasting >= Some(self.open_streams())
     }
 
     /// Server: has the client move at `due` even if no request reaches it, as none will once its

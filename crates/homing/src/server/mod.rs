@@ -155,6 +155,12 @@ impl Server {
             .each_member(|worker, now| worker.set_seeds(now, seeds.to_vec()));
     }
 
+    /// Replaces each worker's weight, which decides its share of the fleet's sessions.
+    pub fn set_weight(&self, weight: u16) {
+        self.workers
+            .each_member(|worker, now| worker.set_weight(now, weight));
+    }
+
     /// Says whether the application cannot do all of its job. While another backend is ready, an
     /// impaired one gets no new sessions. It keeps those it has.
     pub fn set_impaired(&self, impaired: bool) {

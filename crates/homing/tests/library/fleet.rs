@@ -32,6 +32,7 @@ pub fn fleet() -> Fleet {
         rotate_every: Duration::from_secs(86_400),
         state_dir: directory.path().into(),
         new_fleet_file: None,
+        zone: None,
         shared_address: true,
         pin: None,
         xdp: None,

@@ -92,6 +92,7 @@ impl Rig {
 
     pub fn start_balancer_with(&mut self, index: usize, disk: Disk, seeds: Vec<SocketAddr>) {
         let config = BalancerConfig {
+            zone: Some(homing_fleet::Zone::named(&index.to_string())),
             rotate_every: self.rotate_every,
             new_fleet: self.workers.is_empty() && index == self.balancers.len(),
             publics: vec![super::own_public(index), super::PUBLIC],
