@@ -108,17 +108,6 @@ suspend fun checkDroppedOutcomes(networks: Networks, openOn: (Networks) -> Couri
     courier.shutdown()
 }
 
-/** A status passes a photo that is under way, which is then cancelled. */
-suspend fun checkItems(courier: Courier) {
-    val (photo, status) = ItemId("stop") to ItemId("stop", "status")
-    courier.queueItem(Item(photo, ByteArray(20_000_000)))
-    while (courier.nextProgress().none { it.id == photo && it.sent > 50_000u }) continue
-    courier.queueItem(Item(status, "left".encodeToByteArray(), mapOf("content-type" to "text/plain"), ItemPriority.HIGH))
-    check(courier.peekItemOutcome() == ItemOutcome(status, null))
-    courier.confirmItemOutcome()
-    check(courier.cancelItem(photo) && courier.queuedItems().isEmpty())
-}
-
 /** Sends `data` to an echo service on a plain stream, and says what came back. */
 suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): String = coroutineScope {
     val client = StreamClient(settings, "homing/tcp", networks)
@@ -141,10 +130,9 @@ suspend fun echo(settings: Settings, networks: Networks, data: ByteArray): Strin
     }
 }
 
-fun record(outcome: PhotoOutcome) {
-    val (delivery, refusal) = outcome
-    println(if (refusal == null) "receipt $delivery" else "refused $delivery ${refusal.name.lowercase()}")
-}
+val ItemId.path get() = listOfNotNull(delivery, name).joinToString("/")
+
+fun itemAt(path: String) = path.split("/").let { ItemId(it[0], it.getOrNull(1)) }
 
 fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val (address, folder, tokenFile, driver) = arguments
@@ -153,13 +141,18 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
     untilShutdown {
-        println("update ${courier.peekUpdate().decodeToString()}")
+        val update = courier.peekUpdate().decodeToString()
+        println("update $update")
+        if (File("hang").exists()) awaitCancellation()
         courier.confirmUpdate()
+        println("confirmed $update")
     }
     untilShutdown {
-        record(courier.peekPhotoOutcome())
-        courier.confirmPhotoOutcome()
+        val (id, refusal) = courier.peekItemOutcome()
+        println(if (refusal == null) "receipt ${id.path}" else "refused ${id.path} ${refusal.name.lowercase()}")
+        courier.confirmItemOutcome()
     }
+    untilShutdown { courier.nextProgress().forEach { println("progress ${it.id.path} ${it.sent}") } }
     untilShutdown {
         when (val event = courier.nextEvent()) {
             is LinkEvent.Connected -> println("connected ${event.session} on ${event.network}")
@@ -185,8 +178,14 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                     courier.queuePhoto(words[1], File(words[2]).readBytes())
                     println("queued ${words[1]}")
                 }
-                "items" -> checkItems(courier).also { println("items done") }
-                "list" -> println("waiting ${courier.queuedPhotos().joinToString(",")}")
+                "item" -> {
+                    val (headers, priority) = mapOf("content-type" to words[3]) to ItemPriority.valueOf(words[4].uppercase())
+                    courier.queueItem(Item(itemAt(words[1]), File(words[2]).readBytes(), headers, priority))
+                    println("queued ${words[1]}")
+                }
+                "withdraw" -> println("withdrawn ${courier.cancelItem(itemAt(words[1]))}")
+                "heard" -> println("heard ${courier.linkState().heardAgo?.toMillis() ?: -1}")
+                "list" -> println("waiting ${courier.queuedItems().joinToString(",") { it.path }}")
                 "cancel" -> {
                     val tokens = object : TokenProvider { override suspend fun token() = words[2] }
                     val openOn = { on: Networks -> Courier(settings, "$folder-${words[1]}", tokens, on, words[1]) }

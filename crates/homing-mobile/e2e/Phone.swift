@@ -29,18 +29,13 @@ func untilShutdown(_ step: @escaping @Sendable () async throws -> Void) -> Task<
     }
 }
 
-/// A status passes a photo that is under way, which is then cancelled.
-func checkItems(_ courier: Courier) async throws {
-    let (photo, status) = (ItemId(delivery: "stop"), ItemId(delivery: "stop", name: "status"))
-    try await courier.queueItem(item: Item(id: photo, body: Data(count: 20_000_000)))
-    while try await !courier.nextProgress().contains(where: { $0.id == photo && $0.sent > 50_000 }) {}
-    try await courier.queueItem(
-        item: Item(id: status, body: Data("left".utf8), headers: ["content-type": "text/plain"], priority: .high))
-    let outcome = try await courier.peekItemOutcome()
-    try courier.confirmItemOutcome()
-    let (wasCancelled, left) = (try await courier.cancelItem(id: photo), try courier.queuedItems())
-    precondition(outcome == ItemOutcome(id: status, refusal: nil) && wasCancelled && left.isEmpty)
-    say("items done")
+extension ItemId {
+    var path: String { delivery + (name.map { "/\($0)" } ?? "") }
+
+    init(path: String) {
+        let parts = path.components(separatedBy: "/")
+        self.init(delivery: parts[0], name: parts.dropFirst().first)
+    }
 }
 
 /// Sends `data` to an echo service on a plain stream, and says what came back.
@@ -74,8 +69,14 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
     case "photo":
         try await courier.queuePhoto(delivery: words[1], photo: Data(contentsOf: URL(filePath: words[2])))
         say("queued \(words[1])")
-    case "items": try await checkItems(courier)
-    case "list": say("waiting \(try courier.queuedPhotos().joined(separator: ","))")
+    case "item":
+        let (body, priorities) = (try Data(contentsOf: URL(filePath: words[2])), ["low": ItemPriority.low, "high": .high])
+        try await courier.queueItem(
+            item: Item(id: ItemId(path: words[1]), body: body, headers: ["content-type": words[3]], priority: priorities[words[4]]))
+        say("queued \(words[1])")
+    case "withdraw": say("withdrawn \(try await courier.cancelItem(id: ItemId(path: words[1])))")
+    case "heard": say("heard \(courier.linkState().heardAgo.map { Int($0 * 1000) } ?? -1)")
+    case "list": say("waiting \(try courier.queuedItems().map(\.path).joined(separator: ","))")
     case "echo":
         var own = settings
         (own.roots, own.identity) = (try text(words[2]), try text(words[3]))
@@ -96,12 +97,19 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
             driver: arguments[4])
 
         let readers = [
-            untilShutdown { say("update \(String(decoding: try await courier.nextUpdate(), as: UTF8.self))") },
             untilShutdown {
-                let outcome = try await courier.peekPhotoOutcome()
-                say(outcome.refusal.map { "refused \(outcome.delivery) \($0)" } ?? "receipt \(outcome.delivery)")
-                try courier.confirmPhotoOutcome()
+                let update = String(decoding: try await courier.nextUpdate(), as: UTF8.self)
+                say("update \(update)")
+                if FileManager.default.fileExists(atPath: "hang") { try await Task.sleep(for: .seconds(3600)) }
+                try courier.confirmUpdate()
+                say("confirmed \(update)")
             },
+            untilShutdown {
+                let outcome = try await courier.peekItemOutcome()
+                say(outcome.refusal.map { "refused \(outcome.id.path) \($0)" } ?? "receipt \(outcome.id.path)")
+                try courier.confirmItemOutcome()
+            },
+            untilShutdown { for item in try await courier.nextProgress() { say("progress \(item.id.path) \(item.sent)") } },
             untilShutdown {
                 switch try await courier.nextEvent() {
                 case .connected(let session, let network): say("connected \(session) on \(network)")

@@ -1,78 +1,26 @@
-"""A phone and the Python dispatcher do the courier's whole job while things go wrong.
-
-    rig/run job.py APP...
-
-The fleet is the stock binary, with NATS, Garage and PostgreSQL. The app takes commands on its input and prints
-what happens, in whichever language it is written. `run` builds it, and starts this.
-"""
+"""A phone and the Python dispatcher do the courier's whole job while things go wrong. The store is Garage and PostgreSQL."""
 
 import asyncio
 import json
-import os
 import random
-import signal
-import subprocess
 import sys
-import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
 import nats
 from nats.aio.client import Client
+from stage import DRIVER, HOSTS, NATS, Program, Stage
 
 from rig import depot, gateway
 from rig.bucket import Garage
-from rig.case import expect, expect_soon
-from rig.nats import Nats
-from rig.network import Device, Mend, resolve
+from rig.case import expect
+from rig.network import Mend, resolve
 from rig.process import ROOT, sh
-from rig.up import Up
 
-PUBLIC_IP = "192.0.2.1"
-HOSTS = f"{PUBLIC_IP} fleet.test"
-NATS = "nats://127.0.0.1:4222"
-DRIVER = "ann"
 ROUTE = f"route for {DRIVER}"
 # A photo takes half a second to go up, so every fault meets one on its way.
 PHOTO_BYTES, UPLINK = 500_000, "8mbit"
-
-
-class Program:
-    """A process, and the lines that it and its earlier runs have printed."""
-
-    def __init__(self, name: str, *argv: str) -> None:
-        self.name, self.argv = name, argv
-        self.lines: list[str] = []
-        self.start()
-
-    def start(self) -> None:
-        pipe = subprocess.PIPE
-        self.process = subprocess.Popen(self.argv, stdin=pipe, stdout=pipe, text=True)
-        self.reader = threading.Thread(target=self.read, daemon=True)
-        self.reader.start()
-
-    def read(self) -> None:
-        for line in self.process.stdout or []:
-            print(f"{self.name}: {line}", end="", file=sys.stderr)
-            self.lines.append(line.rstrip("\n"))
-
-    def tell(self, *commands: str) -> None:
-        for command in commands:
-            print(command, file=self.process.stdin, flush=True)
-
-    def said(self, prefix: str) -> list[str]:
-        lines = [line for line in self.lines if line.startswith(f"{prefix} ")]
-        return [line.removeprefix(f"{prefix} ") for line in lines]
-
-    def expect(self, line: str, since: int = 0) -> None:
-        expect_soon(lambda: line in self.lines[since:], f"{self.name} to say {line!r}")
-
-    def ask(self, command: str, answer: str) -> None:
-        since = len(self.lines)
-        self.tell(command)
-        self.expect(answer, since)
 
 
 async def settle(client: Client, driver: str, update: str, sequence: int) -> bool:
@@ -117,44 +65,18 @@ async def push_bursts(driver: str, has_ended: Callable[[], bool]) -> list[str]:
     return read
 
 
-class Job:
+class Job(Stage):
     def __init__(self, app: list[str]) -> None:
-        self.folder = folder = Path.cwd()
-        self.is_kotlin, self.may_repeat = "PhoneKt" in app, 0
+        [store] = Garage(1).nodes
+        super().__init__(app, f"--forward={gateway.serve(gateway.Echo)}", bucket=store)
+        self.limit_uplinks(UPLINK)
+        self.files, self.may_repeat = self.fleet.home, 0
         self.updates: list[str] = []
         self.pings: list[str] = []
         self.photos: dict[str, bytes] = {}
-        self.start_services()
-        self.token = folder / "token"
-        self.token.write_text("not a token")
-        # The courier is given no roots, so it must find the fleet's among the platform's.
-        launch = *self.make_networks(), "env", f"SSL_CERT_FILE={self.fleet.ca}"
-        arguments = ["fleet.test:443", str(folder / "phone"), str(self.token), DRIVER]
-        self.phone = Program("phone", *launch, *app, *arguments)
-
-    def start_services(self) -> None:
-        resolve(HOSTS)
-        sh(f"ip address add {PUBLIC_IP} dev lo")
-        Nats().start()
-        ways = f"--listen={PUBLIC_IP}:443", f"--forward={gateway.serve(gateway.Echo)}"
-        [store] = Garage(1).nodes
-        self.fleet = Up("--threads=1", *ways, f"--nats={NATS}", bucket=store)
-        self.files = self.fleet.home
         dispatcher = str(ROOT / "examples/dispatcher.py")
         self.dispatcher = Program("dispatcher", sys.executable, dispatcher, NATS)
         self.dispatcher.expect("listening")
-
-    def make_networks(self) -> list[str]:
-        self.device = Device("wifi", "cell")
-        for link in self.device.links:
-            shaper = f"tbf rate {UPLINK} burst 32k latency 100ms"
-            self.device.sh(f"tc qdisc add dev {link} root {shaper}")
-        return self.device.enter
-
-    def file(self, data: bytes) -> Path:
-        path = self.folder / os.urandom(8).hex()
-        path.write_bytes(data)
-        return path
 
     def work_through(self, fault: Callable[[], None], name: str = "") -> None:
         """Starts three photos, makes the fault, and then waits for those and more pings and updates."""
@@ -184,18 +106,14 @@ class Job:
         )
 
     def log_in(self) -> None:
-        self.phone.tell("up wifi 2", "up cell 1")
-        self.phone.expect("token refused")
-        self.token.write_text(self.fleet.token(DRIVER))
+        super().log_in()
         self.dispatcher.expect(f"route {DRIVER} read")
-        # The app reads events and updates side by side, so it may tell of either first.
-        expect_soon(lambda: self.phone.said("connected"), "the phone's session")
         first = self.phone.said("connected")[0]
         expect(first.endswith(" on wifi"), f"the session is {first}")
 
     def wifi_is_lost(self) -> None:
         self.device.leave("wifi")
-        self.phone.ask("down wifi", "moved cell")
+        self.phone.ask("down wifi", "moved cellular")
 
     def wifi_returns(self) -> None:
         self.device.join("wifi")
@@ -204,20 +122,13 @@ class Job:
     def wifi_goes_silent(self) -> None:
         since = len(self.phone.lines)
         sh("tc qdisc add dev to-wifi root pfifo limit 0")
-        self.phone.expect("moved cell", since)
-
-    def backend_is_killed(self) -> None:
-        """Another backend takes over, and this one stays dead."""
-        busiest = max(self.fleet.backends, key=lambda it: it.metric("homing_sessions "))
-        os.kill(busiest.pid, signal.SIGKILL)
+        self.phone.expect("moved cellular", since)
 
     def app_is_killed(self) -> None:
-        self.phone.process.kill()
-        self.phone.reader.join()
+        self.kill_app()
         # The app says a receipt before it confirms it, so the last may come again.
         self.may_repeat = len(self.phone.said("receipt"))
-        self.phone.start()
-        self.phone.tell("up wifi 2", "up cell 1", "wake")
+        self.start_app("up wifi 2", "up cellular 1", "wake")
 
     def shut_down(self) -> None:
         since = len(self.dispatcher.lines)
@@ -229,8 +140,7 @@ class Job:
 
     def restart(self, *commands: str) -> None:
         since = len(self.dispatcher.lines)
-        self.phone.start()
-        self.phone.tell(*commands)
+        self.start_app(*commands)
         self.dispatcher.expect(f"route {DRIVER} read", since)
 
     def visit_depots(self) -> None:
@@ -253,7 +163,7 @@ class Job:
         work_behind("nginx", depot.Nginx(self.fleet).enforce("wifi"))
         allow_udp()
         self.restart("up wifi 2")
-        self.phone.ask("up cell 1\ncharging", "standby cell")
+        self.phone.ask("up cellular 1\ncharging", "standby cellular")
 
     def try_streams_and_mistakes(self) -> None:
         data = self.file(random.Random(0).randbytes(PHOTO_BYTES))
@@ -264,9 +174,6 @@ class Job:
         self.phone.ask(f"photo {'x' * 65} {data}", "invalid photo")
         taken = next(iter(self.photos))
         self.phone.ask(f"photo {taken} {data}", f"refused {taken} conflict")
-        self.phone.ask("items", "items done")
-        status = self.fleet.homing("photos", "read", DRIVER, "stop", "status")
-        expect(status == b"left", f"the ledger has the status {status!r}")
         if self.is_kotlin:
             token = self.fleet.token("bob")
             self.phone.ask(f"cancel bob {token}", "cancelled bob")

@@ -1,0 +1,118 @@
+"""What the phones' tests share: a fleet of the stock binary, and an app on a device with two networks.
+
+The app takes commands on its input and prints what happens, in whichever language it is written.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+from collections import Counter
+from pathlib import Path
+
+from rig.bucket import Bucket
+from rig.case import expect_soon
+from rig.nats import Nats
+from rig.network import Device, resolve
+from rig.process import sh
+from rig.up import Up
+
+PUBLIC_IP = "192.0.2.1"
+HOSTS = f"{PUBLIC_IP} fleet.test"
+NATS = "nats://127.0.0.1:4222"
+DRIVER = "ann"
+
+
+class Program:
+    """A process, and the lines that it and its earlier runs have printed."""
+
+    def __init__(self, name: str, *argv: str) -> None:
+        self.name, self.argv = name, argv
+        self.lines: list[str] = []
+        self.start()
+
+    def start(self) -> None:
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(self.argv, stdin=pipe, stdout=pipe, text=True)
+        self.reader = threading.Thread(target=self.read, daemon=True)
+        self.reader.start()
+
+    def read(self) -> None:
+        for line in self.process.stdout or []:
+            if not line.startswith("progress"):
+                print(f"{self.name}: {line}", end="", file=sys.stderr)
+            self.lines.append(line.rstrip("\n"))
+
+    def tell(self, *commands: str) -> None:
+        for command in commands:
+            print(command, file=self.process.stdin, flush=True)
+
+    def said(self, prefix: str) -> list[str]:
+        lines = [line for line in self.lines if line.startswith(f"{prefix} ")]
+        return [line.removeprefix(f"{prefix} ") for line in lines]
+
+    def expect(self, line: str, since: int = 0) -> None:
+        expect_soon(lambda: line in self.lines[since:], f"{self.name} to say {line!r}")
+
+    def ask(self, command: str, answer: str) -> None:
+        since = len(self.lines)
+        self.tell(command)
+        self.expect(answer, since)
+
+
+class Stage:
+    """The app starts with no network, and with a malformed token."""
+
+    def __init__(
+        self, app: list[str], *options: str, bucket: Bucket | None = None
+    ) -> None:
+        self.is_kotlin = "PhoneKt" in app
+        self.earlier_sessions = Counter[int]()
+        resolve(HOSTS)
+        sh(f"ip address add {PUBLIC_IP} dev lo")
+        Nats().start()
+        places = f"--listen={PUBLIC_IP}:443", f"--nats={NATS}"
+        self.fleet = Up("--threads=1", *places, *options, bucket=bucket)
+        self.device = Device("wifi", "cellular")
+        self.token = self.file(b"not a token")
+        # The courier is given no roots, so it must find the fleet's among the platform's.
+        launch = *self.device.enter, "env", f"SSL_CERT_FILE={self.fleet.ca}"
+        arguments = "fleet.test:443", "phone", str(self.token), DRIVER
+        self.phone = Program("phone", *launch, *app, *arguments)
+
+    def limit_uplinks(self, rate: str) -> None:
+        for link in self.device.links:
+            shaper = f"tbf rate {rate} burst 32k latency 100ms"
+            self.device.sh(f"tc qdisc add dev {link} root {shaper}")
+
+    def file(self, data: bytes) -> Path:
+        path = Path.cwd() / os.urandom(8).hex()
+        path.write_bytes(data)
+        return path
+
+    def log_in(self) -> None:
+        self.phone.tell("up wifi 2", "up cellular 1")
+        self.phone.expect("token refused")
+        self.token.write_text(self.fleet.token(DRIVER))
+        expect_soon(lambda: self.phone.said("connected"), "the phone's session")
+
+    def backend_is_killed(self) -> None:
+        """Another backend takes over, and this one stays dead."""
+        [(pid, _)] = (self.count_sessions() - self.earlier_sessions).most_common(1)
+        os.kill(pid, signal.SIGKILL)
+        self.fleet.backends = [it for it in self.fleet.backends if it.pid != pid]
+
+    def count_sessions(self) -> Counter[int]:
+        name = "homing_sessions_started_total"
+        return Counter({it.pid: int(it.metric(name)) for it in self.fleet.backends})
+
+    def start_app(self, *commands: str) -> None:
+        self.earlier_sessions = self.count_sessions()
+        self.phone.start()
+        self.phone.tell(*commands)
+
+    def kill_app(self) -> None:
+        self.phone.process.kill()
+        self.phone.process.wait()
+        self.phone.reader.join()
