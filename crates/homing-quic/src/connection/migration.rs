@@ -191,6 +191,9 @@ impl Connection {
         }
         if change.switched {
             self.issued_ids.on_move();
+            if self.paths.is_server() {
+                self.data.received.repeat_ack(now);
+            }
             self.leave_flight(now, change);
             if change.same_path {
                 self.recovery.on_new_port(change.rtt);

@@ -219,28 +219,24 @@ impl Connection {
         arrival.fresh.then_some(()).ok_or(DropReason::Duplicate)
     }
 
-    /// A handshake may yet be given up, so it acknowledges no stream's bytes. Homing's servers send
-    /// them only once it is complete, so theirs confirm it. Another's will be sent again. An application's
-    /// close counts as such bytes, since it may answer what was said early.
+    /// A handshake may yet be given up, so it acknowledges no stream's bytes until it is confirmed. The
+    /// packet that confirms it brings the IDs too, so a session can move from its first moment. An
+    /// application's close from Homing's server confirms it as well, since it may answer what was said early.
     #[cold]
     fn may_take_early(&mut self, now: Time, payload: &[u8]) -> bool {
-        let frames = || Frames::new(payload).flatten();
-        if !frames().any(|frame| {
-            matches!(
-                frame,
-                Frame::Stream { .. }
-                    | Frame::Close {
-                        application: true,
-                        ..
-                    }
-            )
-        }) {
-            return true;
+        let mut is_for_application = false;
+        for frame in Frames::new(payload).flatten() {
+            match frame {
+                Frame::HandshakeDone => self.confirm(now),
+                Frame::Close { application, .. } if application && self.homing => self.confirm(now),
+                Frame::Close { application, .. } => is_for_application |= application,
+                Frame::Stream { .. } => is_for_application = true,
+                _ => {}
+            }
         }
-        if self.homing || frames().any(|frame| matches!(frame, Frame::HandshakeDone)) {
-            self.confirm(now);
-        }
-        self.confirmed
+        // The confirmation is lost or late, and a PING has it sent again.
+        self.ping_owed |= is_for_application && !self.confirmed;
+        self.confirmed || !is_for_application
     }
 
     #[inline]

@@ -2,10 +2,10 @@
 
 use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
-use crate::recovery::{Fate, SentFrame, Settled};
+use crate::recovery::{Delivery, Fate, SentFrame, Settled};
 use crate::ways::Ways;
 use crate::wire::retry::RETRY_REQUEST;
-use crate::{Load, Path, ResetToken, Time};
+use crate::{Load, Path, ResetToken, Space, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
 const FULL_FRAME: u16 = 1100;
@@ -103,8 +103,11 @@ impl Connection {
     }
 
     /// Homing's server pings only when its packets go unacknowledged, which a client that has
-    /// nothing to send would not otherwise notice.
+    /// nothing to send would not otherwise notice. A client pings if its handshake goes unconfirmed.
     pub(super) fn on_ping(&mut self, now: Time) {
+        if self.homing && self.handshake_done == Some(Delivery::InFlight) {
+            self.owe_probes(now, Space::Data, usize::MAX);
+        }
         let load = self.fleet_load(now);
         let is_sign_of_loss =
             self.homing && self.confirmed && load < Load::Full && !self.paths.is_reliable();

@@ -288,7 +288,7 @@ impl Connection {
     }
 
     /// Sends the frames of the oldest `count` packets again, without giving the packets up.
-    fn owe_probes(&mut self, now: Time, space: Space, count: usize) {
+    pub(super) fn owe_probes(&mut self, now: Time, space: Space, count: usize) {
         let is_server = self.paths.is_server();
         let Some(packets) = self.packet_space(space) else {
             return;

@@ -332,7 +332,8 @@ fn the_next_session_starts_at_the_rate_that_the_last_one_found() {
 #[test]
 fn a_handshake_that_has_taken_a_streams_bytes_becomes_a_session() {
     let mut sent = 0;
-    for (lose_after, move_after) in (0..10).flat_map(|lost| [22, 45, 70].map(|ms| (lost, ms))) {
+    for (lose_after, move_after) in (0..10).flat_map(|lost| [22, 45, 70, 120].map(|ms| (lost, ms)))
+    {
         let mut world = World::new(0);
         world.lose_after = Some(lose_after);
         while world.accepted.is_empty() {
@@ -345,7 +346,7 @@ fn a_handshake_that_has_taken_a_streams_bytes_becomes_a_session() {
         world.dialer.migrate(world.now, 1);
         world.run(ONE_WAY - STEP);
         let far = world.listener.session_mut(world.accepted[0]).unwrap();
-        if far.watch_delivery(stream).is_some_and(|it| it.end > 0) {
+        if far.watch_delivery(stream).is_some_and(|it| it.start > 0) {
             sent += 1;
             let mut events = world.events.iter();
             let is_announced = events.any(|event| match event {

@@ -143,7 +143,12 @@ impl Candidate {
         }
     }
 
+    /// An address that has claimed the session gets data as soon as it is validated (P8). If the client
+    /// has fallen back on another path meanwhile, that is a copy of what is in flight.
     pub fn on_answer(&mut self, now: Time, asked: Time) {
+        if self.proof.is_none() && self.claim.is_some() {
+            self.lateness.due = now;
+        }
         if self.proof.is_none_or(|proof| proof.asked < asked) {
             self.proof = Some(Proof {
                 asked,

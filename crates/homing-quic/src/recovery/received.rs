@@ -163,6 +163,12 @@ impl ReceivedLog {
         self.unacked > 1
     }
 
+    /// The last acknowledgement may have gone by a path that is dead.
+    pub fn repeat_ack(&mut self, now: Time) {
+        self.unacked = self.unacked.max(1);
+        self.ack_due = self.ack_due.min(now.after(ACK_DELAY));
+    }
+
     pub fn on_ack_sent(&mut self) {
         (self.unacked, self.ack_due) = (0, Time::NEVER);
     }

@@ -249,13 +249,12 @@ fn a_move_with_no_id_and_a_silently_dead_old_path_ends_with_a_typed_error() {
     world.link().up = false;
     world.run(10);
     world.soft_move(60);
-    assert_eq!(
-        world.run_until(20_000, |world| world.phone.session.is_drained()),
-        Some(10_000)
-    );
+    world.run(120_000);
+    assert_eq!(world.phone.session.close_reason(), None, "P3 is broken");
+    world.run(61_000);
     assert_eq!(
         world.phone.session.close_reason(),
-        Some(&CloseReason::OutOfIds)
+        Some(&CloseReason::IdleTimeout)
     );
 }
 

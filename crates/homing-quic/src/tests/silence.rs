@@ -350,7 +350,6 @@ fn a_session_with_no_id_left_outlasts_a_silence_on_its_first_path() {
 }
 
 /// In a silence, the phone spends its IDs on new paths, and keeps its standby.
-/// Only moves in quick succession take the last one.
 fn out_of_ids_with_a_standby(keeps_wifi: bool, gap_ms: u64) -> (Fleet, Event) {
     let mut fleet = with_standby();
     fleet.loses = Box::new(|_, _| true);
@@ -362,7 +361,7 @@ fn out_of_ids_with_a_standby(keeps_wifi: bool, gap_ms: u64) -> (Fleet, Event) {
         fleet.dialer.migrate(fleet.now, path(name));
         fleet.run(gap_ms);
     }
-    assert_eq!(fleet.first().stats().spare_ids, (gap_ms >= 50).into());
+    assert_eq!(fleet.first().stats().spare_ids, 1);
     fleet.run(60_000);
     assert_eq!(fleet.first().close_reason(), None);
     (fleet, finished)
@@ -378,17 +377,31 @@ fn a_session_with_no_id_left_outlasts_a_silence_on_its_standby() {
     }
 }
 
-/// An open bug: `journal/bugs/soft-moves-end-a-session-that-has-its-path.md`.
 #[test]
-#[should_panic(expected = "OutOfIds")]
 fn a_session_outlasts_a_silence_that_begins_with_a_burst_of_moves() {
-    out_of_ids_with_a_standby(true, 20);
+    for keeps_wifi in [true, false] {
+        let (mut fleet, finished) = out_of_ids_with_a_standby(keeps_wifi, 1);
+        fleet.loses = Box::new(|port, _| path_of(port) != 39);
+        assert!(fleet.await_event(15_000, finished).is_some());
+    }
 }
 
 #[test]
 fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_while() {
     let (mut fleet, _) = out_of_ids_with_a_standby(false, 40);
+    (fleet.cut_off[0], fleet.placed_on) = (true, 1);
     fleet.loses = Box::new(|port, _| path_of(port) != 39);
+    let is_spent = |it: &Fleet| {
+        it.dialer
+            .session(SessionNumber(0))
+            .unwrap()
+            .stats()
+            .spare_ids
+            == 0
+    };
+    assert!(fleet.run_until(15_000, is_spent).is_some());
+    fleet.dialer.migrate(fleet.now, path(40));
+    fleet.loses = Box::new(|port, _| path_of(port) != 40);
     let is_followed = |it: &Fleet| it.dialer.current() > FIRST;
     assert!(fleet.run_until(60_000, is_followed).is_some());
     assert!(fleet.await_event(11_000, Event::Closed) > Some(9000));

@@ -77,7 +77,6 @@ pub(crate) struct ClientPaths {
     waiting_for_id: bool,
     /// A move gets one of the last IDs only when a handshake has found it a port.
     pub awaits_port: bool,
-    last_heard: Time,
     pub signs: Signs,
     last_answer: Time,
     /// A dialer gives it further ports, and looks for one with handshakes when it is silent.
@@ -127,7 +126,6 @@ impl ClientPaths {
             copies_left: 0,
             waiting_for_id: false,
             awaits_port: false,
-            last_heard: now,
             signs: Signs::default(),
             last_answer: now,
             has_dialer: false,
@@ -350,7 +348,6 @@ impl ClientPaths {
     }
 
     pub(super) fn on_arrival(&mut self, arrival: &Arrival, context: &mut Context<'_>) -> Change {
-        self.last_heard = context.now;
         if !arrival.responses.is_empty() {
             self.on_answer(context);
         }
@@ -373,6 +370,11 @@ impl ClientPaths {
             return better.map_or(Change::default(), |leg| self.switch(leg, context));
         }
         let change = self.on_active_frames(arrival, context);
+        // Only a path that works is worth a wait for the proof of the next one's width.
+        let is_overdue = self.is_overdue(context.now);
+        if let Some(next) = self.next.as_mut().filter(|_| is_overdue) {
+            next.width.is_on_trial &= next.width.tests.keep_failing();
+        }
         let mut standby_rtt = None;
         let others = [&mut self.next, &mut self.standby].into_iter().flatten();
         for leg in others.chain(&mut self.trials) {
@@ -718,20 +720,14 @@ impl ClientPaths {
         }
     }
 
-    /// When a move that has no ID ends the session. A standby path with an ID is a path left (P9),
-    /// so its silence counts only from when a newer session has shown that the fleet can be reached.
+    /// When a move that has no ID ends the session. The old path may yet bring one, so its silence
+    /// counts only from when a newer session has shown that the fleet can be reached.
     fn id_deadline(&self) -> Time {
-        let is_waiting = |next: &&Leg| next.id.is_none() && self.confirmed && !self.awaits_port;
-        let Some(next) = self.next.as_ref().filter(is_waiting) else {
-            return Time::NEVER;
-        };
-        let since = next.since.max(self.last_heard);
-        let is_left = |leg: &Leg| leg.id.is_some() && self.choice.standby == Some(leg.path);
-        match (self.legs().any(is_left), self.superseded) {
-            (false, _) => since + ID_PATIENCE,
-            (true, true) => since.max(self.superseded_at) + ID_PATIENCE,
-            (true, false) => Time::NEVER,
-        }
+        let is_waiting = |next: &&Leg| next.id.is_none() && self.superseded && !self.awaits_port;
+        let waiting = self.next.as_ref().filter(is_waiting);
+        waiting.map_or(Time::NEVER, |it| {
+            it.since.max(self.superseded_at) + ID_PATIENCE
+        })
     }
 
     fn outlet(&self, leg: &Leg) -> Option<Outlet> {
@@ -747,12 +743,11 @@ impl ClientPaths {
         }
     }
 
-    /// No pool outlasts every series of dead paths, but handshakes cost no ID. So a session that has
-    /// long had no answer keeps its last for a port that they find, and one more for each that has failed.
+    /// No pool outlasts every series of dead paths, but handshakes cost no ID. So a session keeps its
+    /// last for a port that they find, and one more for each such port that has failed.
     fn keeps_last_ids(&self, context: &Context<'_>) -> bool {
         let kept = 1..=1 + self.found_ports;
-        (self.has_dialer && context.now >= self.last_answer + ANY_PATH_AFTER)
-            && (context.wants_ids() && kept.contains(&context.ids.spare()))
+        self.has_dialer && context.wants_ids() && kept.contains(&context.ids.spare())
     }
 
     /// An offered port of the standby path that has answered takes the standby's place, not the session.

@@ -91,12 +91,17 @@ impl ClientPaths {
         // The oldest further port is the first to be given up, so this one goes to the back.
         self.trials.sort_by_key(|trial| trial.local == local);
         if !self.legs().any(|it| it.local == local && it.id.is_some()) {
-            if !self.may_move || context.ids.spare() == 0 {
+            let waits = |next: &&mut Leg| next.path == path && next.id.is_none();
+            // A full fleet may answer every handshake and no session, so only a session that has
+            // been given up spends its last IDs on more ports of a path that it already has.
+            let is_given_up = self.superseded || context.ids.is_reserve_spent;
+            let is_needed = is_given_up || self.next.as_mut().filter(waits).is_some();
+            let is_kept = self.keeps_last_ids(context) && !is_needed;
+            if !self.may_move || context.ids.spare() == 0 || is_kept {
                 return false;
             }
             // The IDs that other ports must leave are kept for finding a way that works.
             self.found_ports += u32::from(!has_spare_ids(context));
-            let waits = |next: &&mut Leg| next.path == path && next.id.is_none();
             match self.next.as_mut().filter(waits) {
                 Some(next) => next.change_port(local, context),
                 None => self.open_trial(path, local, context),
@@ -123,7 +128,8 @@ impl ClientPaths {
                 self.try_port(path, ways, context);
             } else if path.has_ports {
                 let port = self.fresh_port(path, ways);
-                context.ids.is_reserve_spent |= self.check_by(path, port, context);
+                context.ids.is_reserve_spent = true;
+                self.check_by(path, port, context);
             }
         }
     }
