@@ -285,10 +285,10 @@ impl FaultLog {
                 > brief
         };
         let (mut missed, present): (Vec<_>, Vec<_>) = self.nodes().partition(is_absent);
-        missed.retain(|&it| !self.has_drained(it, from, until));
         let (balancers, backends): (Vec<_>, Vec<_>) = present
             .into_iter()
             .partition(|it| matches!(it, Node::Balancer(_)));
+        missed.retain(|&it| !self.has_drained(it, &balancers, from, until));
         Some(Present {
             balancers: balancers.len(),
             backends: backends.len(),
@@ -296,9 +296,9 @@ impl FaultLog {
         })
     }
 
-    /// Whether a node was away for all of this time, after a goodbye. One that stopped while it was
-    /// silent has said none, and is lost like any other.
-    fn has_drained(&self, node: Node, from: Duration, until: Duration) -> bool {
+    /// Whether a node was away for all of this time, after a goodbye that these `balancers` have not
+    /// forgotten in a restart. One that stopped while it was silent has said none, and is lost like any other.
+    fn has_drained(&self, node: Node, balancers: &[Node], from: Duration, until: Duration) -> bool {
         let deaths = self.during(node, from, from);
         let mut deaths = deaths.filter(|it| it.fault == Fault::Dead && it.until >= until);
         deaths.any(|death| {
@@ -308,7 +308,11 @@ impl FaultLog {
                 use Fault::*;
                 matches!(it.fault, Paused | Cut | Apart | CutFromConfig)
             };
-            self.during(node, at, at).any(stopped) && !self.during(node, at, at).any(is_silence)
+            let has_restarted =
+                |it: &Node| self.during(*it, at, from).any(|it| it.fault == Fault::Dead);
+            self.during(node, at, at).any(stopped)
+                && !self.during(node, at, at).any(is_silence)
+                && !balancers.iter().any(has_restarted)
         })
     }
 

@@ -17,6 +17,8 @@ use crate::scenario::{GroupId, MoveKind};
 /// What P8 allows beyond a round trip.
 pub(super) const ALLOWANCE: Duration = Duration::from_millis(200);
 
+const HEARTBEAT: Duration = Duration::from_millis(200);
+
 const PROBE_STREAM: StreamId = StreamId(4);
 const PROBE_BYTES: u64 = 32;
 
@@ -41,6 +43,7 @@ pub(super) struct Handover {
     addresses: SmallVec<[SocketAddrV4; 1]>,
     /// The balancers that the router has given the session's packets to.
     balancers: SmallVec<[u32; 2]>,
+    met_no_balancer: bool,
     /// When the phone first used the new path.
     first_sent: Option<Duration>,
     first_heard: Option<Leg>,
@@ -56,6 +59,8 @@ pub(super) struct Handover {
     slowest: (Duration, Duration),
     losses: u32,
     blackout: bool,
+    /// A balancer has answered it with a doubt.
+    was_doubted: bool,
     pub holes: Holes,
     /// Its backend said that the fleet was full.
     pub was_told_full: bool,
@@ -101,6 +106,7 @@ impl Handover {
             tcp_opened: None,
             addresses: SmallVec::new(),
             balancers: SmallVec::new(),
+            met_no_balancer: false,
             first_sent: None,
             first_heard: None,
             challenge_sent: None,
@@ -114,6 +120,7 @@ impl Handover {
             slowest: (Duration::ZERO, Duration::ZERO),
             losses: 0,
             blackout: false,
+            was_doubted: false,
             holes: Holes::default(),
             was_told_full: false,
             may_lack_ids: false,
@@ -177,13 +184,19 @@ impl Handover {
     /// P8 counts from here. The stall still counts from the move.
     pub fn on_tcp_opened(&mut self, at: Duration, path: u32) {
         if path == self.path.path && self.needs_tcp && self.tcp_opened.is_none() {
-            self.tcp_opened = Some(at);
+            (self.tcp_opened, self.first_heard) = (Some(at), None);
         }
+    }
+
+    /// Until then a move that is short of IDs looks for a port with handshakes.
+    pub fn has_sent(&self) -> bool {
+        self.first_sent.is_some()
     }
 
     pub fn took_way(&mut self, balancer: Option<u32>) {
         let new = balancer.filter(|it| !self.balancers.contains(it));
         self.balancers.extend(new);
+        self.met_no_balancer |= balancer.is_none();
     }
 
     pub fn left_fleet(&mut self, at: Duration, to: SocketAddrV4) {
@@ -203,6 +216,7 @@ impl Handover {
     pub fn reached_phone(&mut self, at: Duration, note: &Note) -> bool {
         let leg = Leg::of(note, at);
         let on_new_path = self.is_at(note.to);
+        self.was_doubted |= on_new_path && note.is_stateless;
         if on_new_path {
             self.slowest.1 = self.slowest.1.max(leg.took);
             self.challenge.get_or_insert(leg);
@@ -335,14 +349,18 @@ impl Handover {
     }
 
     fn interrupted(&self, at: Duration, session: &Session, faults: &FaultLog) -> bool {
+        // A doubt can outlast its cause by a heartbeat, and no address is validated meanwhile (P4).
+        let since = self
+            .began
+            .saturating_sub(HEARTBEAT * u32::from(self.was_doubted));
         let owner_failed = |owner| {
-            faults.hit(Node::Backend(owner), self.began, at)
-                || faults.lost(owner, session.opened, at)
+            faults.hit(Node::Backend(owner), since, at) || faults.lost(owner, session.opened, at)
         };
         self.blackout
+            || self.met_no_balancer
             || session.owner.is_some_and(owner_failed)
             || session.met_failed_balancer(faults, self.began, at)
-            || (self.balancers.iter()).any(|&it| failed(it, faults, self.began, at))
+            || (self.balancers.iter()).any(|&it| failed(it, faults, since, at))
     }
 
     /// Which half of P8 was broken by the time `at`, when the clock stopped.

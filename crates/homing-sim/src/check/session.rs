@@ -102,7 +102,8 @@ impl Orphaned {
 pub(super) fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
     // Replies avoid a balancer that has only just come back, and may go through any other.
     let lately = from.saturating_sub(REPLIES_RETURN);
-    faults.hit(Node::Balancer(balancer), lately, until) && faults.hit_a_balancer(from, until)
+    let was_hit = |since| faults.hit(Node::Balancer(balancer), since, until);
+    was_hit(from) || was_hit(lately) && faults.hit_a_balancer(from, until)
 }
 
 /// Whether this balancer forwarded without answering heartbeats, so that replies went through the

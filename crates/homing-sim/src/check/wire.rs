@@ -184,6 +184,11 @@ impl Judge {
             let met = balancer.is_none_or(|it| self.faults.in_the_way(it, owner, opened, at));
             phone.pings.reached_router(note.sent, met);
         }
+        if let Some(handover) = phone.handover.as_mut().filter(|_| !forged)
+            && (handover.serial == id.serial || !handover.has_sent())
+        {
+            handover.took_way(balancer);
+        }
         let Some((session, handover)) = phone.watch(id.serial) else {
             return;
         };
@@ -196,7 +201,6 @@ impl Judge {
         }
         if let Some(handover) = handover {
             handover.reached_fleet(at, (!forged).then_some(from), &note);
-            handover.took_way(balancer.filter(|_| !forged));
         }
         if forged {
             return;

@@ -92,9 +92,14 @@ impl<T> Pipe<T> {
 
     /// The next message, once it and all before it have arrived.
     pub fn read(&mut self) -> Option<T> {
-        let missing = self.segments.iter().find(|it| it.arrived == Time::NEVER);
-        let whole = missing.map_or(self.unsent.start, |it| it.bytes.start);
+        let whole = self.whole();
         Some(self.messages.pop_front_if(|it| it.0 <= whole)?.1)
+    }
+
+    /// Every byte before this has arrived.
+    pub fn whole(&self) -> u64 {
+        let missing = self.segments.iter().find(|it| it.arrived == Time::NEVER);
+        missing.map_or(self.unsent.start, |it| it.bytes.start)
     }
 
     pub fn unsent(&self) -> u64 {

@@ -36,6 +36,9 @@ pub(super) struct Bridged {
     is_half_greeted: bool,
     /// The phone has closed its socket.
     is_closed: bool,
+    is_closed_by_bridge: bool,
+    /// The end of the latest bytes that the network has lost, up and down.
+    lost_below: [u64; 2],
     is_forgotten_by_nat: bool,
     /// Of its latest datagram, whose session is the one that a loss holds up.
     note: Note,
@@ -85,6 +88,9 @@ impl Bridged {
         if self.pipes[way as usize].unsent() > MOST_UNSENT[way as usize] {
             return stage.judge.lost(stage.at(), note, Loss::QueueFull);
         }
+        if self.pipes[way as usize].whole() < self.lost_below[way as usize] {
+            stage.judge.lost(stage.at(), note, Loss::Held);
+        }
         self.note = note;
         let packet = stage.packet(stage.now, self.holder, self.address, note, datagram);
         self.write(way, Message::Datagram(packet));
@@ -122,6 +128,8 @@ impl Phone {
             timer: Time::NEVER,
             is_half_greeted: false,
             is_closed: false,
+            is_closed_by_bridge: false,
+            lost_below: [0; 2],
             is_forgotten_by_nat: false,
             note: Note::default(),
         };
@@ -144,6 +152,11 @@ impl Phone {
         };
         self.bridged[place].write_datagram(Way::Up, note, datagram, stage);
         self.send_segments(place, stage);
+    }
+
+    pub(super) fn uses_tcp_on(&self, path: u32) -> bool {
+        let is_used = |it: &Bridged| it.note.session.is_some() && !it.is_closed;
+        (self.bridged.iter()).any(|it| path_of(it.holder.path) == path && is_used(it))
     }
 
     /// Whether a socket of the phone's reads the connection that has this address.
@@ -169,7 +182,10 @@ impl Phone {
                 connection.write_datagram(Way::Down, note, &bytes, stage)
             }
             FromBridge::Drain => connection.write(Way::Down, Message::Drain),
-            FromBridge::Closed => connection.write(Way::Down, Message::Close),
+            FromBridge::Closed => {
+                connection.is_closed_by_bridge = true;
+                connection.write(Way::Down, Message::Close);
+            }
         }
         self.send_segments(place, stage);
     }
@@ -232,6 +248,9 @@ impl Phone {
             }
             match message {
                 Message::Datagram(packet) if way == Way::Down => return Some(packet),
+                Message::Datagram(packet) if connection.is_closed_by_bridge => {
+                    stage.judge.lost(stage.at(), packet.note, Loss::PathGone);
+                }
                 Message::Datagram(mut packet) => {
                     // The phone has given up this connection and its ID, and is owed no answer there.
                     packet.note.elicits &= !connection.is_closed;
@@ -347,6 +366,10 @@ impl Phone {
             }
             Err(loss) => {
                 trace!(self, stage, "TCP {way:?} {payload:?} LOST: {loss:?}");
+                if let Payload::Bytes { offset, len } = payload {
+                    let lost_below = &mut self.bridged[place].lost_below[way as usize];
+                    *lost_below = (offset + len).max(*lost_below);
+                }
                 stage.judge.lost(stage.at(), note, loss);
             }
         }

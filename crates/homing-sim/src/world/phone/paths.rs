@@ -369,6 +369,10 @@ impl Phone {
         }
         if rebound && self.current == Some(path_of(name)) && self.owner().is_some() {
             if lapse == Some(Binding::TimedOut) {
+                // A NAT has no timeout for TCP, so a session there has kept its address.
+                if self.uses_tcp_on(path_of(name)) {
+                    return;
+                }
                 self.begin_move(MoveKind::Rebind, stage);
             }
             self.probe_after_rebinding(stage);
