@@ -1,14 +1,16 @@
-//! `homing connect`: a local TCP port that leads to a fleet's forwarded service.
+//! `homing connect`: a local TCP port that leads to a service behind a fleet.
 
 mod identity;
 
+use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use homing::Destination;
-use homing_gateway::Standby;
+use homing::{Client, Destination};
+use homing_courier::{ClientOptions, CourierClient, Name, TokenSource};
+use homing_gateway::{Standby, connect_with, open_forwarded};
 use rustls::RootCertStore;
 use tokio::net::TcpListener;
 
@@ -16,16 +18,22 @@ use self::identity::{Files, Identity};
 use crate::config::{HostPort, Log, LogFormat};
 use crate::logging::Logger;
 use crate::signals::Signals;
-use crate::{host, pem};
+use crate::{files, host, pem};
 
 #[derive(clap::Args)]
 pub struct ConnectArgs {
     /// The fleet's public address
     #[arg(value_name = "HOST:PORT")]
     server: HostPort,
-    /// Where to take TCP connections. Whoever can reach it acts with this client's certificate.
+    /// Where to take TCP connections. Whoever can reach it acts with this client's certificate or token.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    /// Reach this named service as a driver, in place of the forwarded one
+    #[arg(long, value_name = "NAME", requires = "token_file")]
+    service: Option<Name>,
+    /// Holds that driver's token. It is read again when a fresh one is needed.
+    #[arg(long, value_name = "FILE", requires = "service")]
+    token_file: Option<PathBuf>,
     /// The name in the server's certificate [default: HOST]
     #[arg(long, visible_alias = "server-name")]
     name: Option<String>,
@@ -53,7 +61,13 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         ..Log::default()
     });
     host::raise_file_limit()?;
-    let destination = args.client().await?;
+    let destination = args.destination().await?;
+    let patience = destination.transport.handshake_timeout;
+    let client = Client::without_path(destination)?;
+    let courier = args
+        .token_file
+        .map(|file| log_in(&client, file))
+        .transpose()?;
     let listener = TcpListener::bind(args.listen)
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -66,11 +80,41 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         true => Standby::None,
         false => Standby::NextDefaultRoute,
     };
-    Ok(homing_gateway::connect_with(listener, destination, standby, signals.stop()).await?)
+    let Some((service, courier)) = args.service.zip(courier) else {
+        let opener = client.clone();
+        let open = move || open_forwarded(opener.clone());
+        return Ok(connect_with(listener, client, standby, open, signals.stop()).await?);
+    };
+    let open = move || {
+        let (courier, service) = (courier.clone(), service.clone());
+        async move {
+            let opened = tokio::time::timeout(patience, courier.open_stream(service)).await?;
+            opened.map_err(io::Error::other)
+        }
+    };
+    Ok(connect_with(listener, client, standby, open, signals.stop()).await?)
+}
+
+fn log_in(client: &Client, token_file: PathBuf) -> Result<CourierClient> {
+    let options = ClientOptions {
+        token: Some(read_token(&token_file)?),
+        token_source: Some(TokenSource::new(move || {
+            std::future::ready(read_token(&token_file).ok())
+        })),
+        ..ClientOptions::default()
+    };
+    Ok(CourierClient::with_options(client.clone(), options)?.0)
+}
+
+fn read_token(path: &Path) -> Result<String> {
+    let file = files::read(path)?;
+    Ok(String::from_utf8_lossy(files::unmarked(&file))
+        .trim()
+        .to_owned())
 }
 
 impl ConnectArgs {
-    async fn client(&self) -> Result<Destination> {
+    async fn destination(&self) -> Result<Destination> {
         let tls = rustls::ClientConfig::builder_with_provider(homing::tls::provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.ca.as_deref().map_or_else(system_roots, pem::roots)?);
@@ -80,7 +124,10 @@ impl ConnectArgs {
             }
             None => tls.with_no_client_auth(),
         };
-        tls.alpn_protocols = vec![homing_gateway::TCP_ALPN.to_vec()];
+        tls.alpn_protocols = vec![match self.service {
+            Some(_) => homing_courier::ALPN.to_vec(),
+            None => homing_gateway::TCP_ALPN.to_vec(),
+        }];
         tls.key_log = Arc::new(rustls::KeyLogFile::new());
 
         // A mistyped name cannot be told from a resolver that is not up yet, so it is only reported.

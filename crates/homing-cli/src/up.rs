@@ -16,7 +16,7 @@ use socket2::{Domain, SockRef, Socket as TcpSocket, Type};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::config::{ConfigArgs, HostPort, Override};
+use crate::config::{ConfigArgs, HostPort, Override, Services};
 use crate::files::{self, Readers};
 use crate::host;
 use crate::init::InitArgs;
@@ -46,6 +46,9 @@ pub struct UpArgs {
     /// Run no bridge, and leave that TCP port to another program
     #[arg(long)]
     no_bridge: bool,
+    /// Let drivers open streams to this service, as in api=http://127.0.0.1:8080 (repeatable)
+    #[arg(long, value_name = "NAME=URL", value_parser = Services::parse_one)]
+    service: Vec<Override>,
     /// Forward each stream to this TCP service, in place of serving the courier application
     #[arg(long, value_name = "HOST:PORT")]
     forward: Option<HostPort>,
@@ -222,6 +225,7 @@ impl UpArgs {
         if let Some(servers) = &self.nats {
             overrides.push(Override::new("dispatch", "nats", servers.as_str()));
         }
+        overrides.extend_from_slice(&self.service);
         overrides.extend_from_slice(&self.set);
         overrides
     }

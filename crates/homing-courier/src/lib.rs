@@ -12,6 +12,7 @@ mod name;
 pub mod protocol;
 #[cfg(feature = "server")]
 mod server;
+mod service;
 #[cfg(feature = "server")]
 mod standing;
 #[cfg(feature = "server")]
@@ -33,6 +34,7 @@ pub use server::{
     Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
     Presence, Tunnel, Visit,
 };
+pub use service::{ServiceCode, ServiceStream};
 #[cfg(feature = "server")]
 pub use standing::Standing;
 #[cfg(feature = "server")]

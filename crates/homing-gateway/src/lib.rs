@@ -2,18 +2,23 @@
 //!
 //! On a backend, [`TcpGateway`] and [`HttpGateway`] each serve a session. On a client, [`connect`]
 //! carries a local port's connections to a [`TcpGateway`]. Give both ends [`transport_config`].
+//! A [`TcpGateway`] also serves the streams that drivers open to a named service.
 
+mod caller;
 mod connect;
 mod http3;
 mod relay;
+mod rewrite;
 mod service;
 mod tab;
 mod tcp;
 mod windows;
 
-pub use connect::{Standby, connect, connect_until, connect_with};
+pub use connect::{Standby, connect, connect_until, connect_with, open_forwarded};
+pub use homing_courier::ServiceCode as StreamCode;
 pub use http3::{HTTP3_ALPN, HttpGateway};
-pub use relay::StreamCode;
+#[doc(hidden)]
+pub use rewrite::{Pulled, Rewriter};
 pub use service::{InvalidService, Service};
 pub use tcp::{TCP_ALPN, TcpGateway};
 pub use windows::transport_config;

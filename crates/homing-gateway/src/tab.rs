@@ -25,6 +25,11 @@ const MEMORY_CHECK: Duration = Duration::from_millis(200);
 const HOLD_PATIENCE: Duration = Duration::from_secs(10);
 const STALL_CHECK: Duration = Duration::from_secs(1);
 
+/// While memory is tight, a driver's stream is reset once it has stood still for this long, and a
+/// driver may have only this many. Otherwise a stuck service would cost drivers their sessions.
+const DRIVER_STALL: Duration = Duration::from_secs(3);
+const DRIVER_STREAMS: usize = 4;
+
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Tab(Arc<Sum>);
@@ -32,6 +37,8 @@ pub(crate) struct Tab(Arc<Sum>);
 struct Sum {
     session: Session,
     bytes: AtomicUsize,
+    /// The session is the courier's, which keeps its own account.
+    is_drivers: bool,
 }
 
 /// Memory that counts until this is dropped.
@@ -65,8 +72,21 @@ impl Tab {
                 it.set_account(client);
             }
         });
+        Self::new(session, false)
+    }
+
+    /// For one stream of a courier's session.
+    pub fn of_driver(session: Session) -> Self {
+        Self::new(session, true)
+    }
+
+    fn new(session: Session, is_drivers: bool) -> Self {
         let bytes = AtomicUsize::new(0);
-        Self(Arc::new(Sum { session, bytes }))
+        Self(Arc::new(Sum {
+            session,
+            bytes,
+            is_drivers,
+        }))
     }
 
     pub fn session(&self) -> &Session {
@@ -126,7 +146,11 @@ impl Tab {
 
     pub fn refuses(&self, may_refuse: impl Fn(&mut Connection) -> bool) -> bool {
         self.session().with_connection(|it| {
-            it.is_over_memory_share() && it.close_reason().is_none() && may_refuse(it)
+            let is_over_share = match self.0.is_drivers {
+                true => it.is_memory_tight() && it.lasting_streams() > DRIVER_STREAMS,
+                false => it.is_over_memory_share(),
+            };
+            is_over_share && it.close_reason().is_none() && may_refuse(it)
         })
     }
 
@@ -140,6 +164,10 @@ impl Tab {
             let now = progress();
             if now.is_none() || now != last {
                 (last, since, first_refused) = (now, Instant::now(), None);
+            } else if self.0.is_drivers {
+                if self.is_tight() && since.elapsed() >= DRIVER_STALL {
+                    return;
+                }
             } else if self.refuses(|it| it.holds_up_session(id))
                 && first_refused.get_or_insert_with(Instant::now).elapsed() >= HOLD_PATIENCE
                 && since.elapsed() >= STALL
@@ -165,8 +193,12 @@ impl Tab {
 
     fn report(&self, before: usize, after: usize) {
         let Sum { session, bytes, .. } = &*self.0;
-        if before / STEP_BYTES != after / STEP_BYTES {
-            session.with_connection(|it| it.set_application_bytes(bytes.load(Relaxed)));
+        let steps = (after / STEP_BYTES) as i32 - (before / STEP_BYTES) as i32;
+        if steps != 0 {
+            session.with_connection(|it| match self.0.is_drivers {
+                true => it.add_lasting_bytes(steps * STEP_BYTES as i32),
+                false => it.set_application_bytes(bytes.load(Relaxed)),
+            });
         }
     }
 }
@@ -191,6 +223,11 @@ impl Charge {
         self.bytes += bytes;
         let before = self.tab.0.bytes.fetch_add(bytes, Relaxed);
         self.tab.report(before, before + bytes);
+    }
+
+    pub fn set(&mut self, bytes: usize) {
+        self.raise_to(bytes);
+        self.lower_to(bytes);
     }
 
     pub fn raise_to(&mut self, bytes: usize) {

@@ -33,7 +33,7 @@ impl Session {
     /// Opens a stream in both directions. It waits while the peer's limit on streams is reached.
     pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), CloseReason> {
         let id = self.wait(Topic::Open(Dir::Bidi), Self::try_stream).await?;
-        Ok(self.both_halves(id))
+        Ok(self.handles(id))
     }
 
     pub async fn open_uni(&self) -> Result<SendStream, CloseReason> {
@@ -44,7 +44,7 @@ impl Session {
     /// The peer's next stream. The peer is heard of only once it has written to the stream.
     pub async fn accept_bi(&self) -> Result<(SendStream, RecvStream), CloseReason> {
         let id = self.wait(Topic::Accept(Dir::Bidi), Self::try_stream);
-        Ok(self.both_halves(id.await?))
+        Ok(self.handles(id.await?))
     }
 
     pub async fn accept_uni(&self) -> Result<RecvStream, CloseReason> {
@@ -57,7 +57,7 @@ impl Session {
         cx: &mut Context<'_>,
     ) -> Poll<Result<(SendStream, RecvStream), CloseReason>> {
         let id = self.poll_stream(cx, Topic::Open(Dir::Bidi));
-        id.map_ok(|id| self.both_halves(id))
+        id.map_ok(|id| self.handles(id))
     }
 
     pub fn poll_open_uni(&self, cx: &mut Context<'_>) -> Poll<Result<SendStream, CloseReason>> {
@@ -70,7 +70,7 @@ impl Session {
         cx: &mut Context<'_>,
     ) -> Poll<Result<(SendStream, RecvStream), CloseReason>> {
         let id = self.poll_stream(cx, Topic::Accept(Dir::Bidi));
-        id.map_ok(|id| self.both_halves(id))
+        id.map_ok(|id| self.handles(id))
     }
 
     pub fn poll_accept_uni(&self, cx: &mut Context<'_>) -> Poll<Result<RecvStream, CloseReason>> {
@@ -172,11 +172,18 @@ impl Session {
     /// one task through [`with_connection`](Self::with_connection). `Closed` repeats.
     ///
     /// # Panics
-    /// If a stream handle has been asked for on this session. Use one style or the other.
+    /// If a stream has been opened or accepted as a handle. Use [`handles`](Self::handles) for those.
     pub fn poll_event(&self, cx: &mut Context<'_>) -> Poll<Event> {
         self.poll(cx, Topic::AnyEvent, &mut Ticket::POLL.into(), |state| {
             state.entry(self.key).pop_event()
         })
+    }
+
+    /// Hands over a two-way stream that was opened or accepted through
+    /// [`with_connection`](Self::with_connection). Call it once, and ignore that stream's later events.
+    pub fn handles(&self, id: StreamId) -> (SendStream, RecvStream) {
+        let send = SendStream::new(self.clone(), id);
+        (send, RecvStream::new(self.clone(), id))
     }
 
     /// Has [`poll_event`](Self::poll_event) give one `Event::Alarm` after this long, in place of any
@@ -207,11 +214,6 @@ impl Session {
 
     fn inspect<R>(&self, look: impl FnOnce(&Connection) -> R) -> R {
         look(self.lock().core.connection(self.key))
-    }
-
-    fn both_halves(&self, id: StreamId) -> (SendStream, RecvStream) {
-        let send = SendStream::new(self.clone(), id);
-        (send, RecvStream::new(self.clone(), id))
     }
 
     fn try_stream(

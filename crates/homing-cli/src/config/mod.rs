@@ -4,6 +4,7 @@ mod bridge;
 mod load;
 mod nested;
 mod resolve;
+mod services;
 mod values;
 
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use serde::Deserialize;
 pub use bridge::Bridge;
 pub use load::{ConfigArgs, Origin, Override};
 pub use nested::Nested;
+pub use services::Services;
 pub use values::{HostPort, Level, NatsServers, PortRange, parse_duration};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Config {
     pub dispatch: Option<Dispatch>,
     pub forward: Option<Forward>,
     pub http3: Option<Http3>,
+    #[serde(default)]
+    pub services: Services,
     #[serde(default)]
     pub log: Log,
     #[serde(skip)]

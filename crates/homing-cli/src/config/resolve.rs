@@ -73,7 +73,8 @@ impl Config {
         let program = Program::running();
         let others =
             self.forward.is_some() || self.http3.is_some() || program.protocols().count() > 0;
-        let by_default = !others || self.dispatch.is_some() || program.courier.is_some();
+        let is_needed = self.dispatch.is_some() || !self.services.is_empty();
+        let by_default = !others || is_needed || program.courier.is_some();
         self.courier
             .clone()
             .or_else(|| by_default.then(Courier::default))

@@ -44,7 +44,9 @@ impl CourierSlot {
         };
         settings.jwt = jwks.as_ref().map(|it| it.verifier.clone());
         let setup = &Program::running().courier;
-        let has_gateway = config.forward.is_some() || config.http3.is_some();
+        let has_gateway =
+            config.forward.is_some() || config.http3.is_some() || !config.services.is_empty();
+        let services = config.services.open(config.balancer.listen)?;
         let hold = match setup {
             Some(_) => Hold::UntilRead,
             None if has_gateway => Hold::UntilRead,
@@ -63,10 +65,12 @@ impl CourierSlot {
         self.jwks.store(jwks);
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
+            service.courier.set_services(services);
             service.follower.iter().for_each(|it| it.set_hold(hold));
             return Ok(Arc::clone(service));
         }
         let courier = Courier::new(settings, Some(store.clone()));
+        courier.set_services(services);
         let name = config.tunnel(Role::Backend)?.to_string();
         let membership = Membership {
             ledger: store.ledger().clone(),

@@ -48,11 +48,15 @@ async fn by_default_a_fleet_stores_photos_for_the_holder_of_a_signed_token() {
 
 /// `homing connect`, with the certificate that `init` wrote, and its local address.
 async fn connect(fleet: &Fleet) -> (Child, String) {
+    connect_with(fleet, "--ca ca.pem --cert client.pem --key client.key").await
+}
+
+async fn connect_with(fleet: &Fleet, args: &str) -> (Child, String) {
     let mut connect = Command::new(HOMING)
         .current_dir(fleet.dir())
         .arg("connect")
         .arg(format!("localhost:{}", fleet.manifest.public.port()))
-        .args("--ca ca.pem --cert client.pem --key client.key".split(' '))
+        .args(args.split(' '))
         .stdout(Stdio::piped())
         .kill_on_drop(true)
         .spawn()
@@ -78,6 +82,38 @@ async fn connect_carries_a_local_port_with_the_certificate_that_init_wrote() {
     let service = services::tcp_echo().await.to_string();
     let fleet = Fleet::up(&["--forward", &service]).await;
     let (_process, local) = connect(&fleet).await;
+    say_hello(&local).await;
+}
+
+#[tokio::test]
+async fn connect_reaches_named_services_by_a_token_and_a_reload_adds_one() {
+    let api = format!("--service=api=http://{}", services::http_echo().await);
+    let fleet = Fleet::up(&[&api]).await;
+    fs::write(
+        fleet.dir().join("token"),
+        fleet.homing(&["token", "ann"]).await.stdout,
+    )
+    .unwrap();
+    let login = "--ca ca.pem --token-file token --service";
+    let (_process, local) = connect_with(&fleet, &format!("{login} api")).await;
+    assert_eq!(
+        within("the API", services::get(&local, "/"))
+            .await
+            .unwrap()
+            .0,
+        200
+    );
+
+    let (_process, local) = connect_with(&fleet, &format!("{login} echo")).await;
+    assert!(
+        within("a refusal", services::get(&local, "/"))
+            .await
+            .is_err()
+    );
+    let (path, echo) = (fleet.dir().join("homing.toml"), services::tcp_echo().await);
+    let settings = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("{settings}[services]\necho = 'tcp://{echo}'")).unwrap();
+    fleet.reload("reloaded").await;
     say_hello(&local).await;
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use homing::quic::{Connection, Event as Transport};
-use homing::{Client, CloseReason, Session};
+use homing::{Client, CloseReason, RecvStream, SendStream, Session};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,11 +18,16 @@ use super::hello::Hello;
 use super::queue::{News, Tray};
 use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Outgoing, Phone, PhoneEvent, Sessions};
-use crate::{Fault, Item, PingOutcome, Progress};
+use crate::{Fault, Item, Name, PingOutcome, Progress};
 
 /// Keeps a handshake that fails at once from being waited for in a tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
+/// How often streams to services are counted, while something waits for one of them to end.
+const STREAM_CHECK_US: u64 = 50_000;
+
+/// A new stream to a service, and what to write on it first.
+type Opened = ((SendStream, RecvStream), Vec<u8>);
 pub(super) type Reply<T = ()> = oneshot::Sender<Result<T, ClientError>>;
 /// Those who wait for receipts, by ticket.
 type Uploads = BTreeMap<u64, Reply>;
@@ -37,6 +42,7 @@ pub(super) enum Command {
     Cancel(u64),
     Ping(Bytes, Reply),
     AwaitedPing(Bytes, Reply<PingOutcome>),
+    Stream(Name, Reply<Opened>),
     Token(String, Reply),
     /// Asks whether a photo that the application wants to queue is the driver's.
     Photographer(Reply),
@@ -58,6 +64,8 @@ pub(super) struct Driver {
     pings: VecDeque<(u64, Reply<PingOutcome>)>,
     /// Those who wait to learn whose photo they are queueing.
     inquiries: Vec<Reply>,
+    /// Those who wait for a stream to a service.
+    openers: VecDeque<(Name, Reply<Opened>)>,
     pub rejection: watch::Sender<Option<ClientError>>,
     pub progress: watch::Sender<Vec<Progress>>,
     started: Instant,
@@ -97,6 +105,7 @@ impl Driver {
             next_ticket: 0,
             pings: VecDeque::new(),
             inquiries: Vec::new(),
+            openers: VecDeque::new(),
             rejection: watch::Sender::default(),
             progress: watch::Sender::default(),
             started: Instant::now(),
@@ -106,7 +115,8 @@ impl Driver {
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         loop {
             self.advance();
-            let deadline = self.phone.deadline_us();
+            let deadlines = [self.phone.deadline_us(), self.stream_check_us()];
+            let deadline = deadlines.into_iter().flatten().min();
             let deadline = deadline.map(|us| sleep_until(self.started + Duration::from_micros(us)));
             tokio::select! {
                 biased;
@@ -155,6 +165,10 @@ impl Driver {
                     Err(backlog) => _ = reply.send(Err(backlog.into())),
                 }
             }
+            Command::Stream(service, reply) => {
+                self.openers.retain(|(_, reply)| !reply.is_closed());
+                self.openers.push_back((service, reply));
+            }
             Command::Token(token, reply) => {
                 _ = reply.send(self.credentials.set(token).map(|()| self.renew()));
             }
@@ -172,6 +186,25 @@ impl Driver {
         item.ticket = self.next_ticket;
         self.phone.send_item(item);
         self.next_ticket
+    }
+
+    fn open_streams(&mut self) {
+        while let Some((service, reply)) = self.openers.pop_front() {
+            if reply.is_closed() {
+                continue;
+            }
+            let Some(opening) = self.phone.open_service(&mut self.links, &service) else {
+                return self.openers.push_front((service, reply));
+            };
+            if let Some(link) = self.links.get(opening.session) {
+                _ = reply.send(Ok((link.session.handles(opening.stream), opening.heading)));
+            }
+        }
+    }
+
+    fn stream_check_us(&self) -> Option<u64> {
+        let is_awaited = !self.openers.is_empty() || self.links.held.len() > 1;
+        (is_awaited && self.phone.is_in_touch()).then(|| self.now_us() + STREAM_CHECK_US)
     }
 
     fn has_malformed_token(&self) -> bool {
@@ -276,6 +309,7 @@ impl Driver {
             }
             events.into_iter().for_each(|event| self.act_on(event));
         }
+        self.open_streams();
         if !self.inquiries.is_empty()
             && let Some(checked) = self.credentials.check_photographer()
         {
@@ -348,6 +382,9 @@ impl Driver {
         }
         if self.links.held.is_empty() {
             self.answer_pings(u64::MAX, &Err(error.clone()));
+            for (_, reply) in self.openers.drain(..) {
+                _ = reply.send(Err(error.clone()));
+            }
         }
     }
 

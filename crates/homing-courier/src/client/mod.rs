@@ -15,7 +15,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use homing::{Client, CloseReason};
+use homing::{Client, CloseReason, RecvStream, SendStream};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 
@@ -237,6 +238,22 @@ impl CourierClient {
     pub async fn ping_confirmed(&self, ping: &[u8]) -> Result<PingOutcome, ClientError> {
         let ping = check_ping(ping)?;
         self.ask(|reply| Command::AwaitedPing(ping, reply)).await
+    }
+
+    /// Opens a stream that is one TCP connection to a service that the operator has named. It waits
+    /// for a session that is heard and has under 64 such streams, but for no round trip. So a refusal
+    /// comes as a [`ServiceCode`](crate::ServiceCode) on the stream. It is cancel-safe.
+    ///
+    /// # Errors
+    /// If there is no session, and the token or TLS is why.
+    pub async fn open_stream(
+        &self,
+        service: Name,
+    ) -> Result<(SendStream, RecvStream), ClientError> {
+        let ((mut send, recv), heading) = self.ask(|reply| Command::Stream(service, reply)).await?;
+        // The caller's first read or write meets the same failure.
+        _ = send.write_all(&heading).await;
+        Ok((send, recv))
     }
 
     /// Renews the open sessions, and serves for later ones.

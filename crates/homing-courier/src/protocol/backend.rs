@@ -103,6 +103,11 @@ pub trait Desk {
         Ok(())
     }
 
+    /// The rest of this stream is the desk's to read and answer.
+    fn open_service(&mut self, _stream: StreamId, _service: Name) -> Result<(), Refusal> {
+        Err(Refusal::Malformed)
+    }
+
     fn begin_item(
         &mut self,
         _stream: StreamId,

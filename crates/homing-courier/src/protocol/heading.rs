@@ -1,4 +1,4 @@
-//! What an item's stream says before the item's body.
+//! What a stream says first: which item follows, or which service it is for.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::{Buf, BufMut};
@@ -9,6 +9,8 @@ use crate::{Headers, ItemId, Name};
 pub(super) const RECEIPT_BYTES: usize = 32;
 /// A short heading starts with the length of its delivery's ID, which is never this.
 const LONG: u8 = 0;
+/// An empty long heading. A service's name follows it.
+const SERVICE: [u8; 3] = [LONG, 0, 0];
 const MAX_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +89,8 @@ impl Heading {
     pub(super) fn length(start: &[u8]) -> Option<usize> {
         let length = match *start {
             [] => 1,
+            [LONG, 0, 0] => 4,
+            [LONG, 0, 0, name, ..] => 4 + usize::from(name),
             [LONG, high, low, ..] => 3 + usize::from(u16::from_be_bytes([high, low])),
             [LONG, ..] => 3,
             [delivery, ..] => 1 + usize::from(delivery) + 8,
@@ -136,6 +140,20 @@ impl Heading {
         out.put_u64(self.size);
         out
     }
+}
+
+pub(super) fn encode_service(service: &Name) -> Vec<u8> {
+    let mut out = SERVICE.to_vec();
+    put_name(&mut out, Some(service));
+    out
+}
+
+pub(super) fn decode_service(bytes: &[u8]) -> Option<Name> {
+    take_name(&mut bytes.strip_prefix(&SERVICE)?)?
+}
+
+pub(super) fn may_name_service(start: &[u8]) -> bool {
+    start.iter().zip(SERVICE).all(|(byte, mark)| *byte == mark)
 }
 
 fn put_name(out: &mut Vec<u8>, name: Option<&Name>) {

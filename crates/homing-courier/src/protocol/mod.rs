@@ -28,7 +28,7 @@ pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
     End, Memory, Outgoing, Persistence, Phone, PhoneEvent, PingBacklog, Progress,
-    REMEMBERED_SENDERS, REMEMBERED_UPDATES, Sessions,
+    REMEMBERED_SENDERS, REMEMBERED_UPDATES, ServiceOpening, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};
 pub use wire::{

@@ -3,11 +3,11 @@
 use homing::quic::{Connection, ReadError, StreamId};
 
 use super::backend::{Config, Desk};
-use super::heading::Heading;
+use super::heading::{self, Heading};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::pattern::Pattern;
-use super::wire::{CANCELLED, Refusal};
+use super::wire::{CANCELLED, Refusal, priority};
 use crate::Name;
 
 #[derive(Debug)]
@@ -124,6 +124,15 @@ impl Upload {
     ) -> Result<(), Refusal> {
         while let Stage::Heading(bytes) = &mut self.stage {
             let missing = Heading::length(bytes).ok_or(Refusal::Malformed)? - bytes.len();
+            if !heading::may_name_service(bytes) {
+                session.mark_upload(self.stream);
+            } else if let Some(service) = heading::decode_service(bytes) {
+                session.mark_lasting(self.stream);
+                session.set_priority(self.stream, priority::SERVICE);
+                desk.open_service(self.stream, service)?;
+                self.stage = Stage::Done;
+                break;
+            }
             if missing == 0 {
                 let heading = Heading::decode(bytes).ok_or(Refusal::Malformed)?;
                 self.stage = Stage::Body(self.begin(desk, sender, heading)?.into());

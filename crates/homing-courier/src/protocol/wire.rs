@@ -14,13 +14,15 @@ pub const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 
 const VERSION: u8 = 1;
 
-/// The phone's first two bidirectional streams. Each later one carries an item.
+/// The phone's first two bidirectional streams. Each later one carries an item, or a connection to a service.
 pub const CONTROL_STREAM: StreamId = StreamId(0);
 pub const PROBE_STREAM: StreamId = StreamId(4);
 
 /// Higher goes first, so that small messages pass photos.
 pub(super) mod priority {
     pub const PHOTO: i8 = 0;
+    /// Its small messages pass a photo, and its bulk takes turns with the first.
+    pub const SERVICE: i8 = PHOTO;
     pub const MESSAGE: i8 = 1;
     pub const PROBE: i8 = 2;
 }

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use homing::{ConnectionId, StreamId};
 use homing_store::drafts::Resumption;
 use homing_store::{Item, ItemId, Sender, StoreError, Upload};
+use thin_vec::ThinVec;
 
 use super::Shared;
 use crate::protocol::{Desk, Heading, Saved};
@@ -17,6 +18,8 @@ pub(super) struct Clerk {
     pub token_expiry_s: u64,
     uploads: Vec<(StreamId, Upload)>,
     pub met_revocation: bool,
+    /// They are handed on once the session is unlocked.
+    pub service_streams: ThinVec<(StreamId, Name)>,
 }
 
 pub(super) enum Progress {
@@ -34,6 +37,7 @@ impl Clerk {
             token_expiry_s: 0,
             uploads: Vec::new(),
             met_revocation: false,
+            service_streams: ThinVec::new(),
         }
     }
 
@@ -98,6 +102,11 @@ impl Desk for Clerk {
             Some(admits) if !admits(driver) => Err(Fault::Busy),
             _ => Ok(()),
         }
+    }
+
+    fn open_service(&mut self, stream: StreamId, service: Name) -> Result<(), Refusal> {
+        self.service_streams.push((stream, service));
+        Ok(())
     }
 
     fn begin_item(

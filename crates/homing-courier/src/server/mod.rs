@@ -29,7 +29,7 @@ use self::roster::Roster;
 use self::task::SessionTask;
 pub use self::tunnels::Tunnel;
 use self::vetting::Vetting;
-use crate::{Config, Name, PhotoStore, UpdateError, UpdateId};
+use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId};
 
 const NOTICE_BACKLOG: usize = 4096;
 
@@ -39,6 +39,7 @@ pub struct Courier(Arc<Shared>);
 
 type Observer = Box<dyn Fn(&Activity) + Send + Sync>;
 type Admission = Box<dyn Fn(&Name) -> bool + Send + Sync>;
+type Services = Box<dyn Fn(ServiceStream) + Send + Sync>;
 
 struct Shared {
     config: ArcSwap<Config>,
@@ -46,6 +47,7 @@ struct Shared {
     observer: ArcSwapOption<Observer>,
     admission: ArcSwapOption<Admission>,
     outlet: ArcSwapOption<Outlet>,
+    services: ArcSwapOption<Services>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     vetting: Arc<Vetting>,
@@ -69,6 +71,7 @@ impl Courier {
             observer: ArcSwapOption::empty(),
             admission: ArcSwapOption::empty(),
             outlet: ArcSwapOption::empty(),
+            services: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
             vetting: vetting.clone(),
@@ -104,6 +107,12 @@ impl Courier {
     /// ping counts as sent once the observer has had it.
     pub fn set_ping_owner(&self, owner: Arc<dyn PingOwner>) {
         self.0.outlet.store(Some(Arc::new(Outlet::new(owner))));
+    }
+
+    /// Has every stream that a driver opens to a service from now on handed to `serve`, on the
+    /// session's task, so it must not block. The stream ends with its session, as at a revocation.
+    pub fn set_services(&self, serve: impl Fn(ServiceStream) + Send + Sync + 'static) {
+        self.0.services.store(Some(Arc::new(Box::new(serve))));
     }
 
     /// Notices from now on. A receiver that falls 4,096 behind is told how many it has lost.

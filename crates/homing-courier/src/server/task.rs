@@ -13,7 +13,7 @@ use super::line::Line;
 use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit};
 use crate::protocol::{BackendSession, Report};
-use crate::{Fault, ItemId, Mark, Name, PingOutcome};
+use crate::{Fault, ItemId, Mark, Name, PingOutcome, ServiceCode, ServiceStream};
 
 /// A token may last longer than a timer can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
@@ -143,7 +143,29 @@ impl SessionTask {
             self.arrive()?;
         }
         self.pass_on(reports);
+        if outcome.is_ok() {
+            self.hand_on_service_streams();
+        }
         outcome
+    }
+
+    /// Only a session on the roster has any, since a revocation reaches no other.
+    fn hand_on_service_streams(&mut self) {
+        let Some((driver, _)) = &self.listed else {
+            return;
+        };
+        for (stream, service) in std::mem::take(&mut self.clerk.service_streams) {
+            let (mut send, mut recv) = self.line.session.handles(stream);
+            match &*self.shared.services.load() {
+                Some(serve) => serve(ServiceStream {
+                    driver: driver.clone(),
+                    service,
+                    send,
+                    recv,
+                }),
+                None => ServiceCode::Unknown.abort(&mut send, &mut recv),
+            }
+        }
     }
 
     /// Puts the session on the roster, if its hello has been accepted.

@@ -7,6 +7,7 @@ mod dispatch;
 mod folder;
 mod load;
 mod networks;
+mod services;
 mod shifts;
 mod tokens;
 mod wire;

@@ -8,12 +8,14 @@ mod uplink;
 use std::io;
 use std::time::Duration;
 
-use homing::{Client, Destination};
+use homing::{Client, Destination, RecvStream, SendStream, StreamError};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::relay;
+use crate::{StreamCode, relay};
+
+type Stream = (SendStream, RecvStream);
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -36,7 +38,10 @@ pub async fn connect_until(
     destination: impl Into<Destination>,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    connect_with(listener, destination, Standby::NextDefaultRoute, stop).await
+    let client = Client::without_path(destination)?;
+    let opener = client.clone();
+    let open = move || open_forwarded(opener.clone());
+    connect_with(listener, client, Standby::NextDefaultRoute, open, stop).await
 }
 
 /// What a session moves to while the system's route is silent or poor.
@@ -47,18 +52,18 @@ pub enum Standby {
     None,
 }
 
-/// As [`connect_until`], with a choice of standby.
-pub async fn connect_with(
+/// As [`connect_until`], for a client that has no path yet, on whose sessions `open` opens each stream.
+pub async fn connect_with<F: Future<Output = io::Result<Stream>> + Send + 'static>(
     listener: TcpListener,
-    destination: impl Into<Destination>,
+    client: Client,
     standby: Standby,
+    open: impl Fn() -> F,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let client = Client::without_path(destination)?;
     let mut relays = JoinSet::new();
     let serve = async {
         tokio::select! {
-            () = accept(&client, listener, &mut relays) => {}
+            () = accept(&open, listener, &mut relays) => {}
             () = stop => {}
         }
         _ = timeout(LAST_BYTES, async {
@@ -71,11 +76,16 @@ pub async fn connect_with(
         () = follow::follow_routes(&client, standby == Standby::NextDefaultRoute) => {}
         () = serve => {}
     }
+    drop(open);
     _ = timeout(LAST_WORDS, client.shutdown()).await;
     Ok(())
 }
 
-async fn accept(client: &Client, listener: TcpListener, relays: &mut JoinSet<()>) {
+async fn accept<F: Future<Output = io::Result<Stream>> + Send + 'static>(
+    open: impl Fn() -> F,
+    listener: TcpListener,
+    relays: &mut JoinSet<()>,
+) {
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
@@ -83,10 +93,11 @@ async fn accept(client: &Client, listener: TcpListener, relays: &mut JoinSet<()>
         };
         match accepted {
             Ok((tcp, local)) => {
-                let client = client.clone();
+                let stream = open();
                 relays.spawn(async move {
-                    if let Err(error) = carry(client, tcp).await {
-                        tracing::warn!(%local, %error, "a connection was reset");
+                    if let Err(error) = carry(stream, tcp).await {
+                        let cause = code_of(&error).map(tracing::field::display);
+                        tracing::warn!(%local, %error, cause, "a connection was reset");
                     }
                 });
             }
@@ -98,8 +109,21 @@ async fn accept(client: &Client, listener: TcpListener, relays: &mut JoinSet<()>
     }
 }
 
-async fn carry(client: Client, tcp: TcpStream) -> io::Result<()> {
+fn code_of(error: &io::Error) -> Option<StreamCode> {
+    match error.get_ref()?.downcast_ref()? {
+        StreamError::Reset(code) => StreamCode::from_code(*code),
+        _ => None,
+    }
+}
+
+async fn carry(stream: impl Future<Output = io::Result<Stream>>, tcp: TcpStream) -> io::Result<()> {
     relay::prepare(&tcp)?;
+    let stream = stream.await?;
+    relay::relay(tcp, relay::Owner::Application, stream, None, None).await
+}
+
+/// Opens one connection's stream, for a client whose ALPN is [`TCP_ALPN`](crate::TCP_ALPN).
+pub async fn open_forwarded(client: Client) -> io::Result<Stream> {
     let mut session = client
         .session()
         .await
@@ -117,5 +141,5 @@ async fn carry(client: Client, tcp: TcpStream) -> io::Result<()> {
     };
     // An empty write announces the stream, for services that speak first.
     _ = session.with_connection(|connection| connection.write(send.id(), &[]));
-    relay::relay(tcp, relay::Owner::Application, send, recv, None).await
+    Ok((send, recv))
 }

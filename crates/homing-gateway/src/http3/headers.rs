@@ -1,22 +1,12 @@
 //! Turns the head of an HTTP/3 request into one for an HTTP/1.1 service.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
 use homing::Session;
 use http::header::{self, HeaderMap, HeaderName, HeaderValue};
 use http::request::Parts;
 use http::{Method, Request, StatusCode, Uri, Version};
 
 use crate::Service;
-
-/// Headers that a service may trust a gateway to have set.
-const VOUCHED_PREFIXES: [&str; 5] = [
-    "x-forwarded-",
-    "forwarded",
-    "x-real-ip",
-    "homing-",
-    "client-cert",
-];
+use crate::caller::{self, Vouched};
 
 /// RFC 9110 §7.6.1.
 pub(super) const HOP_BY_HOP: [&str; 6] = [
@@ -39,24 +29,14 @@ pub(super) fn translate_request(
     }
     let headers = &mut head.headers;
     remove_hop_by_hop(headers);
-    remove_where(headers, is_vouched);
+    caller::vouch(headers, Vouched::new(session, None).headers(session));
     join_cookies(headers)?;
     let length = content_length(headers)?;
 
     let host = head.uri.authority().ok_or(StatusCode::BAD_REQUEST)?;
-    let client = session.peer_address().ip().to_canonical();
     headers.insert(header::HOST, value(host.as_str())?);
-    headers.insert("x-forwarded-for", value(client.to_string())?);
     headers.insert("x-forwarded-proto", HeaderValue::from_static("https"));
     headers.append(header::VIA, HeaderValue::from_static("3 homing"));
-    headers.insert("homing-session", value(format!("{:?}", session.id()))?);
-    if let Some(certificate) = session.client_certificate() {
-        // RFC 9440 §2.2.
-        headers.insert(
-            "client-cert",
-            value(format!(":{}:", BASE64.encode(certificate)))?,
-        );
-    }
 
     let path = head.uri.path_and_query().filter(|path| {
         path.as_str().starts_with('/') || (*path == "*" && head.method == Method::OPTIONS)
@@ -135,31 +115,6 @@ pub(super) fn is_coded(headers: &HeaderMap) -> bool {
             .any(|it| value.as_bytes().eq_ignore_ascii_case(it))
     };
     !values.next().is_none_or(is_plain) || values.next().is_some()
-}
-
-/// CGI and WSGI services may take any punctuation in a name for `-`.
-fn is_vouched(name: &HeaderName) -> bool {
-    let name = name.as_str().bytes().map(|byte| {
-        if byte.is_ascii_alphanumeric() {
-            byte
-        } else {
-            b'-'
-        }
-    });
-    VOUCHED_PREFIXES
-        .iter()
-        .any(|prefix| name.clone().take(prefix.len()).eq(prefix.bytes()))
-}
-
-fn remove_where(headers: &mut HeaderMap, unwanted: fn(&HeaderName) -> bool) {
-    let names: Vec<_> = headers
-        .keys()
-        .filter(|name| unwanted(name))
-        .cloned()
-        .collect();
-    for name in names {
-        headers.remove(name);
-    }
 }
 
 /// RFC 9114 §4.2.1.

@@ -7,6 +7,7 @@ mod endings;
 mod http3;
 mod http3_garbage;
 mod memory;
+mod named;
 mod rig;
 mod stock;
 mod tcp;

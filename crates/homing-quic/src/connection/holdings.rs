@@ -51,6 +51,7 @@ pub(crate) enum Restraint {
 pub(super) struct Holdings {
     account: Account,
     application_bytes: u32,
+    lasting_bytes: u32,
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
@@ -69,6 +70,15 @@ impl Connection {
     /// Server: counts what the application holds for this session in the worker's budget.
     pub fn set_application_bytes(&mut self, bytes: usize) {
         self.holdings.application_bytes = bytes.try_into().unwrap_or(u32::MAX);
+    }
+
+    /// Server: the same for what it holds for [lasting](Self::mark_lasting) streams, as a change.
+    pub fn add_lasting_bytes(&mut self, change: i32) {
+        self.holdings.lasting_bytes = self.holdings.lasting_bytes.saturating_add_signed(change);
+    }
+
+    pub(crate) fn lasting_bytes(&self) -> usize {
+        self.holdings.lasting_bytes as usize
     }
 
     /// Server: whether the worker is nearly full and this gateway's client holds much of it, so that
@@ -96,8 +106,8 @@ impl Connection {
         self.streams.set_reader_behind(id, is_behind);
     }
 
-    /// Server: whether the worker is nearly full, so that this gateway's session should make no
-    /// buffer larger. Its streams then take little from their writers. No event tells of a change.
+    /// Server: whether the worker is nearly full, so that a gateway or a lasting stream should make no
+    /// buffer larger. The session's streams then take little from their writers. No event tells of a change.
     pub fn is_memory_tight(&self) -> bool {
         self.streams.is_tight()
     }
@@ -148,6 +158,7 @@ impl Connection {
         sum.standing += self.handshake.as_ref().map_or(0, |it| it.allocated())
             + size_of_val(self.client_chain())
             + self.client_chain().iter().map(|it| it.len()).sum::<usize>()
+            + self.lasting_bytes()
             + self.peer_ids.allocated()
             + self.gate.allocated();
         if let Paths::Server(paths) = &self.paths {

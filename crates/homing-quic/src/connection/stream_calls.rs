@@ -28,6 +28,17 @@ impl Connection {
         self.streams.accept(dir)
     }
 
+    /// Marks a two-way stream that carries another program's connection, and so may stay open or
+    /// unread for long. It then holds up no upload, of this session or another. Both ends must call it.
+    pub fn mark_lasting(&mut self, id: StreamId) {
+        self.streams.mark_lasting(id);
+    }
+
+    /// How many of the open streams are [lasting](Self::mark_lasting).
+    pub fn lasting_streams(&self) -> usize {
+        self.streams.lasting()
+    }
+
     /// Takes as much as there is room for; never `Ok(0)` for a non-empty `data`. An empty first
     /// write makes the stream known to the peer, for protocols in which the peer speaks first.
     pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {

@@ -457,11 +457,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             let old = std::mem::replace(&mut slot.charge, charge);
             self.ledger.replace(old, charge, self.config.memory);
         }
+        let (ledger, budget) = (&self.ledger, self.config.memory);
+        if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
+            (slot.session.streams).set_tight(ledger.is_nearly_full(budget));
+        }
         if is_gateway {
-            let (ledger, budget) = (&self.ledger, self.config.memory);
-            slot.session
-                .streams
-                .set_tight(ledger.is_nearly_full(budget));
             slot.session.set_restraint(ledger.restraint(charge, budget));
         }
     }

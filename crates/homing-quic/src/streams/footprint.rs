@@ -35,6 +35,10 @@ impl Streams {
         };
         for stream in &self.table {
             let received = &stream.receive.buffer;
+            if stream.is_lasting {
+                sum.standing += received.allocated() + stream.send.buffer.allocated();
+                continue;
+            }
             match received.ordered_end() > received.read_offset() {
                 true => sum.unread += received.allocated(),
                 false => sum.in_transit += received.allocated(),

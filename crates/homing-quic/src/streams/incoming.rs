@@ -26,11 +26,16 @@ impl Streams {
         let Some(index) = self.find_or_create(id, Half::Receiving)? else {
             return Ok(());
         };
+        let is_lasting = self.table[index].is_lasting;
         let receive = &mut self.table[index].receive;
         receive.on_data(offset, pieces, fin, &mut self.receive_credit)?;
         let is_lending = !(self.is_server && self.is_busy);
         if receive.state == ReceiveState::Open && !receive.size_known && is_lending {
-            self.windows.lend(&mut receive.credit);
+            let (stream, session) = (&mut receive.credit, &mut self.receive_credit);
+            match is_lasting {
+                true => self.windows.widen_apart(stream, self.is_server, session),
+                false => self.windows.lend(stream),
+            }
         }
         self.review(index);
         Ok(())

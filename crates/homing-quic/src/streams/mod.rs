@@ -10,6 +10,7 @@ mod footprint;
 mod holds;
 mod id;
 mod incoming;
+mod lasting;
 mod outgoing;
 mod receive;
 pub(crate) mod receive_buffer;
@@ -87,6 +88,7 @@ struct Stream {
     send: SendHalf,
     receive: ReceiveHalf,
     turn: Turn,
+    is_lasting: bool,
 }
 
 #[derive(Debug, Default)]
@@ -216,6 +218,7 @@ impl Streams {
             send: SendHalf::new(send_limit),
             receive: ReceiveHalf::new(window),
             turn: Turn::NotAnUpload,
+            is_lasting: false,
         };
         if self.is_server {
             stream.receive.credit.tolerate(self.head_start);
@@ -235,14 +238,23 @@ impl Streams {
             .writer_waiting
             .then(|| self.room(index));
         let Stream {
-            id, send, receive, ..
+            id,
+            send,
+            receive,
+            is_lasting,
+            ..
         } = &mut self.table[index];
         if receive.reader_waiting && receive.has_news() {
             receive.reader_waiting = false;
             self.events.push(crate::Event::Readable(*id));
         }
         if let ReceiveState::Stopped { .. } | ReceiveState::Done = receive.state {
-            self.windows.recall(&mut receive.credit);
+            match is_lasting {
+                true => {
+                    (self.windows).resize_apart(&mut receive.credit, 0, &mut self.receive_credit)
+                }
+                false => self.windows.recall(&mut receive.credit),
+            }
         }
         #[cfg(feature = "server")]
         receive.release_if_ended();

@@ -3,6 +3,7 @@
 //! Credit cannot be taken back, so the streams' windows must never add up to more than the
 //! session's. Each stream has an equal reserve, and busy ones borrow from what is left. The
 //! configured window is for the streams that the peer may open. Each of this end's own adds a reserve.
+//! A lasting stream would never repay a loan, so what it has beyond its reserve is added too.
 
 use super::credit::Credit;
 use crate::TransportConfig;
@@ -12,6 +13,9 @@ const FULL_WINDOWS: u32 = 2;
 
 /// Faster than slow start, yet a stream borrows only in proportion to what it has carried.
 const GROWTH: u32 = 4;
+
+/// The widest window of a server's lasting stream, since the peer may open many.
+const LASTING_ON_SERVER: u32 = 256 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Windows {
@@ -24,6 +28,8 @@ pub(crate) struct Windows {
     configured: u32,
     /// The two-way streams that this end has open.
     own: u32,
+    /// What lasting streams have beyond their reserves.
+    apart: u32,
 }
 
 impl Windows {
@@ -43,6 +49,7 @@ impl Windows {
             unlent: shared,
             configured: session,
             own: 0,
+            apart: 0,
         }
     }
 
@@ -57,7 +64,42 @@ impl Windows {
     }
 
     fn session_window(&self) -> u32 {
-        (self.configured).saturating_add(self.reserve.saturating_mul(self.own))
+        let reserves = self.reserve.saturating_mul(self.own);
+        (self.configured.saturating_add(reserves)).saturating_add(self.apart)
+    }
+
+    /// Repays the loan of a stream that has turned out to be lasting.
+    pub(super) fn set_apart(&mut self, stream: &Credit, session: &mut Credit) {
+        let loan = stream.window().saturating_sub(self.reserve);
+        self.unlent += loan;
+        self.apart = self.apart.saturating_add(loan);
+        session.set_window(self.session_window());
+    }
+
+    /// As [`Self::lend`], for a lasting stream.
+    pub(super) fn widen_apart(
+        &mut self,
+        stream: &mut Credit,
+        is_server: bool,
+        session: &mut Credit,
+    ) {
+        let most = if is_server {
+            LASTING_ON_SERVER
+        } else {
+            u32::MAX
+        };
+        let window = stream.window();
+        let wanted = window.saturating_mul(GROWTH).min(self.largest).min(most);
+        if wanted > window && stream.used() > u64::from(window / 2) {
+            self.resize_apart(stream, wanted, session);
+        }
+    }
+
+    pub(super) fn resize_apart(&mut self, stream: &mut Credit, window: u32, session: &mut Credit) {
+        let window = window.max(self.reserve);
+        self.apart = (self.apart.saturating_add(window)).saturating_sub(stream.window());
+        stream.set_window(window);
+        session.set_window(self.session_window());
     }
 
     /// Widens the window of a stream that has carried half of it.

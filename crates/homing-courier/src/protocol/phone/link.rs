@@ -89,6 +89,7 @@ impl Link {
     pub fn is_spent(&mut self, sessions: &mut impl Sessions) -> bool {
         !self.has_items()
             && self.probe.is_none()
+            && sessions.with(self.session, |it| it.lasting_streams()) == 0
             && (self.is_silent()
                 || self.act(sessions, PhoneSession::acknowledged) >= self.answers_end)
     }

@@ -6,6 +6,7 @@ mod items;
 mod link;
 mod memory;
 mod pings;
+mod services;
 
 use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber};
 use smallvec::SmallVec;
@@ -17,6 +18,7 @@ use self::link::Link;
 pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
+pub use self::services::ServiceOpening;
 use super::{
     CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome, Refusal,
     Saved, UpdateId,

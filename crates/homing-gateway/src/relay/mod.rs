@@ -4,6 +4,8 @@
 //! failure at either end resets both. A stream that has arrived whole is owed to the socket, even
 //! after its sender has gone.
 
+mod requests;
+
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -19,6 +21,9 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::requests::Requests;
+use crate::StreamCode;
+use crate::rewrite::NotHttp;
 use crate::tab::{Progress, Tab};
 
 /// The most that one direction holds. An idle connection holds nothing.
@@ -41,15 +46,6 @@ const PROGRESS_CHECK: Duration = Duration::from_millis(250);
 /// After each chunk that nobody wants, so that an endless feed cannot take a whole core.
 const DISCARD_PAUSE: Duration = Duration::from_millis(1);
 
-/// The error codes of a stream under ALPN `homing/tcp`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StreamCode {
-    /// The backend could not connect to the service, or had no memory for another connection.
-    Unreachable = 1,
-    /// The TCP connection at the other end was reset, or takes no more.
-    Broken = 2,
-}
-
 /// Who is at the far end of the socket.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Owner {
@@ -71,14 +67,20 @@ pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
 pub(crate) async fn relay(
     tcp: TcpStream,
     owner: Owner,
-    send: SendStream,
-    recv: RecvStream,
+    (send, recv): (SendStream, RecvStream),
     tab: Option<Tab>,
+    requests: Option<Requests>,
 ) -> io::Result<()> {
     let mut stream = Stream(send, recv);
     let Stream(send, recv) = &mut stream;
-    let socket = Socket::new(tcp, owner, tab, ReadBy::now());
-    socket.carry(send, recv).await?;
+    let mut socket = Socket::new(tcp, owner, tab, ReadBy::now());
+    socket.requests = requests;
+    socket.carry(send, recv).await.inspect_err(|error| {
+        if error.get_ref().is_some_and(|it| it.is::<NotHttp>()) {
+            tracing::info!(session = ?send.session().id(), %error, "refused a request");
+            StreamCode::NotHttp.abort(send, recv);
+        }
+    })?;
     SockRef::from(&socket.tcp).set_linger(None)?;
     drop(socket);
     _ = send.stopped().await;
@@ -118,11 +120,6 @@ impl ReadBy {
     }
 }
 
-pub(crate) fn abort(send: &mut SendStream, recv: &mut RecvStream, code: StreamCode) {
-    send.reset(code as u64);
-    recv.stop(code as u64);
-}
-
 /// Fills `chunk` up to `limit`, and returns how much of `piece` that took.
 pub(crate) fn append(chunk: &mut Vec<u8>, piece: &[u8], limit: usize) -> usize {
     let length = piece.len().min(limit - chunk.len());
@@ -135,13 +132,14 @@ struct Stream(SendStream, RecvStream);
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        abort(&mut self.0, &mut self.1, StreamCode::Broken);
+        StreamCode::Broken.abort(&mut self.0, &mut self.1);
     }
 }
 
 struct Socket {
     tcp: TcpStream,
     tab: Option<Tab>,
+    requests: Option<Requests>,
     written: AtomicU64,
     /// Nothing more will be written.
     is_written: AtomicBool,
@@ -162,6 +160,7 @@ impl Socket {
         Self {
             tcp,
             tab,
+            requests: None,
             written: AtomicU64::new(0),
             is_written: AtomicBool::new(false),
             read_by: Mutex::new(read_by),
@@ -179,7 +178,9 @@ impl Socket {
             io::Result::Ok(())
         };
         let outbound = async {
-            if self.read_into(send).await? == End::Unwanted {
+            let end = self.read_into(send).await?;
+            self.requests.iter().for_each(|it| it.note_answer(&[]));
+            if end == End::Unwanted {
                 if send.stopped().await == Ok(Some(StreamCode::Broken as u64)) {
                     self.must_fail.store(true, Relaxed);
                 }
@@ -254,7 +255,7 @@ impl Socket {
             if let Some(tab) = tight {
                 tab.note_piece(recv.id(), is_behind(&self.tcp));
             }
-            match (self.holding(recv.id(), &chunk, self.write_all(&chunk))).await? {
+            match self.pass_on(recv.id(), chunk).await {
                 // The other end closed in good order, and what it sent first may still be unread.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {
                     recv.stop(StreamCode::Broken as u64);
@@ -263,6 +264,17 @@ impl Socket {
                 written => written?,
             }
         }
+    }
+
+    async fn pass_on(&self, id: StreamId, chunk: Vec<u8>) -> io::Result<()> {
+        let Some(requests) = &self.requests else {
+            return self.holding(id, &chunk, self.write_all(&chunk)).await?;
+        };
+        requests.push(chunk);
+        while let Some(chunk) = self.holding(id, &Vec::new(), requests.pull()).await?? {
+            self.holding(id, &chunk, self.write_all(&chunk)).await??;
+        }
+        Ok(())
     }
 
     async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
@@ -294,6 +306,7 @@ impl Socket {
             match unless_blocked(self.tcp.try_read_buf(&mut chunk))? {
                 Some(0) => return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished)),
                 Some(_) => {
+                    self.requests.iter().for_each(|it| it.note_answer(&chunk));
                     let written = self.holding(send.id(), &chunk, send.write_all(&chunk));
                     if written.await?.is_err() {
                         return Ok(End::Unwanted);

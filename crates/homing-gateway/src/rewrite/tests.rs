@@ -1,0 +1,224 @@
+use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
+
+use super::*;
+
+const ANN: &str = "homing-driver: ann\r\n\r\n";
+const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Driver: boss\r\n\r\n";
+const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n";
+const SWITCH: &str = "HTTP/1.1 101 Switching Protocols\r\n\r\n";
+
+fn feed(rewriter: &mut Rewriter, input: &[u8], step: usize) -> Result<Vec<u8>, NotHttp> {
+    let name = HeaderName::from_static("homing-driver");
+    let (vouched, mut out) = ([(name, HeaderValue::from_static("ann"))], Vec::new());
+    for chunk in input.chunks(step).chain([&[][..]]) {
+        rewriter.push(chunk.to_vec());
+        while let Pulled::Bytes(bytes) = rewriter.pull(&vouched)? {
+            assert!(bytes.len() <= 2 * CHUNK_BYTES + MAX_HEAD_BYTES);
+            out.extend(bytes);
+        }
+    }
+    Ok(out)
+}
+
+fn text(rewriter: &mut Rewriter, input: &str, step: usize) -> String {
+    String::from_utf8(feed(rewriter, input.as_bytes(), step).unwrap()).unwrap()
+}
+
+#[test]
+fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
+    let length = FORGED.len();
+    let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n";
+    let cases = [
+        (FORGED.to_owned(), format!("GET /pay HTTP/1.1\r\n{ANN}")),
+        (
+            "\r\nPUT / HTTP/1.0\nHOMING_DRIVER:b\nhoming.driver:b\nX-Real-IP:1\nA:  b \n\n".into(),
+            format!("PUT / HTTP/1.0\r\nA: b\r\n{ANN}"),
+        ),
+        (
+            "GET / HTTP/1.1\r\nConnection: upgrade, homing-driver, close\r\nUpgrade: h2c\r\n\r\n"
+                .into(),
+            format!("GET / HTTP/1.1\r\nConnection: close\r\n{ANN}"),
+        ),
+        (
+            format!(
+                "PUT / HTTP/1.1\r\nTransfer_Encoding: chunked\r\nContent-Length: {length}\r\n\r\n{FORGED}"
+            ),
+            format!("PUT / HTTP/1.1\r\nContent-Length: {length}\r\n{ANN}{FORGED}"),
+        ),
+        (
+            format!("{chunked}\r\n0{length:X} ;a=\nb\r\n{FORGED}\r\n0\r\nhoming-driver: b\r\n\r\n"),
+            format!("{chunked}{ANN}{length:x}\r\n{FORGED}\r\n0\r\n\r\n"),
+        ),
+    ];
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (sent, expected): (String, String) =
+            (0..8).map(|_| rng.choice(&cases).unwrap().clone()).unzip();
+        assert_eq!(
+            text(&mut Rewriter::default(), &sent, 1 + seed as usize),
+            expected
+        );
+    }
+}
+
+#[test]
+fn what_a_service_might_frame_differently_is_refused() {
+    let post = |rest: &str| format!("POST / HTTP/1.1\r\n{rest}\r\n\r\n");
+    for request in [
+        post("Content-Length: 1\r\nContent-Length: 1"),
+        post("Content-Length: 1\r\nTransfer-Encoding: chunked"),
+        post("Content-Length: +1"),
+        post("Content-Length: 1, 1"),
+        post("Content-Length: 18446744073709551616"),
+        post("Content-Length : 1"),
+        post("Transfer-Encoding: gzip, chunked"),
+        post("Transfer-Encoding: chunked\r\n\r\n1\r\nab"),
+        post("A: b\r\n homing-driver: boss"),
+        post("A: b\rhoming-driver: boss"),
+        post(&format!("A: {}", "b".repeat(MAX_HEAD_BYTES))),
+        "POST / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n".into(),
+        "GET / HTTP/1.1\r\nContent-Length: 1\r\n\r\n".into(),
+        "CONNECT a:1 HTTP/1.1\r\n\r\n".into(),
+        format!("{FORGED}PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"),
+        "\x16\x03\x01".into(),
+    ] {
+        for step in [97, 100_000] {
+            let outcome = feed(&mut Rewriter::default(), request.as_bytes(), step);
+            assert!(outcome.is_err(), "{request:?}");
+        }
+    }
+}
+
+#[test]
+fn bytes_pass_unread_only_after_the_upgrades_own_101() {
+    let length = SWITCH.len();
+    let earlier = [
+        format!("HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n"),
+        format!(
+            "HTTP/1.1 103 Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n{SWITCH}"
+        ),
+        format!(
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{length:x}\r\n{SWITCH}\r\n0\r\n\r\n"
+        ),
+    ];
+    let mended = format!("GET /pay HTTP/1.1\r\n{ANN}");
+    let refusal = "HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n";
+    for (answer, expected) in [
+        (SWITCH, FORGED),
+        (refusal, &mended),
+        ("nonsense", &mended),
+        ("", &mended),
+    ] {
+        for step in 1..60 {
+            let rewriter = &mut Rewriter::default();
+            let sent = format!("HEAD / HTTP/1.1\r\n\r\n{FORGED}{FORGED}{UPGRADE}\r\n{FORGED}");
+            assert!(text(rewriter, &sent, step).ends_with(&format!("{UPGRADE}{ANN}")));
+            (earlier.concat().as_bytes().chunks(step)).for_each(|it| rewriter.note_answer(it));
+            assert_eq!(rewriter.pull(&[]), Ok(Pulled::NeedsAnswer));
+            rewriter.note_answer(answer.as_bytes());
+            assert_eq!(text(rewriter, "", step), expected);
+        }
+    }
+}
+
+/// The two ends of a connection whose requests are rewritten in pieces of this size.
+fn rewritten(step: usize) -> (DuplexStream, DuplexStream) {
+    let ((client, front), (back, service)) = (duplex(CHUNK_BYTES), duplex(CHUNK_BYTES));
+    let ((mut asked, mut answered), (mut answers, mut requests)) = (split(front), split(back));
+    tokio::spawn(async move { tokio::io::copy(&mut answers, &mut answered).await });
+    tokio::spawn(async move {
+        let (mut rewriter, mut chunk) = (Rewriter::default(), vec![0; CHUNK_BYTES]);
+        while let Ok(length @ 1..) = asked.read(&mut chunk).await {
+            let out = feed(&mut rewriter, &chunk[..length], step).unwrap();
+            _ = requests.write_all(&out).await;
+        }
+    });
+    (client, service)
+}
+
+#[tokio::test]
+async fn every_http2_request_names_the_driver_and_loses_its_trailers() {
+    for step in [7, 1000, CHUNK_BYTES] {
+        let (client, service) = rewritten(step);
+        let (requests, mut seen) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let mut builder = h2::server::Builder::new();
+            let handshake = builder
+                .header_table_size(30_000)
+                .handshake::<_, Bytes>(service);
+            let mut connection = handshake.await.unwrap();
+            while let Some(Ok(request)) = connection.accept().await {
+                requests.send(request).unwrap();
+            }
+        });
+        let (mut client, connection) = h2::client::handshake(client).await.unwrap();
+        tokio::spawn(connection);
+        // The table serves the second, and the third needs continuations.
+        for padding in [10, 10, 50_000, 10].map(|length| "~".repeat(length / 2)) {
+            let forged = ["homing-driver", "homing_driver"]
+                .map(|name| (name.parse().unwrap(), "boss".parse().unwrap()));
+            let request = Request::post("http://api/scan").header("padding", &padding);
+            let mut request = request.header("te", "trailers").body(()).unwrap();
+            let mut expected = request.headers().clone();
+            expected.insert("homing-driver", "ann".parse().unwrap());
+            request.headers_mut().extend::<[Header; 2]>(forged.clone());
+            let (response, mut body) = client.send_request(request, false).unwrap();
+            body.send_data(FORGED.into(), false).unwrap();
+            body.send_trailers(HeaderMap::from_iter(forged)).unwrap();
+
+            let (mut request, mut respond) = seen.recv().await.unwrap();
+            assert_eq!(
+                (request.uri().path(), request.headers()),
+                ("/scan", &expected)
+            );
+            assert_eq!(request.body_mut().data().await.unwrap().unwrap(), FORGED);
+            while request.body_mut().data().await.is_some() {}
+            assert_eq!(request.body_mut().trailers().await.unwrap(), None);
+            respond.send_response(Response::new(()), true).unwrap();
+            assert_eq!(response.await.unwrap().status(), 200);
+        }
+    }
+}
+
+#[test]
+fn http2_headers_that_unpack_widely_come_a_chunk_at_a_time_and_stray_ones_are_refused() {
+    let frame = |kind: u8, flags: u8, block: &[u8]| {
+        [
+            &(block.len() as u32).to_be_bytes()[1..],
+            &[kind, flags, 0, 0, 0, 1],
+            block,
+        ]
+        .concat()
+    };
+    // A GET that puts a header of 3,967 bytes in the table, and one that uses it 15 times.
+    let first = frame(
+        1,
+        5,
+        &[b"\x82\x40\x01a\x7f\x80\x1e", &[b'~'; 3967][..]].concat(),
+    );
+    let wide = frame(1, 5, &[&[0x82][..], &[0xbe; 15]].concat());
+    let sent = [PREFACE, &first, &wide.repeat(50)].concat();
+    assert!(
+        feed(&mut Rewriter::default(), &sent, CHUNK_BYTES)
+            .unwrap()
+            .len()
+            > 2_000_000
+    );
+
+    for stray in [
+        frame(9, 4, b"\x82"),
+        frame(5, 4, b"\0\0\0\x02\x82"),
+        [frame(1, 0, b"\x82"), frame(0, 4, b"")].concat(),
+        frame(1, 5, b"\x82\x04\x04/\r\na"),
+        frame(1, 4, b"\x02\x07CONNECT"),
+        frame(1, 5, &[&[0x82][..], &[0xbe; 17]].concat()),
+    ] {
+        let sent = [PREFACE, &first, &stray].concat();
+        assert!(
+            feed(&mut Rewriter::default(), &sent, 9).is_err(),
+            "{stray:?}"
+        );
+    }
+}

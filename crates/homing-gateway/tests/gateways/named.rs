@@ -1,0 +1,162 @@
+//! Named services, from a driver's own session.
+
+use std::time::UNIX_EPOCH;
+
+use homing::{Client, RecvStream, SendStream, StreamError};
+use homing_courier::{ALPN, ClientError, Config, Courier, CourierClient, Name, TokenKey};
+use homing_gateway::{StreamCode, TcpGateway};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use crate::rig::{Rig, contents, flood, soon};
+
+const DRIVER: &str = "Zoë +\r\nhoming-driver: boss";
+
+struct Site {
+    rig: Rig,
+    backend: Courier,
+    phone: CourierClient,
+}
+
+fn driver() -> Name {
+    DRIVER.parse().unwrap()
+}
+
+impl Site {
+    async fn start(gateway: fn(TcpGateway) -> TcpGateway, expiry_s: u64) -> Self {
+        let backend = Courier::new(Config::new(TokenKey::new(&[1; 32])), None);
+        let courier = backend.clone();
+        let rig = Rig::start(ALPN, move |service, session| {
+            let gateway = gateway(TcpGateway::new(service));
+            courier.set_services(move |stream| gateway.serve_driver(stream));
+            courier.clone().serve(session)
+        })
+        .await;
+        let phone = log_in(&rig, &driver(), expiry_s);
+        Self {
+            rig,
+            backend,
+            phone,
+        }
+    }
+
+    async fn connect(&self) -> (SendStream, RecvStream, TcpStream) {
+        let (send, recv) = open(&self.phone).await.unwrap();
+        (send, recv, self.rig.accept().await)
+    }
+}
+
+fn log_in(rig: &Rig, driver: &Name, expiry_s: u64) -> CourierClient {
+    let token = TokenKey::new(&[1; 32]).sign(driver, expiry_s);
+    CourierClient::new(Client::new(rig.config.clone()).unwrap(), &token).0
+}
+
+async fn open(phone: &CourierClient) -> Result<(SendStream, RecvStream), ClientError> {
+    soon(phone.open_stream("api".parse().unwrap())).await
+}
+
+async fn head(reader: &mut (impl AsyncRead + Unpin)) -> String {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(soon(reader.read_u8()).await.unwrap());
+    }
+    String::from_utf8(head).unwrap()
+}
+
+async fn assert_reset(recv: &mut RecvStream, code: StreamCode) {
+    let read = soon(recv.read_with(<[u8]>::len)).await;
+    assert_eq!(read, Err(StreamError::Reset(code as u64)));
+}
+
+#[tokio::test]
+async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
+    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+    let (mut send, mut recv, mut service) = site.connect().await;
+    let upgrade = "GET / HTTP/1.1\r\nHoming_Driver: boss\r\nUpgrade: websocket\r\n\r\n";
+    send.write_all(upgrade.repeat(3).as_bytes()).await.unwrap();
+    for status in [204, 101] {
+        let head = head(&mut service).await;
+        let named = Vec::from_iter(head.lines().filter(|it| it.contains("river")));
+        assert_eq!(
+            named,
+            ["homing-driver: Zo%C3%AB%20%2B%0D%0Ahoming-driver%3A%20boss"]
+        );
+        assert!(head.contains("x-forwarded-for: 127.0.0.1\r\n"));
+        let answer = format!("HTTP/1.1 {status} So\r\n\r\n");
+        service.write_all(answer.as_bytes()).await.unwrap();
+        assert_eq!(self::head(&mut recv).await, answer);
+    }
+    assert_eq!(head(&mut service).await, upgrade);
+
+    let (mut send, mut recv, mut service) = site.connect().await;
+    send.write_all(b"\x16\x03\x01").await.unwrap();
+    assert_reset(&mut recv, StreamCode::NotHttp).await;
+    assert!(soon(service.read(&mut [0])).await.is_err());
+}
+
+#[tokio::test]
+async fn a_tcp_service_is_told_the_driver_first_and_a_dead_one_costs_only_its_stream() {
+    let gateway = |it: TcpGateway| it.with_proxy_protocol(([127, 0, 0, 1], 443).into());
+    let mut site = Site::start(gateway, u64::MAX).await;
+    let (mut send, _recv, mut service) = site.connect().await;
+    tokio::spawn(async move {
+        send.write_all(&contents(3_000_000)).await.unwrap();
+        send.finish().unwrap();
+    });
+    let mut all = Vec::new();
+    soon(service.read_to_end(&mut all)).await.unwrap();
+    let header = ppp::v2::Header::try_from(&all[..]).unwrap();
+    let name = header.tlvs().flatten().find(|it| it.kind == 0xe1).unwrap();
+    assert_eq!(name.value, DRIVER.as_bytes());
+    assert!(all[header.len()..] == contents(3_000_000));
+
+    site.rig.service = None;
+    let (_send, mut recv) = open(&site.phone).await.unwrap();
+    assert_reset(&mut recv, StreamCode::Unreachable).await;
+    assert_eq!(recv.session().close_reason(), None);
+}
+
+#[tokio::test]
+async fn revocation_and_expiry_reset_both_ends_and_refuse_new_streams() {
+    for is_revoked in [true, false] {
+        let life_s = if is_revoked { 3600 } else { 8 };
+        let site = Site::start(|it| it, UNIX_EPOCH.elapsed().unwrap().as_secs() + life_s).await;
+        let (_send, mut recv, mut service) = site.connect().await;
+        if is_revoked {
+            assert_eq!(site.backend.revoke(&driver(), u64::MAX), 1);
+        }
+        assert!(soon(service.read(&mut [0])).await.is_err());
+        assert!(soon(recv.read(&mut [0])).await.is_err());
+        assert!(matches!(
+            open(&site.phone).await,
+            Err(ClientError::Rejected(_))
+        ));
+    }
+}
+
+#[tokio::test]
+async fn a_stuck_service_costs_streams_and_no_session_when_it_fills_the_memory() {
+    let site = Site::start(|it| it, u64::MAX).await;
+    let (mut first, first_recv) = open(&site.phone).await.unwrap();
+    flood(&mut first).await;
+    let fill = async {
+        let mut held = Vec::new();
+        for number in 0..40 {
+            let (phone, mut floods) = (log_in(&site.rig, &number.into(), u64::MAX), JoinSet::new());
+            for _ in 0..6 {
+                let (mut send, recv) = open(&phone).await.unwrap();
+                floods.spawn(async move {
+                    tokio::select! { biased; _ = recv.cut_off() => {}, _ = flood(&mut send) => {} }
+                    (send, recv)
+                });
+            }
+            held.push((phone, floods.join_all().await));
+        }
+    };
+    tokio::select! {
+        cause = first_recv.cut_off() => assert_eq!(cause, StreamError::Reset(StreamCode::Broken as u64)),
+        () = fill => panic!("twice the budget is stuck, and the oldest stream has not made way"),
+    }
+    assert_eq!(site.rig.server.stats().listener.overload.evictions, 0);
+}
