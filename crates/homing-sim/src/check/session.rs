@@ -33,8 +33,9 @@ pub(super) struct Session {
     pub serial: u32,
     /// Known once the handshake is done.
     pub owner: Option<u32>,
-    /// When it sent its first packet or, once it has had one, when its owner first answered.
+    /// When it sent its first packet or, once there has been one, when the first sign came that its owner held it.
     pub opened: Duration,
+    is_held: bool,
     pub ids: SessionIds,
     /// What the phone has heard and not yet been seen to answer, and where it heard it. `None`
     /// stands for a handshake packet, which any later handshake packet answers.
@@ -119,6 +120,7 @@ impl Session {
             serial,
             owner: None,
             opened: at,
+            is_held: false,
             ids: SessionIds::default(),
             challenges: Vec::new(),
             validated: false,
@@ -235,14 +237,21 @@ impl Session {
         }
     }
 
+    /// Either end has used the keys of the handshake, so its owner has taken it on by now. The
+    /// owner's own packets can be held up in the fleet until after its death.
+    pub fn note_held(&mut self, at: Duration) {
+        if !std::mem::replace(&mut self.is_held, true) {
+            self.opened = at;
+        }
+    }
+
     /// The owner sent it a packet.
     pub fn answered(&mut self, at: Duration, faults: &mut FaultLog) {
         if let Some(owner) = self.owner {
             faults.note_sign(at, owner, self.opened);
         }
-        if self.last_answer.replace(at).is_none() {
-            self.opened = at;
-        }
+        self.last_answer = Some(at);
+        self.note_held(at);
         (self.orphaned, self.ignored) = ([None, None], None);
     }
 

@@ -91,6 +91,9 @@ impl Judge {
         let packet = open(keys, Direction::Sent, datagram, &mut self.scratch);
         let number = packet.as_ref().map_or(0, |(number, _)| *number);
         note.number = packet.is_some().then_some(number as u32);
+        if packet.is_some() {
+            session.note_held(at);
+        }
         for frame in packet.into_iter().flat_map(|(_, frames)| frames) {
             // Between Homing's ends a path response is itself an answer, and gets none.
             note.elicits |= frame.is_ack_eliciting() && !matches!(frame, Frame::PathResponse(_));

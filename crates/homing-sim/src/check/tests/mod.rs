@@ -272,6 +272,32 @@ fn p3_catches_an_end_that_no_death_excuses() {
 }
 
 #[test]
+fn p3_excuses_a_restart_only_for_a_session_that_had_its_keys_before() {
+    let broken = |had_keys| {
+        let (mut run, second) = (Run::new(), SessionId { serial: 1, ..PHONE });
+        run.end(Ending::Left).id = 9;
+        let greet = |run: &mut Run| {
+            let hello = run.packet(ACK);
+            let note = run.judge.phone_sent(run.now, second, &Clear, 0, &hello);
+            (run.judge).reached_fleet(run.now, HOME, Some(0), 1200, Origin::Phone(note));
+        };
+        if had_keys {
+            greet(&mut run);
+        }
+        run.wait(100).begin(OWNER, Fault::Dead).wait(50);
+        run.judge.fault_ended(run.now, OWNER, Fault::Dead);
+        greet(run.wait(300));
+        let answer = [&[0x40], ACK].concat();
+        run.judge.left_fleet(run.now, HOME, &answer, &Clear);
+        run.judge.session_started(run.now, second, 3);
+        (run.judge).session_ended(run.now, second, Ending::Reset);
+        run.broken()
+    };
+    assert_eq!(broken(true), []);
+    assert_eq!(broken(false), [Promise::P3]);
+}
+
+#[test]
 fn p3_excuses_a_cut_from_one_balancer_only_if_no_other_is_left() {
     let cut = |balancers| {
         let mut run = Run::new();
