@@ -62,7 +62,8 @@ impl Placement {
                 MOST_FACTOR
             };
             let share = pool.share(report.weight) + SLACK;
-            let factor = ((USUAL_FACTOR * share + load / 2) / load).clamp(1, most);
+            let room = share as f64 / load as f64;
+            let factor = ((USUAL_FACTOR as f64 * room * room).round() as u64).clamp(1, most);
             let name = FxBuildHasher.hash_one((worker.ip().to_bits(), worker.port()));
             points.extend((0..POINTS_PER_WORKER).map(|index| Point {
                 position: draw(name, index),
