@@ -233,8 +233,10 @@ impl Operation for Lapse {
 fn number_change(script: &mut Script, backend: u64) {
     sql!(
         script,
-        "UPDATE head SET roll = roll + 1 WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND changed = 0)",
+        "UPDATE head SET roll = roll + 1 WHERE EXISTS (
+             SELECT 1 FROM leases WHERE backend = :backend AND CASE changed WHEN 0 THEN :queue IS NOT NULL END)",
         backend = wide(backend),
+        queue = 0i64,
     );
     sql!(
         script,
