@@ -12,6 +12,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand, value_parser};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
 
 use crate::deterministic;
@@ -46,6 +48,8 @@ enum SimCommand {
     Play(Box<PlayArgs>),
     /// Merge the machines' results into one report
     Merge(MergeArgs),
+    /// Play a scenario's phones against a fleet of yours that is already running
+    Against(AgainstArgs),
     /// Run scenarios on a virtual clock, replayable from a seed
     Seeds(deterministic::Args),
 }
@@ -131,6 +135,26 @@ struct PlayArgs {
 }
 
 #[derive(Debug, Args)]
+struct AgainstArgs {
+    /// The fleet's public address
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    /// The scenario file
+    file: PathBuf,
+    /// The name in the fleet's certificate [default: HOST]
+    #[arg(long)]
+    name: Option<String>,
+    /// The roots that its certificate is checked against
+    #[arg(long, value_name = "FILE", default_value = "ca.pem")]
+    ca: PathBuf,
+    /// The key that signs drivers' tokens
+    #[arg(long, value_name = "FILE", default_value = "token.key")]
+    token_key: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Debug, Args)]
 struct MergeArgs {
     /// The scenario file
     file: PathBuf,
@@ -145,6 +169,7 @@ struct MergeArgs {
 pub fn sim(args: SimArgs) -> ExitCode {
     exit(match args.command {
         Some(SimCommand::Play(args)) => play(*args),
+        Some(SimCommand::Against(args)) => against(&args),
         Some(SimCommand::Merge(args)) => merge(&args),
         Some(SimCommand::Seeds(args)) => deterministic::run(args),
         None => {
@@ -166,15 +191,7 @@ fn run(title: &str, scenario: Scenario, rig: Rig, output: &Output) -> anyhow::Re
     let firewall = needs_firewall(&scenario)
         .then(Firewall::isolate)
         .transpose()?;
-    let connects = |group: &Group| f64::from(group.count) / group.ramp.as_secs_f64().max(1.0);
-    let by_connects = scenario.groups.iter().map(connects).sum::<f64>() / CONNECTS_A_SHARD;
-    let by_load = scenario
-        .phones()
-        .div_ceil(PHONES_A_SHARD)
-        .max(by_connects as u32);
-    let shards = rig
-        .shards
-        .unwrap_or(by_load.clamp(1, (cores() * 3 / 4).max(1)));
+    let shards = rig.shards.unwrap_or(shards_for(&scenario));
     let (layout, _claim) = Layout::on_loopback(&scenario, shards)?;
     let fleet = &scenario.fleet;
     eprintln!(
@@ -234,6 +251,44 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
     plan.fleet_files = Some(args.fleet);
     real::play(&plan, None)?.save(&args.results)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn against(args: &AgainstArgs) -> anyhow::Result<ExitCode> {
+    let inputs = [args.ca.clone(), args.token_key.clone()];
+    let scenario = without_bridges(args.output.load(&args.file, &inputs)?)?;
+    let unknown = || format!("cannot look up {}", args.address);
+    let address = args.address.to_socket_addrs().with_context(unknown)?.next();
+    let (host, _) = args.address.rsplit_once(':').with_context(unknown)?;
+    let name = args
+        .name
+        .as_deref()
+        .unwrap_or(host.trim_matches(['[', ']']));
+    let roots: Vec<_> = (CertificateDer::pem_file_iter(&args.ca).and_then(Iterator::collect))
+        .with_context(|| format!("cannot read {}", args.ca.display()))?;
+    let client = homing::tls::client_config(
+        address.with_context(unknown)?,
+        name,
+        roots,
+        homing_courier::ALPN,
+    )?;
+    let (key, shards) = (
+        real::read_token_key(&args.token_key)?,
+        shards_for(&scenario),
+    );
+    args.output.write(real::against(
+        &title(&args.file),
+        scenario,
+        client,
+        &key,
+        shards,
+    )?)
+}
+
+fn shards_for(scenario: &Scenario) -> u32 {
+    let connects = |group: &Group| f64::from(group.count) / group.ramp.as_secs_f64().max(1.0);
+    let by_connects = scenario.groups.iter().map(connects).sum::<f64>() / CONNECTS_A_SHARD;
+    let by_phones = scenario.phones().div_ceil(PHONES_A_SHARD);
+    (by_phones.max(by_connects as u32)).clamp(1, (cores() * 3 / 4).max(1))
 }
 
 fn merge(args: &MergeArgs) -> anyhow::Result<ExitCode> {

@@ -12,5 +12,6 @@ mod own_program;
 mod photos;
 mod reloading;
 mod serving;
+mod shares;
 mod support;
 mod trials;

@@ -150,6 +150,7 @@ pub struct Slowest(pub Vec<(Duration, Case)>);
 pub struct Sessions {
     pub started: u64,
     pub ended_with_owner: u64,
+    pub made_way: u64,
     pub broken: u64,
     pub failed_handshakes: u64,
     /// Times that a planned stop left a phone with no session.

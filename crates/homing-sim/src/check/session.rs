@@ -20,6 +20,8 @@ const CLOSE_AFTER_SILENCE: Duration = Duration::from_secs(15);
 const BRIEF: Duration = Duration::from_secs(1);
 /// P3: a session outlives this long without coverage.
 const OUTAGE_SURVIVED: Duration = Duration::from_secs(120);
+/// P3: a backend asks no session to make way until it has been over its share for this long.
+const EXCESS_BORNE: Duration = Duration::from_secs(60);
 /// P4: a healthy fleet that ignores this many packets is not routing them. Packets count only if
 /// they are this far apart, since the copies of a packet that has been answered need no answer.
 const IGNORED: (u32, Duration) = (3, Duration::from_millis(500));
@@ -335,6 +337,9 @@ impl Session {
             // A session that the application left has not ended, even if its owner was lost.
             results.sessions.ended_with_owner += u64::from(*ending != Ending::Left);
             self.judge_close(at, true, faults, results);
+        } else if *ending == Ending::Drained && at >= EXCESS_BORNE {
+            // The phone closed it, with its work done and its successor welcomed.
+            results.sessions.made_way += 1;
         } else if *ending == Ending::Left {
             // P3 calls this a choice, and not an ending.
         } else if matches!(ending, Ending::OutOfIds | Ending::OutOfIdsWithAPath) {

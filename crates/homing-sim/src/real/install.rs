@@ -15,7 +15,7 @@ use crate::check::Node;
 
 const SERVER_NAME: &str = "localhost";
 /// The address that phones believe they send to. The router stands for it.
-const PUBLIC: (Ipv4Addr, u16) = (Ipv4Addr::new(203, 0, 113, 7), 443);
+pub const PUBLIC: (Ipv4Addr, u16) = (Ipv4Addr::new(203, 0, 113, 7), 443);
 /// Nodes learn of the other balancers from these first few.
 const SEEDS: u32 = 3;
 
@@ -86,12 +86,24 @@ impl Install {
 
     /// The key that signs drivers' tokens.
     pub fn token_key(&self) -> anyhow::Result<Vec<u8>> {
-        hex::decode(self.read("token.key")?.trim_ascii()).context("token.key is not hexadecimal")
+        read_token_key(&self.dir.join("token.key"))
     }
 
     fn read(&self, name: &str) -> anyhow::Result<Vec<u8>> {
         fs::read(self.dir.join(name)).with_context(|| format!("cannot read the fleet's {name}"))
     }
+}
+
+pub fn read_token_key(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let read = || {
+        let text = fs::read_to_string(path)?;
+        let first = text
+            .trim_start_matches('\u{feff}')
+            .split_whitespace()
+            .next();
+        anyhow::Ok(hex::decode(first.context("it is empty")?)?)
+    };
+    read().with_context(|| format!("cannot read a key from {}", path.display()))
 }
 
 /// Runs a command to its end, and turns a failure into an error that quotes it.

@@ -3,6 +3,7 @@
 //! A run takes one machine, or many that each [`play`] a share and never take an order from
 //! another: all they have in common is the command line, the fleet's files and the start time.
 
+mod against;
 mod alias;
 mod blame;
 mod bridges;
@@ -19,6 +20,7 @@ mod install;
 mod layout;
 mod link;
 mod memory;
+mod nat;
 mod phones;
 mod process;
 mod progress;
@@ -44,7 +46,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::anyhow;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+pub use against::against;
 pub use firewall::Firewall;
+pub use install::read_token_key;
 pub use layout::Layout;
 pub use share::{Share, Verdict, merge};
 

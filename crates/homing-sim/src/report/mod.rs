@@ -131,6 +131,8 @@ pub struct SessionFigures {
     pub peak: u64,
     pub started: u64,
     pub ended_with_owner: u64,
+    /// Replaced while idle, to even out the backends' loads.
+    pub made_way: u64,
     /// Sessions that ended for any reason but their owner's end.
     pub broken: u64,
     pub failed_handshakes: u64,
@@ -272,6 +274,7 @@ impl Report {
                 peak,
                 started: results.sessions.started,
                 ended_with_owner: results.sessions.ended_with_owner,
+                made_way: results.sessions.made_way,
                 broken: results.sessions.broken,
                 failed_handshakes: results.sessions.failed_handshakes,
                 gaps_after_stop: results.sessions.gaps_after_stop,

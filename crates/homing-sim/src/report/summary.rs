@@ -99,9 +99,10 @@ impl Report {
             (
                 "Sessions",
                 format!(
-                    "{} at the peak; {} ended with their backend; {} broken",
+                    "{} at the peak; {} ended with their backend; {} made way; {} broken",
                     grouped(sessions.peak),
                     grouped(sessions.ended_with_owner),
+                    grouped(sessions.made_way),
                     grouped(sessions.broken)
                 ),
             ),

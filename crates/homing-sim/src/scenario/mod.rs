@@ -25,6 +25,8 @@ pub type GroupId = usize;
 /// One run of the simulator.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
+    /// Goes before each driver's number, to keep its name apart from real ones. No file sets it.
+    pub driver_prefix: String,
     /// How long load is offered, ramp-up included.
     pub duration: Duration,
     /// The longest wait after `duration` for outstanding data.

@@ -124,7 +124,7 @@ impl Shard {
     /// The photos that were confirmed since `keep_receipts`.
     pub fn receipts(&self) -> Vec<Receipt> {
         let receipt = |(phone, delivery, size): &(u32, Name, u64)| Receipt {
-            driver: self.phones[*phone as usize].driver(),
+            driver: self.phones[*phone as usize].driver(&self.stage),
             delivery: delivery.clone(),
             size: *size,
         };

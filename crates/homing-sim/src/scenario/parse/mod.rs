@@ -84,6 +84,7 @@ fn scenario(root: &Table, folder: &Path) -> Parsed<Scenario> {
         "duration", "settle", "seed", "fleet", "networks", "phones", "events", "goals",
     ]])?;
     let mut scenario = Scenario {
+        driver_prefix: String::new(),
         duration: root.required("duration", positive_duration)?,
         settle: root.or("settle", Duration::from_secs(5), duration)?,
         seed: root.or("seed", 1, wide_integer)? as u64,

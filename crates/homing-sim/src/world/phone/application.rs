@@ -172,13 +172,13 @@ impl Phone {
         let Some((number, _)) = self.dialer.connections().find(is_early) else {
             return;
         };
-        let token = stage.token_key.sign(&self.driver(), u64::MAX);
+        let token = stage.token_key.sign(&self.driver(stage), u64::MAX);
         let plan = self.plan_updates(number, stage);
         (self.courier).greet_early(&mut self.dialer, number.0, &token, Some(&plan));
     }
 
     fn start_session(&mut self, number: SessionNumber, stage: &mut Stage) {
-        let token = stage.token_key.sign(&self.driver(), u64::MAX);
+        let token = stage.token_key.sign(&self.driver(stage), u64::MAX);
         let plan = self.plan_updates(number, stage);
         (self.courier)
             .open(&mut self.dialer, number.0, &token, Some(&plan))

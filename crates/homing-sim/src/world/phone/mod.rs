@@ -87,8 +87,9 @@ impl Phone {
         self.number
     }
 
-    pub fn driver(&self) -> Name {
-        Name::from(u64::from(self.number))
+    pub fn driver(&self, stage: &Stage) -> Name {
+        let name = format!("{}{}", stage.scenario.driver_prefix, self.number);
+        name.parse().expect("the prefix is short")
     }
 
     pub fn group(&self) -> GroupId {
