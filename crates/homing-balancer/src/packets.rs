@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use homing_fleet::{Action, Forwarder, MAX_DATAGRAM, Time};
+use homing_fleet::{Action, Forwarder, MAX_DATAGRAM, Notices, Time};
 use homing_route::tunnel::HEADER_LEN;
 use homing_udp::{Envelope, Framing, RecvBatch, Room, SendBatch, Sent, Shedding, Socket};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -59,6 +59,7 @@ pub(crate) struct PacketThread {
     /// They leave by the tunnel, and do not count as forwarded.
     probes: SendBatch,
     forwarder: Forwarder,
+    notices: Notices,
     control: SyncSender<Input>,
     crowd: Crowd,
     meter: Meter,
@@ -100,6 +101,7 @@ impl PacketThread {
             tunnel: Outlet::new(tunnel, TO_FLEET),
             probes: SendBatch::new(),
             forwarder,
+            notices: Notices::default(),
             control,
             crowd: Crowd::default(),
             meter: Meter::default(),
@@ -285,6 +287,7 @@ impl PacketThread {
     /// Returns how many bytes it took, as does `read_tunnel`.
     fn read_public(&mut self, now: Time, tally: &Tally) -> usize {
         let mut burst = Burst::of(self.stride.slots());
+        let sieve = self.public.shedding.sieve();
         while burst.take(&self.public.socket, &mut self.received) {
             for datagram in self.received.iter_mut() {
                 burst.bytes += HEADER_LEN + datagram.bytes.len();
@@ -292,6 +295,16 @@ impl PacketThread {
                 self.public
                     .shedding
                     .took(datagram.bytes, || datagram.from.into());
+                if sieve.is_some_and(|it| it.tells(datagram.from.into(), datagram.bytes))
+                    && let (view, pace) = (
+                        self.forwarder.view(),
+                        self.public.shedding.pace_of_returns(),
+                    )
+                    && let Some(notice) = self.notices.answer(now, view, datagram.bytes, pace)
+                {
+                    (self.public).push_to_phone(datagram.from, datagram.to, 0, &notice);
+                    continue;
+                }
                 let len = HEADER_LEN + datagram.bytes.len();
                 let buffer = self.tunnel.batch().space(len);
                 buffer[HEADER_LEN..].copy_from_slice(datagram.bytes);

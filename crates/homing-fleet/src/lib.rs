@@ -27,7 +27,7 @@ mod ticket;
 mod timing;
 pub mod worker;
 
-pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Sightings, View};
+pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Notices, Sightings, View};
 pub use bridge::Bridge;
 pub use event::{Cause, Event};
 pub use homing_quic::Time;

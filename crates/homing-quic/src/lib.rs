@@ -47,4 +47,4 @@ pub use paths::{Kind, Path, path_of};
 pub use recovery::figures::RecoveryFigures;
 pub use streams::{Dir, Inflow, Owed, StreamId};
 pub use time::Time;
-pub use wire::{frame, header, parameters};
+pub use wire::{frame, header, notice, parameters};

@@ -12,8 +12,8 @@ use std::time::Duration;
 use socket2::SockRef;
 
 use crate::hogs::Hogs;
-use crate::sieve::{is_newcomers, places};
-use crate::{Class, Framing, Sender, Sieve, Socket};
+use crate::sieve::{Rank, places};
+use crate::{Framing, Sender, Sieve, Socket};
 
 /// The thread measures for as long as its target before it decides, up to this.
 const LONGEST_PERIOD: Duration = Duration::from_millis(20);
@@ -49,36 +49,20 @@ const FAR_OFF: u32 = 4;
 const WORTH_A_CHANGE: (Duration, f32) = (Duration::from_millis(60), 0.1);
 /// What a client sends in all for each first packet that is let in.
 const DATAGRAMS_A_HANDSHAKE: f32 = 4.0;
+/// Clients that are put off are expected to find at least this part of the capacity when they return.
+const LEAST_FOR_RETURNS: f32 = 0.3;
+/// Handshakes under way that take this part of their room show that the new clients are not all forged.
+const CROWD: f32 = 0.02;
 /// No rank is shut out wholly, so that its demand can still be measured.
 const LEAST_SHARE: f32 = 1.0 / 256.0;
 /// A small share measures the demand badly, so it grows by this factor at most.
 const MOST_GROWTH: f32 = 4.0;
+/// A balancer spends at most these parts of the room for small packets, and for newcomers, on notices.
+const FOR_NOTICES: [f32; 2] = [0.1, 0.8];
+/// What a notice costs, as a part of a datagram that is forwarded and draws a reply.
+const NOTICE_COST: f32 = 0.5;
 const RANKS: usize = 5;
 const OPEN: [f32; RANKS] = [1.0; RANKS];
-
-/// The order in which datagrams are given room. It parts a new client's first packets from the
-/// rest of its handshake, so that a handshake which has begun can finish.
-#[derive(Clone, Copy)]
-enum Rank {
-    Small,
-    Handshake,
-    Newcomer,
-    Bulk,
-    /// All that [`Hogs`] send.
-    Hog,
-}
-
-impl Rank {
-    #[inline]
-    fn of(datagram: &[u8]) -> Self {
-        match Class::of(datagram) {
-            Class::Small => Self::Small,
-            Class::Handshake if is_newcomers(datagram) => Self::Newcomer,
-            Class::Handshake => Self::Handshake,
-            Class::Bulk => Self::Bulk,
-        }
-    }
-}
 
 /// Its times are counted from any origin.
 pub struct Shedding {
@@ -87,8 +71,9 @@ pub struct Shedding {
     wait_after_stalls: Duration,
     /// By rank, the share of senders that the thread has room for.
     shares: [f32; RANKS],
-    /// The owner's limit on newcomers: for the sieve's next change, and in the present sieve.
-    newcomers: (f32, f32),
+    for_notices: [f32; 2],
+    /// As in [`Sieve::told`].
+    told: [f32; 2],
     start: f32,
     /// When the sieve last changed. Datagrams that came earlier say nothing of its effect.
     changed: Duration,
@@ -111,6 +96,14 @@ struct Period {
     first_wait: Duration,
     /// By rank.
     taken: [u32; RANKS],
+    /// Those of them that were only told to wait.
+    told: u32,
+}
+
+impl Period {
+    fn total(&self) -> u32 {
+        self.taken.iter().sum()
+    }
 }
 
 /// Datagrams a second, by counts that fade.
@@ -143,7 +136,8 @@ impl Shedding {
             target,
             wait_after_stalls: Duration::ZERO,
             shares: OPEN,
-            newcomers: (1.0, 1.0),
+            for_notices: [0.0; 2],
+            told: [0.0; 2],
             start: 0.0,
             changed: Duration::ZERO,
             measured: Duration::ZERO,
@@ -160,25 +154,30 @@ impl Shedding {
     pub fn of_balancer() -> Self {
         Self {
             wait_after_stalls: WAIT_AFTER_STALLS,
+            for_notices: FOR_NOTICES,
             ..Self::new(Duration::from_millis(8))
         }
     }
 
     /// The sieve that the socket should have, if any.
     pub fn sieve(&self) -> Option<Sieve> {
-        let arcs @ [small, handshake, newcomer, bulk, _] = self.arcs();
-        (arcs != OPEN).then_some(Sieve {
+        let [small, handshake, newcomer, bulk, _] = self.shares;
+        (self.shares != OPEN).then(|| Sieve {
             shares: [small, handshake, bulk],
             start: self.start,
             newcomers: newcomer / handshake,
+            told: self.told,
         })
     }
 
     /// Gives the socket that sieve, or takes its last one away.
     pub fn apply(&self, socket: &Socket, framing: Framing) -> io::Result<()> {
-        let Some(sieve) = self.sieve() else {
+        let Some(mut sieve) = self.sieve() else {
             return socket.remove_sieve();
         };
+        if framing == Framing::Tunnel {
+            sieve.told = [0.0; 2];
+        }
         let program = sieve.program(
             framing,
             self.hogs.senders(),
@@ -203,29 +202,31 @@ impl Shedding {
         }
     }
 
-    /// By rank, the share of senders that is let in.
-    fn arcs(&self) -> [f32; RANKS] {
-        let [small, handshake, newcomer, bulk, hog] = self.shares;
-        let newcomer = newcomer.min(handshake * self.newcomers.1);
-        [small, handshake, newcomer, bulk, hog]
-    }
-
-    /// Sets the most that [`Sieve::newcomers`] may be, from the next `review` on.
-    pub fn limit_newcomers(&mut self, share: f32) {
-        self.newcomers.0 = share;
+    /// How far apart the first packets that are put off should return, and whether real clients
+    /// are among their senders.
+    pub fn pace_of_returns(&self) -> (Duration, bool) {
+        let [small, handshake, ..] = self.demand.map(Rate::get);
+        let room = (self.capacity.get() - small).max(self.capacity.get() * LEAST_FOR_RETURNS);
+        let gap = Duration::from_secs_f32((room / DATAGRAMS_A_HANDSHAKE).max(1.0).recip());
+        (gap, handshake > room * CROWD)
     }
 
     #[inline]
     pub fn took(&mut self, datagram: &[u8], sender: impl FnOnce() -> Sender) {
         let mut rank = Rank::of(datagram);
-        if self.is_pressed() && self.is_hogs(rank, sender()) {
-            rank = Rank::Hog;
+        if self.is_pressed() {
+            let sender = sender();
+            if self.is_hogs(rank, sender) {
+                rank = Rank::Hog;
+            } else if self.sieve().is_some_and(|it| it.tells(sender, datagram)) {
+                self.period.told += 1;
+            }
         }
         self.period.taken[rank as usize] += 1;
     }
 
     fn is_hogs(&mut self, rank: Rank, sender: Sender) -> bool {
-        let arcs @ [small, .., hog] = self.arcs();
+        let arcs @ [small, .., hog] = self.shares;
         let is_bulk = matches!(rank, Rank::Bulk);
         // Bulk datagrams are thinned within the small ones' arc.
         let share = arcs[rank as usize] / if is_bulk { small } else { 1.0 };
@@ -243,20 +244,19 @@ impl Shedding {
         if now - self.period.began < self.period_len() {
             return false;
         }
-        let is_idle = self.period.taken == [0; RANKS];
+        let is_idle = self.period.total() == 0;
         let wait = if is_idle { Duration::ZERO } else { wait() };
         let next = Period {
             began: now,
             first_wait: wait,
-            taken: [0; RANKS],
+            ..Period::default()
         };
         let period = std::mem::replace(&mut self.period, next);
         let is_stall = now - period.began > 2 * self.period_len() && wait < self.wait_after_stalls;
         let grew = wait > self.target && wait > period.first_wait && !is_stall;
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
-        let is_flood_found =
-            (self.hogs).review(now, period.taken.iter().sum(), self.capacity.get());
+        let is_flood_found = (self.hogs).review(now, period.total(), self.capacity.get());
         if is_flood_found && self.shares[Rank::Small as usize] < 1.0 {
             // Moves cannot wait for a new measure of the demand, which was mostly the hog's. Later
             // hogs open nothing, or one that kept changing its port would keep the queue long.
@@ -268,21 +268,18 @@ impl Shedding {
 
         let is_news = now - self.changed >= wait + self.period_len() / 2;
         let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
-        if !is_news || !(is_needed || self.newcomers != (1.0, 1.0)) {
+        if !is_news || !is_needed {
             return false;
         }
-        if is_needed {
-            let backlog = self.measure_demand(&period);
-            let before = self.shares;
-            self.share_out(now, backlog);
-            if now - self.changed < WORTH_A_CHANGE.0 && self.is_close_to(before) {
-                self.shares = before;
-                return false;
-            }
+        let backlog = self.measure_demand(&period);
+        let before = (self.shares, self.told);
+        self.share_out(now, backlog);
+        if now - self.changed < WORTH_A_CHANGE.0 && self.is_close_to(before.0) {
+            (self.shares, self.told) = before;
+            return false;
         }
-        self.newcomers.1 = self.newcomers.0;
         let arcs = self
-            .arcs()
+            .shares
             .into_iter()
             .take(Rank::Bulk as usize)
             .filter(|it| *it > LEAST_SHARE);
@@ -297,7 +294,7 @@ impl Shedding {
         self.period = Period {
             began: now,
             first_wait: wait,
-            taken: [0; RANKS],
+            ..Period::default()
         };
     }
 
@@ -330,7 +327,8 @@ impl Shedding {
     /// `last` is the period that has just ended.
     fn measure_capacity(&mut self, last: &Period) {
         let lasted = self.period.began - last.began;
-        let rate = last.taken.iter().sum::<u32>() as f32 / lasted.as_secs_f32();
+        let rate =
+            (last.total() as f32 - last.told as f32 * (1.0 - NOTICE_COST)) / lasted.as_secs_f32();
         // A stall counts for no more than two periods.
         let weight = lasted.min(2 * self.period_len());
         let (kept, seconds) = (kept_after(weight), weight.as_secs_f32());
@@ -354,8 +352,12 @@ impl Shedding {
         let is_afresh = self.shares == OPEN || wait > FAR_OFF * self.target;
         let kept = f32::from(!is_afresh) * kept_after(now - self.measured);
         self.measured = now;
-        for (rank, arc) in self.arcs().into_iter().enumerate() {
-            self.demand[rank].add(kept, last.taken[rank] as f32, arc * arrived_over);
+        let told = [self.told[0], 0.0, self.told[1], 0.0, 0.0];
+        for (rank, arc) in self.shares.into_iter().enumerate() {
+            let arc = arc + (1.0 - arc) * told[rank];
+            // A rank that is nearly shut out may have shown nothing yet.
+            let unseen = f32::from(is_afresh) * (1.0 - arc) / 2.0;
+            self.demand[rank].add(kept, last.taken[rank] as f32 + unseen, arc * arrived_over);
         }
         // More has come in behind the last datagram than it had met.
         let growth = lasted.as_secs_f32() / arrived_over;
@@ -372,15 +374,24 @@ impl Shedding {
     fn share_out(&mut self, now: Duration, backlog: Duration) {
         let [small, handshake, newcomer, bulk, hog] = self.demand.map(|it| it.get().max(1.0));
         let most = self.room(backlog, self.target.max(WAIT_FOR_SMALL));
-        let mut room = self
-            .room(backlog, self.target)
-            .max(most.min(small + handshake));
+        let mut room = self.room(backlog, self.target).max(most.min(small));
         // If small packets alone leave the thread some time, the backlog will go without cutting them.
         if small < BEARABLE * self.capacity.get() {
             room = room.max(small);
         }
         if self.shares == OPEN {
             self.last_open = now;
+        }
+        // A phone that is told to wait stops repeating itself, so notices come before its kind's work.
+        for (kind, (demand, above)) in [(small, 0.0), (newcomer, small + handshake)]
+            .into_iter()
+            .enumerate()
+        {
+            let spare = (room - above).max(0.0);
+            let unserved = ((demand - spare) / (1.0 - NOTICE_COST)).clamp(0.0, demand);
+            let most = spare * self.for_notices[kind];
+            self.told[kind] = (most / NOTICE_COST / unserved.max(1.0)).min(1.0);
+            room -= most.min(unserved * NOTICE_COST);
         }
         let kept_for_bulk = match now - self.last_open > UPLOADS_STOP {
             true => (room * bulk / (small + bulk))
@@ -406,6 +417,8 @@ impl Shedding {
                 .clamp(LEAST_SHARE, (MOST_GROWTH * *share).min(1.0));
             left = (left - demand).max(0.0);
         }
+        let [_, handshake, newcomer, ..] = &mut self.shares;
+        *newcomer = newcomer.min(*handshake);
     }
 }
 

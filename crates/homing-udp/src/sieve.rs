@@ -53,10 +53,38 @@ impl Class {
     }
 }
 
-/// Whether a handshake's datagram is of a client that has not yet been answered.
-#[inline]
-pub(crate) fn is_newcomers(datagram: &[u8]) -> bool {
-    datagram.get(ID_LEN_AT as usize) != Some(&(ISSUED_ID_LEN as u8))
+/// The order in which datagrams are given room. It parts a new client's first packets from the
+/// rest of its handshake, so that a handshake which has begun, or has been put off, can finish.
+#[derive(Clone, Copy)]
+pub(crate) enum Rank {
+    Small,
+    Handshake,
+    Newcomer,
+    Bulk,
+    /// All that flooding senders send.
+    Hog,
+}
+
+impl Rank {
+    #[inline]
+    pub fn of(datagram: &[u8]) -> Self {
+        match Class::of(datagram) {
+            Class::Small => Self::Small,
+            Class::Handshake if datagram[ID_LEN_AT as usize] == ISSUED_ID_LEN as u8 => {
+                Self::Handshake
+            }
+            Class::Handshake => Self::Newcomer,
+            Class::Bulk => Self::Bulk,
+        }
+    }
+}
+
+/// How a sieve treats one rank. All are parts of 2^16.
+#[derive(Clone, Copy)]
+struct Rule {
+    arc: u32,
+    /// That a datagram passes: from a sender on the arc, and from any other.
+    chances: [u32; 2],
 }
 
 /// A source port and address, as a sieve knows it: by 32 bits of it.
@@ -95,7 +123,7 @@ impl From<SocketAddr> for Sender {
 ///
 /// Bulk datagrams have no arc of their own, but are thinned at random within the small ones'. An
 /// upload mends some loss cheaply, and one that loses all searches for another way with small packets.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sieve {
     /// By class, the share that is let in, from 0 to 1. That of bulk counts as no more than the first.
     pub shares: [f32; 3],
@@ -103,6 +131,9 @@ pub struct Sieve {
     pub start: f32,
     /// The part of the handshakes' arc that is open to a client that has not yet been answered.
     pub newcomers: f32,
+    /// The parts of other senders' small datagrams, and of their first packets, that pass at random
+    /// so that they can be told to wait.
+    pub told: [f32; 2],
 }
 
 /// Where the QUIC packet lies in a datagram, and where its sender is named.
@@ -149,29 +180,34 @@ impl Sieve {
     /// What the kernel decides about a bare datagram, for a simulation that has none. It draws `random`
     /// anew for each.
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
-        let (start, [small, handshake, newcomer, bulk]) = self.arcs();
-        let place = Sender::from(sender).place();
-        let arc = match Class::of(datagram) {
-            Class::Small => small,
-            Class::Handshake if is_newcomers(datagram) => newcomer,
-            Class::Handshake => handshake,
-            Class::Bulk if u32::from(random) < bulk => small,
-            Class::Bulk => 0,
-        };
-        place.wrapping_sub(start) >> 16 < arc
+        let rule = self.rules()[Rank::of(datagram) as usize];
+        u32::from(random) < rule.chances[usize::from(self.is_off(rule, sender.into()))]
     }
 
-    /// Where the arcs begin on a circle of 2^32 places, and their lengths on one of 2^16. The
-    /// last is no arc, but the chance in 2^16 that a bulk datagram passes.
-    fn arcs(&self) -> (u32, [u32; 4]) {
+    /// Whether a datagram that has passed is only to be told to wait.
+    pub fn tells(&self, sender: Sender, datagram: &[u8]) -> bool {
+        let rule = self.rules()[Rank::of(datagram) as usize];
+        rule.chances[1] > 0 && self.is_off(rule, sender)
+    }
+
+    fn is_off(&self, rule: Rule, sender: Sender) -> bool {
+        sender.place().wrapping_sub(places(self.start) << 16) >> 16 >= rule.arc
+    }
+
+    /// By rank.
+    fn rules(&self) -> [Rule; 4] {
         let [small, handshake, bulk] = self.shares;
-        let shares = [
-            small,
-            handshake,
-            handshake * self.newcomers,
-            (bulk / small.max(f32::MIN_POSITIVE)).min(1.0),
+        let thinned = (bulk / small.max(f32::MIN_POSITIVE)).min(1.0);
+        let rules = [
+            (small, [1.0, self.told[0]]),
+            (handshake, [1.0, 0.0]),
+            (handshake * self.newcomers, [1.0, self.told[1]]),
+            (small, [thinned, 0.0]),
         ];
-        (places(self.start) << 16, shares.map(places))
+        rules.map(|(arc, chances)| Rule {
+            arc: places(arc),
+            chances: chances.map(places),
+        })
     }
 
     /// A classic BPF program, which sees a datagram from its UDP header on. The datagrams of
@@ -186,7 +222,7 @@ impl Sieve {
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
             SockFilter::new((BPF_JMP | test) as u16, skip_if_so, skip_if_not, value)
         };
-        let (start, [small, handshake, newcomer, bulk]) = self.arcs();
+        let start = places(self.start) << 16;
         let packet = UDP_HEADER_LEN + framing.packet_at() as u32;
         let (mut program, ip_at, port_at) = match framing {
             // An IPv4 source address, or the end of an IPv6 one's prefix.
@@ -236,22 +272,30 @@ impl Sieve {
             op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),
-            op(BPF_LD | BPF_W | BPF_LEN, 0),
-            branch(BPF_JGE, packet + LARGE as u32, 2, 0),
-            op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, small, 14, 13),
-            op(BPF_LD | BPF_B | BPF_ABS, packet),
-            branch(BPF_JSET, LONG_HEADER.into(), 0, 6),
-            op(BPF_LD | BPF_B | BPF_ABS, packet + ID_LEN_AT),
-            branch(BPF_JEQ, ISSUED_ID_LEN, 2, 0),
-            op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, newcomer, 8, 7),
-            op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, handshake, 6, 5),
-            op(BPF_MISC | BPF_TXA, 0),
-            branch(BPF_JGE, small, 4, 0),
         ]);
-        program.extend(thin(bulk));
+        let rules = self.rules().map(|Rule { arc, chances }| {
+            let [on, off] = chances.map(thin);
+            let test = [
+                op(BPF_MISC | BPF_TXA, 0),
+                branch(BPF_JGE, arc, on.len() as u8, 0),
+            ];
+            Vec::from_iter(test.into_iter().chain(on).chain(off))
+        });
+        let to = |rank: Rank| rank as u8 * rules[0].len() as u8;
+        program.extend([
+            op(BPF_LD | BPF_W | BPF_LEN, 0),
+            branch(BPF_JGE, packet + LARGE as u32, 0, 4 + to(Rank::Small)),
+            op(BPF_LD | BPF_B | BPF_ABS, packet),
+            branch(BPF_JSET, LONG_HEADER.into(), 0, 2 + to(Rank::Bulk)),
+            op(BPF_LD | BPF_B | BPF_ABS, packet + ID_LEN_AT),
+            branch(
+                BPF_JEQ,
+                ISSUED_ID_LEN,
+                to(Rank::Handshake),
+                to(Rank::Newcomer),
+            ),
+        ]);
+        program.extend(rules.into_iter().flatten());
         program
     }
 }

@@ -263,6 +263,7 @@ fn a_sieve_lets_in_whole_senders_by_class() {
                 shares,
                 start,
                 newcomers: 1.0,
+                told: [0.0; 2],
             };
             receiver.set_sieve(&sieve, Framing::Bare).unwrap();
             datagrams.map(|datagram| {
@@ -328,6 +329,7 @@ fn a_sieve_thins_one_senders_bulk_at_random() {
         shares: [1.0, 1.0, 0.75],
         start: 0.0,
         newcomers: 1.0,
+        told: [0.0; 2],
     };
     receiver.set_sieve(&sieve, Framing::Bare).unwrap();
     let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -9,6 +9,7 @@ pub(crate) mod hearing;
 mod held;
 mod lost_epoch;
 mod members;
+mod notices;
 mod peers;
 mod placement;
 mod rotation;
@@ -27,6 +28,7 @@ use homing_quic::Time;
 use homing_route::BackendRange;
 
 pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
+pub use self::notices::Notices;
 pub use self::view::View;
 use self::{members::Members, peers::Peers};
 use crate::node::Node;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::Connection;
-use crate::Time;
 use crate::paths::ClientPaths;
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
+use crate::{Time, notice};
 
 /// A client believes a LOAD frame for this long, which outlasts its keep-alive interval. So a
 /// server goes on sending the frame for as long after the load has passed.
@@ -146,6 +146,19 @@ impl Connection {
         } else {
             Load::Normal
         }
+    }
+
+    /// Client: whether the datagram is a balancer's notice that it has no room for this connection.
+    pub(super) fn take_notice(&mut self, now: Time, datagram: &[u8]) -> bool {
+        let (Ok(datagram), None) = (datagram.try_into(), &self.closing) else {
+            return false;
+        };
+        let wait = (self.peer_ids.tokens()).find_map(|key| notice::read(&key, datagram));
+        if let Some(wait) = wait {
+            self.load.set(now, Load::Full);
+            self.load.queue_steps = wait.div_duration_f32(QUEUE_STEP * QUEUES_WAITED) as u8;
+        }
+        wait.is_some() || self.take_first_notice(now, datagram).is_some()
     }
 
     /// Client: takes on what another session has heard, if that is a full fleet.

@@ -1,5 +1,7 @@
 //! The packets of the handshake, in and out (RFC 9000 §17.2).
 
+use std::time::Duration;
+
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use super::receive::Envelope;
@@ -8,8 +10,8 @@ use crate::protection::open;
 use crate::recovery::{Fate, Novelty};
 use crate::wire::frame::kind;
 use crate::wire::header::{Header, LongHeader, MIN_DATAGRAM, TAG_LEN, VERSION_1};
-use crate::wire::retry::integrity_tag;
-use crate::{CloseReason, ConnectionId, DropReason, Space, Time};
+use crate::wire::retry::{integrity_tag, split_wait};
+use crate::{CloseReason, ConnectionId, DropReason, Space, Time, notice};
 
 /// A longer token would leave an Initial packet no room.
 const MAX_TOKEN: usize = 512;
@@ -35,7 +37,7 @@ impl Connection {
                 {
                     return Err(DropReason::Unauthentic);
                 }
-                self.on_retry(source, &packet[token]);
+                self.on_retry(envelope.now, source, &packet[token]);
                 Ok(())
             }
             Header::VersionNegotiation { source, versions } if unanswered => {
@@ -162,12 +164,47 @@ impl Connection {
         Ok(())
     }
 
-    fn on_retry(&mut self, source: ConnectionId, token: &[u8]) {
+    /// Client: when a handshake that a full fleet has put off will go on, as it does by itself.
+    pub fn returns_at(&self) -> Option<Time> {
+        self.handshake.as_ref()?.returns_at
+    }
+
+    /// Whether the datagram is a balancer's notice about this handshake's first packet.
+    pub(super) fn take_first_notice(
+        &mut self,
+        now: Time,
+        datagram: &[u8; notice::LEN],
+    ) -> Option<()> {
+        let handshake = self.handshake.as_mut()?;
+        let ids = &mut handshake.ids;
+        let key = (*ids.original).try_into().ok()?;
+        let wait =
+            notice::read(key, datagram).filter(|_| ids.peer.is_none() && ids.retry.is_none())?;
+        // An ID as long as the fleet's own ranks with the handshakes that are under way.
+        let destination = ConnectionId::new(&[key, &[0][..]].concat())?;
+        (ids.original, handshake.token) = (destination, Vec::new());
+        self.begin_again(now, wait, destination);
+        Some(())
+    }
+
+    fn on_retry(&mut self, now: Time, source: ConnectionId, token: &[u8]) {
+        if let Some(handshake) = &mut self.handshake {
+            (handshake.ids.retry, handshake.token) = (Some(source), token.to_vec());
+            self.begin_again(now, split_wait(token).0, source);
+        }
+    }
+
+    /// Sends the first flight to another ID, after `wait`.
+    fn begin_again(&mut self, now: Time, wait: Duration, destination: ConnectionId) {
         let Some(handshake) = &mut self.handshake else {
             return;
         };
-        handshake.on_retry(source, token);
-        self.peer_ids.set_first(source);
+        handshake.rekey(destination);
+        if !wait.is_zero() {
+            handshake.deadline += wait;
+            handshake.returns_at = Some(now + wait);
+        }
+        self.peer_ids.set_first(destination);
         self.recovery.clear_backoff();
         let frames = self
             .packet_space(Space::Initial)

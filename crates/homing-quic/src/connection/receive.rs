@@ -58,6 +58,9 @@ impl Connection {
         ecn: Ecn,
         datagram: &mut [u8],
     ) -> Result<(), DropReason> {
+        if self.take_notice(now, datagram) {
+            return Ok(());
+        }
         let tail: Option<ResetToken> = datagram
             .last_chunk()
             .copied()

@@ -71,6 +71,9 @@ impl Connection {
         if let Some(closing) = &self.closing {
             return (!closing.drained).then_some(closing.until);
         }
+        if let at @ Some(_) = self.returns_at() {
+            return at;
+        }
         let can_send = self.can_send();
         let deadlines = Timer::ALL.map(|timer| self.deadline(timer, can_send));
         let next = deadlines.into_iter().min();
@@ -82,6 +85,10 @@ impl Connection {
             closing.drained |= closing.until <= now;
             closing.owed &= !closing.drained;
             return;
+        }
+        if let Some(handshake) = self.handshake.as_mut().filter(|it| it.returns_at.is_some()) {
+            handshake.returns_at.take_if(|at| *at <= now);
+            return self.idle.on_received(now);
         }
         for timer in Timer::ALL {
             if self.closing.is_none() && self.deadline(timer, self.can_send()) <= now {

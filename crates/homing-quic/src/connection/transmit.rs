@@ -59,6 +59,9 @@ impl Connection {
         if self.closing.is_some() {
             return self.transmit_close(now, buffer);
         }
+        if self.returns_at().is_some() {
+            return None;
+        }
         if let Some(source) = source.as_deref_mut() {
             self.issued_ids.refill(now, source, self.idle.timeout());
         }

@@ -97,10 +97,12 @@ impl Dialer {
     pub(super) fn on_handshake_answered(&mut self, now: Time, number: SessionNumber) {
         let rtt = self.session(number).map(|it| it.stats().rtt);
         let port = self.session(number).and_then(Connection::active_port);
+        let returns_at = self.session(number).and_then(Connection::returns_at);
         let (Goal::Racing(race), Some(port)) = (&mut self.goal, port) else {
             return;
         };
-        race.give_up_at = now + self.backoff.patience_at(rtt.unwrap_or_default());
+        race.give_up_at =
+            returns_at.unwrap_or(now) + self.backoff.patience_at(rtt.unwrap_or_default());
         self.ways.on_fleet_heard(now, port.1);
         if !std::mem::replace(&mut race.answered, true) {
             self.end_race(now, Some(number));

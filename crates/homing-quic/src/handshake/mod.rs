@@ -39,6 +39,8 @@ pub(crate) struct Handshake {
     /// The space that TLS is writing to.
     writing: Space,
     pub deadline: Time,
+    /// Client: it has been put off, and sends nothing until then.
+    pub returns_at: Option<Time>,
     /// Of the last ack-eliciting packet or probe timeout, for a client with nothing in flight.
     pub last_probe: Time,
     pub ids: HandshakeIds,
@@ -117,6 +119,7 @@ impl Handshake {
             writing: Space::Initial,
             deadline,
             last_probe: now,
+            returns_at: None,
             ids,
             token: Vec::new(),
             peer: None,
@@ -154,10 +157,9 @@ impl Handshake {
             + usize::from(self.tls.is_some()) * (TLS_BYTES + TLS_COPIES * fed as usize)
     }
 
-    pub fn on_retry(&mut self, source: ConnectionId, token: &[u8]) {
-        (self.ids.retry, self.token) = (Some(source), token.to_vec());
+    pub fn rekey(&mut self, destination: ConnectionId) {
         if let Some(initial) = self.space(Space::Initial) {
-            initial.keys = initial_keys(&source, Side::Client);
+            initial.keys = initial_keys(&destination, Side::Client);
         }
     }
 

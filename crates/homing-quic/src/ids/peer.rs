@@ -206,7 +206,7 @@ impl PeerIds {
     }
 
     /// Only the tokens of IDs that are in use count (RFC 9000 §10.3.1).
-    fn tokens(&self) -> impl Iterator<Item = ResetToken> {
+    pub fn tokens(&self) -> impl Iterator<Item = ResetToken> {
         let used = self.held.iter().filter(|held| held.used);
         used.filter_map(|held| held.token)
     }

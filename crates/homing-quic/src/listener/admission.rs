@@ -15,13 +15,14 @@ use crate::protection::{initial_keys, open};
 use crate::wire::header::{LongHeader, MIN_DATAGRAM};
 use crate::wire::retry::RETRY_REQUEST;
 use crate::{
-    Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Route, Serial, Time,
+    Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Load, Route, Serial,
+    Time,
 };
 
 /// Replies that wait to be sent. Past this, a flood gets none.
 const MAX_REPLIES: usize = 1024;
-/// The packets that a handshake and its greeting are taken to cost.
-const HANDSHAKE_PACKETS: u32 = 14;
+/// While sessions wait, new clients are put off for this long at least.
+const AFTER_SESSIONS: Duration = Duration::from_secs(1);
 /// This many handshakes from unproven addresses at once are taken for a flood.
 const FLOOD: usize = 128;
 /// A handshake that has lasted this long, and two round trips more, gives its place to a proven client that finds none.
@@ -58,16 +59,6 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             return Ok(Some(key));
         }
         let wants_retry = datagram[header.token.clone()] == *RETRY_REQUEST;
-        if (header.token.is_empty() || wants_retry)
-            && let Some(lobby) = self.lobby.as_mut().filter(|it| it.is_backed_up(now))
-        {
-            return Err(lobby.turn_away());
-        }
-        // Phones that return from an outage are dialling too, and stop once their sessions answer.
-        let is_rush = header.token.is_empty() && self.deferred.is_rush_waiting(now);
-        if is_rush && !self.knocks.is_repeat(&name) {
-            return Err(DropReason::Overloaded);
-        }
         let token = self.retry_key.check(
             now,
             route.remote,
@@ -76,7 +67,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         );
         let origin = route.remote.into();
         let proven = match token {
-            Token::Valid(_, rtt) => Some(rtt),
+            Token::Valid(_, due) => Some(now - due),
             _ => None,
         };
         if let Some(rtt) = proven.filter(|_| !self.has_place_for(origin, proven)) {
@@ -90,6 +81,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             .min(self.affordable_handshakes() / 2);
         // What waits counts too, or forged packets would fill the lobby ahead of proven ones.
         let unproven = self.unproven + self.lobby.as_ref().map_or(0, Lobby::len);
+        let lobby = self.lobby.as_ref();
+        let is_long = lobby.is_some_and(|it| it.is_long(now));
+        let do_sessions_wait =
+            lobby.is_some() && (self.governor.load() == Load::Full || self.deferred.has_returns());
         let refused = match token {
             Token::Absent if self.ignores_newcomers => return Err(DropReason::NotAccepting),
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
@@ -101,20 +96,27 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Token::Absent
                 if wants_retry
                     || unproven >= self.config.retry_above.min(most_unproven)
-                    || self.lobby.as_ref().is_some_and(|it| it.is_in_famine(now)) =>
+                    || is_long
+                    || do_sessions_wait =>
             {
                 let is_flooded =
                     self.unproven >= FLOOD.min(self.affordable_handshakes().div_ceil(4));
                 if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
                     return Err(DropReason::Overloaded);
                 }
-                self.send_retry(now, route, header)?;
+                let lobby = self.lobby.as_mut().filter(|_| is_long);
+                let wait = lobby.map_or(Duration::ZERO, |it| it.book(now));
+                let wait = wait.max(AFTER_SESSIONS * u32::from(do_sessions_wait));
+                self.send_retry((now, wait), route, header)?;
                 // A client that asks for a Retry is Homing's, and dials again if nothing follows.
                 if !wants_retry {
-                    self.retries_expire = now.after(super::stateless::TOKEN_LIFETIME);
+                    let expires = (now + wait).after(super::stateless::TOKEN_LIFETIME);
+                    self.retries_expire = self.retries_expire.max(expires);
                 }
                 return Ok(None);
             }
+            // A stock client cannot read the wait, and repeats its packet until it finds room or is due.
+            Token::Valid(_, due) if now < due && is_long => return Err(DropReason::Overloaded),
             _ if !self.has_place_for(origin, proven) => return Err(DropReason::Overloaded),
             _ => None,
         };
@@ -173,10 +175,6 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             .and_then(|make| make(session.first_id()))
         {
             session.set_observer(observer);
-        }
-        // One that passed in a famine leaves no debt, which would outlast the famine.
-        if self.governor.rest.has_room() {
-            self.governor.rest.spend(now, HANDSHAKE_PACKETS);
         }
         self.handshakes.insert(name, key);
         match retry {
@@ -262,7 +260,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     fn send_retry(
         &mut self,
-        now: Time,
+        now_and_wait: (Time, Duration),
         route: Route,
         header: &LongHeader,
     ) -> Result<(), DropReason> {
@@ -280,7 +278,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.next_retry_id = (counter % ID_BLOCK != 0).then_some(Serial { counter, ..serial });
         let (id, _) = issuer.mint(serial).ok_or(DropReason::NotAccepting)?;
         self.stats.retries_sent += 1;
-        self.reply(route, self.retry_key.retry(now, route.remote, header, &id));
+        self.reply(
+            route,
+            self.retry_key
+                .retry(now_and_wait, route.remote, header, &id),
+        );
         Ok(())
     }
 }

@@ -77,8 +77,6 @@ pub(super) struct Deferred {
     queues: [VecDeque<(Time, u32)>; 2],
     /// When it began to count returns, and how many have come.
     returns: (Time, u32),
-    /// No session of the last rush waits after this.
-    rush_ends: Time,
     pub total: u64,
 }
 
@@ -89,11 +87,6 @@ impl Deferred {
 
     pub fn has_returns(&self) -> bool {
         !self.queues[Need::Return as usize].is_empty()
-    }
-
-    /// Whether sessions that returned in a rush may still be waiting. New sessions come after them.
-    pub fn is_rush_waiting(&self, now: Time) -> bool {
-        now < self.rush_ends && self.has_returns()
     }
 
     /// Counts a return, and says whether it is part of a rush.
@@ -116,7 +109,6 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             slot.standing.need = Need::Return;
             if self.deferred.count_return(now) {
                 self.governor.bulk.begin(now);
-                self.deferred.rush_ends = now + LONGEST_WAIT;
                 slot.standing.thrifty_until = now + THRIFT;
             }
         } else if slot.standing.need == Need::Unasked {

@@ -2,6 +2,7 @@
 
 mod admission;
 mod allowance;
+mod appointments;
 mod deferral;
 mod directory;
 mod doubt;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+pub use self::appointments::Appointments;
 use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
 use self::governor::Governor;

@@ -13,7 +13,7 @@ use crate::wire::frame::kind;
 use crate::wire::header::{
     FIXED_BIT, LONG_FORM, LongHeader, TAG_LEN, VERSION_1, set_long_length, write_long,
 };
-use crate::wire::retry::integrity_tag;
+use crate::wire::retry::{integrity_tag, split_wait, wait_prefix};
 use crate::wire::varint::{Reader, Writer};
 use crate::{ConnectionId, ErrorCode, ResetToken, Space, Time};
 
@@ -76,8 +76,8 @@ pub(super) enum Token {
     /// There is none, or it is another server's.
     Absent,
     Invalid,
-    /// With the destination of the client's first Initial packet, and the round trip since the Retry.
-    Valid(ConnectionId, Duration),
+    /// With the destination of the client's first Initial packet, and when it was told to return.
+    Valid(ConnectionId, Time),
 }
 
 /// Makes and checks Retry tokens (RFC 9000 §8.1.2). A Retry's ID names this worker, so the token
@@ -85,18 +85,27 @@ pub(super) enum Token {
 pub(super) struct RetryKey(pub [u8; 16]);
 
 impl RetryKey {
-    pub fn retry(&self, now: Time, client: SocketAddr, initial: &LongHeader, id: &[u8]) -> Vec<u8> {
+    pub fn retry(
+        &self,
+        (now, wait): (Time, Duration),
+        client: SocketAddr,
+        initial: &LongHeader,
+        id: &[u8],
+    ) -> Vec<u8> {
+        let prefix = wait_prefix(wait);
+        let due = now + split_wait(&prefix).0;
         let mut packet = vec![0; 160];
         let mut out = Writer::new(&mut packet);
         out.byte(LONG_FORM | FIXED_BIT | 0x30);
         out.bytes(&VERSION_1.to_be_bytes());
         out.byte_prefixed(&initial.source);
         out.byte_prefixed(id);
+        out.bytes(&prefix);
         // The clock is masked, or tokens would tell workers apart.
         out.bytes(TOKEN_MARK);
-        out.bytes(&(now.as_micros() ^ self.mask(id)).to_be_bytes());
+        out.bytes(&(due.as_micros() ^ self.mask(id)).to_be_bytes());
         out.byte_prefixed(&initial.destination);
-        out.bytes(&self.tag(now, client, &initial.destination, id));
+        out.bytes(&self.tag(due, client, &initial.destination, id));
         let len = out.len();
         packet.truncate(len);
         packet.extend(integrity_tag(&initial.destination, &packet));
@@ -105,16 +114,15 @@ impl RetryKey {
 
     /// `id` is the destination of the packet that holds the token.
     pub fn check(&self, now: Time, client: SocketAddr, id: &[u8], token: &[u8]) -> Token {
-        let Some(token) = token.strip_prefix(TOKEN_MARK) else {
+        let Some(token) = split_wait(token).1.strip_prefix(TOKEN_MARK) else {
             return Token::Absent;
         };
         let mut reader = Reader(token);
         let valid = (|| {
-            let issued = Time::from_micros(u64::from_be_bytes(reader.array()?) ^ self.mask(id));
+            let due = Time::from_micros(u64::from_be_bytes(reader.array()?) ^ self.mask(id));
             let original = ConnectionId::new(reader.byte_prefixed()?)?;
-            verify_slices_are_equal(reader.rest(), &self.tag(issued, client, &original, id))
-                .ok()?;
-            (now <= issued.after(TOKEN_LIFETIME)).then(|| Token::Valid(original, now - issued))
+            verify_slices_are_equal(reader.rest(), &self.tag(due, client, &original, id)).ok()?;
+            (now <= due.after(TOKEN_LIFETIME)).then_some(Token::Valid(original, due))
         })();
         valid.unwrap_or(Token::Invalid)
     }
@@ -123,8 +131,8 @@ impl RetryKey {
         self.hasher(("mask", id)).finish()
     }
 
-    fn tag(&self, issued: Time, client: SocketAddr, original: &[u8], id: &[u8]) -> [u8; 16] {
-        self.hasher(("tag", issued, client, original, id))
+    fn tag(&self, due: Time, client: SocketAddr, original: &[u8], id: &[u8]) -> [u8; 16] {
+        self.hasher(("tag", due, client, original, id))
             .finish128()
             .as_bytes()
     }

@@ -164,7 +164,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let is_bulk_waiting = !self.turns.downloads.is_empty()
             || self.deferred.has_returns()
             || !(self.turns.uploads.is_empty() || self.is_short_of_memory());
-        let is_rest_waiting = self.has_waiting_handshakes() || self.deferred.has_unasked();
+        let is_rest_waiting = self.deferred.has_unasked();
         let oldest = self.turns.uploads.first().map_or(now, |it| it.0);
         let bulk_wait = is_bulk_waiting.then(|| now - oldest);
         self.governor.step(now, bulk_wait, is_rest_waiting);

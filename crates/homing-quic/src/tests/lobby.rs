@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::world::*;
 use crate::*;
 
@@ -59,15 +61,46 @@ fn a_worker_that_never_catches_up_still_admits_a_few() {
 }
 
 #[test]
-fn a_long_lobby_turns_newcomers_away_and_is_overrun_only_if_they_outnumber_those_served() {
-    for (latecomers, is_overrun) in [(5, false), (15, true)] {
-        let mut world = rushed_by(10);
-        world.now = world.now.after(120_000);
-        rush(&mut world, latecomers);
-        while world.server.listener.admit_waiting(world.now, true) {}
-        assert_eq!(handshakes(&world), 10);
-        assert_eq!(world.server.listener.take_lobby_overrun(), is_overrun);
+fn a_newcomer_that_finds_the_lobby_long_is_told_when_to_return_and_then_gets_a_place() {
+    let mut setup = Setup::new(20);
+    setup.server.retry_above = usize::MAX;
+    let mut world = setup.dial();
+    rush(&mut world, 100);
+    world.now = world.now.after(60_000);
+    world.server.listener.admit_waiting(world.now, false);
+    rush(&mut world, 5);
+    world.run(30);
+    let wait = world.phone.session.returns_at().unwrap() - world.now;
+    assert!(wait.as_millis() > 200, "{wait:?}");
+    let sent = world.phone.session.stats().bytes_sent;
+    world.run(wait.as_millis() as u64 - 1);
+    assert_eq!(world.phone.session.stats().bytes_sent, sent);
+    world.run(30);
+    while world.server.listener.admit_waiting(world.now, true) {}
+    world.run(50);
+    assert!(world.phone.session.is_established());
+}
+
+#[test]
+fn a_notice_puts_a_handshake_off_for_longer_than_its_timeouts() {
+    let (mut world, wait) = (Setup::new(20).dial(), Duration::from_secs(60));
+    let mut first = [0; MAX_DATAGRAM];
+    let session = &mut world.phone.session;
+    let route = session.poll_transmit(world.now, &mut first).unwrap().route;
+    for (key, is_taken) in [([0; 16], false), (first[6..22].try_into().unwrap(), true)] {
+        let notice = &mut notice::write(&key, wait, 7);
+        assert_eq!(
+            session
+                .receive(world.now, route, Ecn::NotEct, notice)
+                .is_ok(),
+            is_taken
+        );
     }
+    world.run(59_999);
+    assert_eq!(world.server.listener.stats().datagrams_received, 0);
+    world.run(100);
+    let session = &mut world.phone.session;
+    assert!(session.is_established());
 }
 
 #[test]

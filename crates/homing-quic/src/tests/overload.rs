@@ -543,8 +543,8 @@ fn crowd_after_an_outage(delay_ms: u64) -> Crowd {
 }
 
 #[test]
-fn a_newcomer_must_ask_twice_while_returning_phones_wait() {
-    for (delay_ms, first_try) in [(0, 1), (12, 0)] {
+fn a_newcomer_is_put_off_while_returning_phones_wait() {
+    for (delay_ms, retries) in [(0, 0), (12, 1)] {
         let mut crowd = crowd_after_an_outage(delay_ms);
         queue_for(&mut crowd, delay_ms, 50);
         let config = Setup::new(0).client_config();
@@ -552,11 +552,19 @@ fn a_newcomer_must_ask_twice_while_returning_phones_wait() {
         let mut first = [0; MAX_DATAGRAM];
         let len = newcomer.poll_transmit(crowd.now, &mut first).unwrap().len;
         let remote = SocketAddr::from(([10, 0, 0, 2], 1));
-        for handshakes in [first_try, 1] {
-            let (route, first) = (Route { remote, local: 0 }, &mut first[..len].to_vec());
-            (crowd.listener).receive(crowd.now, route, Ecn::NotEct, first);
-            assert_eq!(crowd.listener.stats().handshakes_in_progress, handshakes);
-        }
+        crowd.listener.put_sessions_first();
+        (crowd.listener).receive(
+            crowd.now,
+            Route { remote, local: 0 },
+            Ecn::NotEct,
+            &mut first[..len],
+        );
+        crowd.listener.admit_waiting(crowd.now, true);
+        let stats = crowd.listener.stats();
+        assert_eq!(
+            (stats.retries_sent, stats.handshakes_in_progress),
+            (retries, 1 - retries)
+        );
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod frame;
 pub mod header;
+pub mod notice;
 pub mod parameters;
 pub(crate) mod retry;
 pub(crate) mod varint;

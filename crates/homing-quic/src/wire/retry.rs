@@ -1,6 +1,7 @@
 //! The Retry packet's integrity tag (RFC 9001 §5.8).
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
@@ -27,3 +28,26 @@ pub(crate) fn integrity_tag(original_id: &[u8], packet: &[u8]) -> [u8; TAG_LEN] 
 
 /// With this as its token, Homing's client asks for a Retry. Other servers ignore it (RFC 9000 §8.1.3).
 pub(crate) const RETRY_REQUEST: &[u8] = b"?";
+
+/// A Retry's token that starts so goes on with the milliseconds that its client should wait.
+const LATER: &[u8] = b"homing later";
+
+/// What goes before a token whose client should wait so long.
+#[cfg(feature = "server")]
+pub(crate) fn wait_prefix(wait: Duration) -> Vec<u8> {
+    match wait.is_zero() {
+        true => Vec::new(),
+        false => [LATER, &super::notice::to_millis(wait)].concat(),
+    }
+}
+
+/// The wait that a token asks for, and the rest of it.
+pub(crate) fn split_wait(token: &[u8]) -> (Duration, &[u8]) {
+    match token
+        .strip_prefix(LATER)
+        .and_then(<[u8]>::split_first_chunk)
+    {
+        Some((millis, rest)) => (super::notice::from_millis(*millis), rest),
+        None => (Duration::ZERO, token),
+    }
+}

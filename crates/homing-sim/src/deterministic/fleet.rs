@@ -239,7 +239,9 @@ impl Fleet {
         let is_mid_batch = matches!(node, Node::Backend(_))
             && arrival.is_some()
             && self.network.has_more_for(node, clock);
-        let (sieve, pieces) = (self.network.sieve(node), self.pieces.clone());
+        let shedding = self.network.shedding(node);
+        let sieve = shedding.and_then(|it| Some((it.sieve()?, it.pace_of_returns())));
+        let pieces = self.pieces.clone();
         let Some(machine) = self.machine(node) else {
             return;
         };
@@ -253,11 +255,24 @@ impl Fleet {
             return machine.backlog.extend(arrival.filter(|_| has_room));
         }
         if let Process::Balancer(balancer) = process {
-            let shed = sieve.map(|it| Shed::of_shares(it.shares[0], it.least_share()));
+            let shed = sieve.map(|(it, _)| Shed::of_shares(it.shares[0], it.least_share()));
             balancer.control.set_shedding(shed.unwrap_or_default());
         }
         let (mut outputs, mut decision) = (Vec::new(), None);
+        let notice = match (&arrival, &mut *process, sieve) {
+            (
+                Some(Arrival::FromPhone(client, buffer)),
+                Process::Balancer(it),
+                Some((sieve, pace)),
+            ) if sieve.tells((*client).into(), &buffer[HEADER_LEN..]) => {
+                let notice =
+                    (it.notices).answer(now, it.forwarder.view(), &buffer[HEADER_LEN..], pace);
+                notice.map(|notice| Output::ToPhone(machine.public, *client, notice.into()))
+            }
+            _ => None,
+        };
         match (arrival, &mut *process) {
+            _ if notice.is_some() => outputs.extend(notice),
             (Some(Arrival::FromPhone(client, mut buffer)), Process::Balancer(balancer)) => {
                 let id = short_header_id(&buffer[HEADER_LEN..]);
                 let action =

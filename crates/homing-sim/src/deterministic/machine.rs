@@ -123,7 +123,11 @@ impl Machine {
                 let control = Balancer::new(now, config, secrets, disk, random.random())
                     .expect("the address is valid");
                 let forwarder = Forwarder::new(control.view().clone(), random.random());
-                Process::Balancer(Box::new(BalancerProcess { control, forwarder }))
+                Process::Balancer(Box::new(BalancerProcess {
+                    control,
+                    forwarder,
+                    notices: Default::default(),
+                }))
             }
             Node::Bridge(_) => {
                 let control = Bridge::new(now, address, seeds, secrets, random.random());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use homing_udp::Sieve;
+use homing_udp::Shedding;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -83,8 +83,8 @@ impl Network {
     }
 
     /// What the balancer's kernel turns away, if anything.
-    pub fn sieve(&self, balancer: Node) -> Option<Sieve> {
-        self.threads.get(&balancer)?.sieve()
+    pub fn shedding(&self, balancer: Node) -> Option<&Shedding> {
+        Some(&self.threads.get(&balancer)?.shedding)
     }
 
     /// For what crosses no link.

@@ -38,6 +38,7 @@ pub(super) enum Process {
 pub(super) struct BalancerProcess {
     pub control: Balancer,
     pub forwarder: Forwarder,
+    pub notices: homing_fleet::Notices,
 }
 
 pub(super) struct BackendProcess {
@@ -162,7 +163,9 @@ impl BalancerProcess {
     }
 
     fn run(&mut self, now: Time, out: &mut Vec<Output>) -> Time {
-        let Self { control, forwarder } = self;
+        let Self {
+            control, forwarder, ..
+        } = self;
         if now >= control.next_timeout() {
             if let Some(sightings) = forwarder.take_sightings() {
                 control.absorb(now, sightings);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
-use homing_udp::{Shedding, Sieve};
+use homing_udp::Shedding;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -15,7 +15,7 @@ use super::machine::Arrival;
 pub(super) const TURN: Duration = Duration::from_millis(10);
 
 pub(super) struct Thread {
-    shedding: Shedding,
+    pub shedding: Shedding,
     queue: VecDeque<Queued>,
     random: SmallRng,
 }
@@ -39,10 +39,6 @@ impl Default for Thread {
 }
 
 impl Thread {
-    pub fn sieve(&self) -> Option<Sieve> {
-        self.shedding.sieve()
-    }
-
     /// Whether the sieve lets in a datagram that would be forwarded at `leaves`.
     pub fn takes(&mut self, now: Duration, leaves: Duration, arrival: &Arrival) -> bool {
         while let Some(next) = self.queue.pop_front_if(|it| it.leaves <= now) {
@@ -65,7 +61,9 @@ impl Thread {
         };
         let bytes = &buffer[HEADER_LEN..];
         let random = self.random.random();
-        let is_let_in = self.shedding.lets_in(sender, bytes, random);
+        let is_let_in = self.shedding.lets_in(sender, bytes, random)
+            && (matches!(arrival, Arrival::FromPhone(..))
+                || !(self.shedding.sieve()).is_some_and(|it| it.tells(sender.into(), bytes)));
         if is_let_in {
             let (came, bytes) = (now, bytes.to_vec());
             self.queue.push_back(Queued {

@@ -1,7 +1,7 @@
 //! Decides what a worker that is short of CPU holds back, and has the kernel turn phones away.
 //!
-//! The governor is told first, and stops uploads. What is left to shed is first packets that the
-//! lobby has no time for, and at last some phones' moves and messages, so that the others' are
+//! The governor is told first, and stops uploads. What is left to shed is first packets,
+//! and at last some phones' moves and messages, so that the others' are
 //! answered while their senders still wait. See `journal/worker-overload.md`.
 
 use std::net::SocketAddr;
@@ -20,13 +20,6 @@ const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_
 /// Dropping a queue is several times quicker than serving it. If it takes this long, too much comes in.
 const LONGEST_DISCARD: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(50);
-/// What the share of newcomers is multiplied by in each period: while the lobby is overrun, and
-/// while it is not.
-const NARROWING: f32 = 0.85;
-const WIDENING: f32 = 1.15;
-/// The share must fall by this factor before it counts, so that a short rush changes nothing.
-const SLACK: f32 = 2.0;
-const LEAST_NEWCOMERS: f32 = 1.0 / 512.0;
 
 pub(super) struct Shedder {
     shedding: Shedding,
@@ -38,7 +31,6 @@ pub(super) struct Shedder {
     has_sieved: bool,
     /// While it drops its queue, when it will tighten the sieve if that has not ended.
     discarding: Option<Time>,
-    newcomers: f32,
     next_period: Time,
 }
 
@@ -51,7 +43,6 @@ impl Shedder {
             strain: Strain::after(4, Duration::from_millis(40)),
             has_sieved: false,
             discarding: None,
-            newcomers: 1.0,
             next_period: Time::ZERO,
         }
     }
@@ -123,15 +114,7 @@ impl Shedder {
 
     /// Sets the sieve, and tells the listener how far behind the worker is.
     pub fn review(&mut self, now: Time, socket: &Socket, listener: &mut Listener<dyn IdIssuer>) {
-        if now >= self.next_period {
-            self.next_period = now + PERIOD;
-            let factor = match listener.take_lobby_overrun() {
-                true => NARROWING,
-                false => WIDENING,
-            };
-            self.newcomers = (self.newcomers * factor).clamp(LEAST_NEWCOMERS, 1.0);
-            (self.shedding).limit_newcomers((self.newcomers * SLACK).min(1.0));
-        }
+        self.next_period = now + PERIOD;
         if self.review_sieve(now) {
             // A sieve sees datagrams that arrive joined as one, so they must come singly.
             let sieve = self.shedding.sieve();
@@ -177,6 +160,7 @@ mod tests {
             shares,
             start: 0.0,
             newcomers,
+            told: [0.0; 2],
         };
         socket.set_sieve(&sieve, Framing::Tunnel).unwrap();
         let balancer = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -226,14 +210,12 @@ mod tests {
         assert!(!served([0; 5].into_iter().chain(after_a_stall)).contains(&false));
     }
 
-    /// In a millisecond the worker serves 5 datagrams, or drops 35. Its sieve is there for newcomers
-    /// alone when the flood begins.
+    /// In a millisecond the worker serves 5 datagrams, or drops 35.
     #[test]
     fn a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker() {
         for flood in [20.0, 34.0, 60.0, 300.0] {
             let (mut shedder, mut socket) = (Shedder::new(Framing::Bare), VecDeque::new());
             let (mut arrived, mut served) = (0.0, 0);
-            shedder.shedding.limit_newcomers(0.3);
             for ms in 0..6000 {
                 let now = Time::ZERO + Duration::from_millis(ms);
                 let share = shedder.shedding.sieve().map_or(1.0, |it| it.shares[0]);

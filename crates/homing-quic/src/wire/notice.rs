@@ -1,0 +1,61 @@
+//! Notices: how a balancer that is past its capacity says so to a phone that it turns away.
+//!
+//! One looks like a stateless reset, so other clients ignore it. After a first byte and two of noise
+//! come the milliseconds to wait, and then a tag over those. The tag's key is the reset token of the
+//! ID that the phone used, or for a first packet the ID itself.
+
+use std::time::Duration;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use siphasher::sip128::SipHasher24;
+
+use super::header::{FIXED_BIT, LONG_FORM};
+
+pub const LEN: usize = 21;
+
+/// `noise` must look random.
+pub fn write(key: &[u8; 16], wait: Duration, noise: u32) -> [u8; LEN] {
+    let [first, a, b, _] = noise.to_be_bytes();
+    let [c, d] = to_millis(wait);
+    let mut notice = [0; LEN];
+    notice[..5].copy_from_slice(&[first & !LONG_FORM | FIXED_BIT, a, b, c, d]);
+    notice[5..].copy_from_slice(&tag(key, [a, b, c, d]));
+    notice
+}
+
+/// The wait, if the datagram is a notice under this key.
+pub fn read(key: &[u8; 16], datagram: &[u8; LEN]) -> Option<Duration> {
+    let [_, a, b, c, d, ref tail @ ..] = *datagram;
+    verify_slices_are_equal(tail, &tag(key, [a, b, c, d])).ok()?;
+    Some(from_millis([c, d]))
+}
+
+fn tag(key: &[u8; 16], body: [u8; 4]) -> [u8; 16] {
+    SipHasher24::new_with_key(key).hash(&body).as_bytes()
+}
+
+pub(super) fn to_millis(wait: Duration) -> [u8; 2] {
+    (u16::try_from(wait.as_millis()).unwrap_or(u16::MAX)).to_be_bytes()
+}
+
+pub(super) fn from_millis(bytes: [u8; 2]) -> Duration {
+    Duration::from_millis(u16::from_be_bytes(bytes).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_opens_only_unchanged_and_under_its_key() {
+        let wait = Duration::from_millis(1234);
+        let notice = write(&[1; 16], wait, u32::MAX);
+        assert_eq!(read(&[1; 16], &notice), Some(wait));
+        assert_eq!(read(&[2; 16], &notice), None);
+        for at in 1..LEN {
+            let mut changed = notice;
+            changed[at] ^= 1;
+            assert_eq!(read(&[1; 16], &changed), None);
+        }
+    }
+}
