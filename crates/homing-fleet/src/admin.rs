@@ -1,6 +1,8 @@
 //! What an operator can ask of a node. Only a holder of the fleet secret gets an answer.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 
 use homing_route::BackendRange;
 use homing_route::tunnel::{Header, Kind, TunnelKeys};
@@ -10,8 +12,14 @@ use crate::keys::Keys;
 use crate::message::{Body, Message, Stamp};
 use crate::{Fingerprint, Report, Secrets, Wait};
 
+/// An application's answer travels in at most 255 parts of this size.
+pub(crate) const PART_BYTES: usize = 1200;
+
+/// The running program's answer to [`Request::Version`]. Set it before any node starts.
+pub static PROGRAM_VERSION: OnceLock<&str> = OnceLock::new();
+
 /// Each is safe to repeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Of any node.
     Status,
@@ -21,6 +29,10 @@ pub enum Request {
     Rotate { from: u32 },
     /// Of any node. Asking one worker drains its whole backend.
     Drain,
+    /// Of any node.
+    Version,
+    /// Of any worker: a question for its backend's application.
+    Ask(Vec<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +51,22 @@ pub enum Response {
     Draining,
     /// A worker was asked what only a balancer can answer.
     NotABalancer,
+    Version(Option<String>),
+    /// The node has no application that answers questions.
+    NoApplication,
+    /// An [`Exchange`] joins these into an `Answer`.
+    Part {
+        index: u8,
+        count: u8,
+        bytes: Vec<u8>,
+    },
+    Answer(Vec<u8>),
+}
+
+impl Response {
+    pub(crate) fn version() -> Self {
+        Self::Version(PROGRAM_VERSION.get().map(|it| it.to_string()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +100,8 @@ pub struct Exchange {
     request: Request,
     stamp: Stamp,
     echo: Stamp,
+    /// The parts that have come of the latest answer, and its stamp. A repeat may be answered differently.
+    parts: (Stamp, BTreeMap<u8, Vec<u8>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +126,7 @@ impl Exchange {
                 micros: nonce,
             },
             echo: Stamp::default(),
+            parts: Default::default(),
         }
     }
 
@@ -106,7 +137,7 @@ impl Exchange {
             stamp: self.stamp,
             serial: 1,
             echo: self.echo,
-            body: Body::Request(self.request),
+            body: Body::Request(self.request.clone()),
         };
         let keys = std::iter::once(self.keys.current).chain(self.keys.other);
         keys.map(|key| message.seal(&key, 0)).collect()
@@ -119,6 +150,25 @@ impl Exchange {
             .and_then(|(_, payload)| Message::parse(payload))
             .filter(|message| message.echo == self.stamp);
         match answer.map(|message| (message.stamp, message.body)) {
+            Some((
+                stamp,
+                Body::Response(Response::Part {
+                    index,
+                    count,
+                    bytes,
+                }),
+            )) => {
+                let (latest, parts) = &mut self.parts;
+                if std::mem::replace(latest, stamp) != stamp {
+                    parts.clear();
+                }
+                parts.insert(index, bytes);
+                if parts.len() < count.into() {
+                    return Progress::Pending;
+                }
+                let whole = parts.values().flatten().copied();
+                Progress::Done(Response::Answer(whole.collect()))
+            }
             Some((_, Body::Response(response))) => Progress::Done(response),
             Some((stamp, Body::Challenge { .. })) => {
                 if std::mem::replace(&mut self.echo, stamp).run == stamp.run {

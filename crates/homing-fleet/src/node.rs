@@ -213,6 +213,11 @@ impl Node {
     }
 
     pub fn send(&mut self, now: Time, to: SocketAddr, echo: Stamp, body: Body) {
+        let datagram = self.seal(now, echo, body);
+        self.queue(to, datagram);
+    }
+
+    pub fn seal(&mut self, now: Time, echo: Stamp, body: Body) -> Vec<u8> {
         self.serial += 1;
         let message = Message {
             from: Some(self.address),
@@ -221,10 +226,7 @@ impl Node {
             echo,
             body,
         };
-        self.queue(
-            to,
-            message.seal(&self.keys.tunnel.current, self.epoch.number()),
-        );
+        message.seal(&self.keys.tunnel.current, self.epoch.number())
     }
 
     pub fn queue(&mut self, to: SocketAddr, datagram: Vec<u8>) {

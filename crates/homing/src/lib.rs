@@ -48,6 +48,6 @@ pub use rustls;
 pub use send_stream::SendStream;
 #[cfg(feature = "server")]
 pub use server::{
-    FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerStats, StartError, WorkerFailed,
+    FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerStats, StartError, Trace, WorkerFailed,
 };
 pub use session::Session;

@@ -208,6 +208,11 @@ impl Session {
         act(state.core.connection_mut(self.key))
     }
 
+    /// Looks at the connection, with the time by its clock. `look` must not use or drop any handle.
+    pub fn look<R>(&self, look: impl FnOnce(&Connection, homing_quic::Time) -> R) -> R {
+        self.inspect(|it| look(it, self.hub.clock.now()))
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, State<dyn Core>> {
         self.hub.state.lock()
     }

@@ -31,7 +31,7 @@ impl Balancer {
             &message.body,
             message.from.filter(|it| *it != self.node.address),
         ) {
-            (Body::Request(request), _) => self.answer(now, from, &message, *request),
+            (Body::Request(request), _) => self.answer(now, from, &message, request.clone()),
             (
                 Body::Response(_)
                 | Body::Challenge {

@@ -41,6 +41,8 @@ impl Balancer {
                 self.node.emit(Event::DrainRequested);
                 Response::Draining
             }
+            Request::Version => Response::version(),
+            Request::Ask(_) => Response::NoApplication,
         };
         self.node
             .send(now, from, message.stamp, Body::Response(response));

@@ -168,7 +168,7 @@ impl Bridge {
             return;
         };
         match (&message.body, message.from) {
-            (Body::Request(request), _) => self.answer(now, from, &message, *request),
+            (Body::Request(request), _) => self.answer(now, from, &message, request.clone()),
             (Body::Balancer(_) | Body::Challenge { .. }, Some(sender)) => {
                 self.hear(now, sender, &message);
             }
@@ -255,6 +255,8 @@ impl Bridge {
                 self.node.emit(Event::DrainRequested);
                 Response::Draining
             }
+            Request::Version => Response::version(),
+            Request::Ask(_) => Response::NoApplication,
             Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
         };
         (self.node).send(now, from, message.stamp, Body::Response(response));

@@ -9,10 +9,8 @@ use homing_route::Owner;
 use homing_route::tunnel::{HEADER_LEN, Kind};
 use rand_chacha::rand_core::RngCore;
 
-use super::Worker;
-use crate::admin::{Request, Response, Status};
+use super::{Question, Worker};
 use crate::message::{Body, Message, Progress, WorkerNews};
-use crate::node::Contact;
 use crate::probe::{Hop, Probe};
 use crate::timing::MAYBE_RESET;
 use crate::{Event, Fingerprint, Report, Role, State};
@@ -39,6 +37,7 @@ pub(super) struct Control {
     vouched: Time,
     /// Something authentic has come to its port.
     is_reachable: bool,
+    pub pass_question: Option<Box<dyn Fn(Question) + Send>>,
 }
 
 impl Control {
@@ -48,6 +47,7 @@ impl Control {
             version: 0,
             vouched: now,
             is_reachable: false,
+            pass_question: None,
         }
     }
 }
@@ -249,32 +249,9 @@ impl Worker {
                     body: Body::Request(request),
                     ..
                 },
-            ) => self.answer(now, from, message, *request),
+            ) => self.answer(now, from, message, request.clone()),
             _ => self.stats.malformed += 1,
         }
-    }
-
-    fn answer(&mut self, now: Time, from: SocketAddr, message: &Message, request: Request) {
-        let (address, report) = (self.config.address, self.report());
-        let node = &mut self.heartbeat().node;
-        node.address = address;
-        if !node.admit(now, from, message, &mut Contact::default()) {
-            return;
-        }
-        let response = match request {
-            Request::Status => Response::Status(Status {
-                address,
-                report,
-                epoch_age_secs: node.epoch.age_secs(now),
-                rotation_waits: None,
-            }),
-            Request::Drain => {
-                node.emit(Event::DrainRequested);
-                Response::Draining
-            }
-            Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
-        };
-        node.send(now, from, message.stamp, Body::Response(response));
     }
 
     fn serving_state(&self) -> State {

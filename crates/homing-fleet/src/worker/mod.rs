@@ -10,6 +10,7 @@ mod issuer;
 
 mod links;
 
+mod operator;
 mod queues;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 pub use self::drain::DRAINED;
 pub use self::issuer::Issuer;
+pub use self::operator::Question;
 
 use self::{
     control::Control, drain::Drain, heartbeat::Heartbeat, impairment::Impairment, intake::Intake,

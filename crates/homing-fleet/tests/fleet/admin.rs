@@ -109,3 +109,39 @@ fn a_recorded_drain_is_worth_nothing_elsewhere_later_or_after_a_restart() {
             .all(|(_, event)| *event != Event::DrainRequested)
     );
 }
+
+#[test]
+fn only_a_holder_of_the_secret_reaches_the_application_and_gets_one_whole_answer() {
+    use homing_fleet::admin::{Exchange, Progress};
+
+    let mut rig = Rig::new(1, 1);
+    let ask = || Request::Ask(b"who?".to_vec());
+    assert_eq!(
+        rig.ask(&secrets(), worker(0), ask()),
+        Some(Response::NoApplication)
+    );
+    let (asked, questions) = std::sync::mpsc::channel();
+    (rig.workers[0].core).take_questions(move |it| asked.send(it).unwrap());
+    assert_eq!(rig.ask(&Secrets::new([9; 32]), worker(0), ask()), None);
+    assert!(questions.try_recv().is_err());
+
+    let mut exchange = Exchange::new(&secrets(), ask(), 5);
+    let mut progress = Progress::Pending;
+    // The challenge comes first. Then two answers each lose a part, and a third loses none.
+    for (byte, lost) in [(0, 9), (1, 0), (2, 3), (3, 9)] {
+        assert!(!matches!(progress, Progress::Done(_)));
+        rig.send(OPERATOR, worker(0), exchange.datagrams().remove(0));
+        rig.settle();
+        for question in questions.try_iter() {
+            assert_eq!(question.bytes, b"who?");
+            (rig.workers[0].core).answer_question(rig.now, &question, &[byte; 5000]);
+        }
+        rig.run(secs(1) / 5);
+        let answers = rig.strays.extract_if(.., |it| it.to == OPERATOR);
+        for (_, answer) in answers.enumerate().filter(|it| it.0 != lost) {
+            assert!(answer.bytes.len() <= 1400);
+            progress = exchange.receive(&answer.bytes);
+        }
+    }
+    assert_eq!(progress, Progress::Done(Response::Answer(vec![3; 5000])));
+}

@@ -190,8 +190,56 @@ async fn a_qlog_is_named_after_its_session_and_holds_no_data() {
     bounded(recv.read_exact(&mut [0; 12])).await.unwrap();
 
     let path = directory.path().join(format!("{:?}.sqlog", session.id()));
-    let trace = std::fs::read_to_string(path).unwrap();
+    let trace = written(&path, r#""frame_type":"stream","length":12"#).await;
     assert!(trace.starts_with('\x1e') && trace.contains(r#""qlog_format":"JSON-SEQ""#));
-    assert!(trace.contains(r#""frame_type":"stream","length":12"#));
     assert!(!trace.contains("confidential"));
+}
+
+/// The file's text, once it has this part.
+async fn written(path: &std::path::Path, part: &str) -> String {
+    bounded(async {
+        loop {
+            match std::fs::read_to_string(path) {
+                Ok(text) if text.contains(part) => return text,
+                _ => tokio::time::sleep(std::time::Duration::from_millis(5)).await,
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_trace_ends_at_its_limit_of_bytes_or_time_and_its_session_goes_on() {
+    let directory = tempfile::tempdir().unwrap();
+    let [small, late, whole] = [100_000, u64::MAX, u64::MAX]
+        .map(|bytes| homing::Trace::new(directory.path(), "ann", bytes));
+    late.end_after(std::time::Duration::ZERO);
+    let mut files = Vec::new();
+    for trace in [&small, &late, &whole] {
+        let own = trace.clone();
+        let follow = move |session| {
+            own.follow(&session);
+            echo(session)
+        };
+        let server = ServerBuilder::new(server_config(), follow)
+            .bind(any_port())
+            .unwrap();
+        let session = bounded(client(server.local_addr()).session())
+            .await
+            .unwrap();
+        let (mut send, mut recv) = session.open_bi().await.unwrap();
+        for _ in 0..100 {
+            send.write_all(&[7; 2000]).await.unwrap();
+            bounded(recv.read_exact(&mut [0; 2000])).await.unwrap();
+        }
+        files.push(trace.file_of(session.id()));
+    }
+    // One thread writes them all, in order.
+    let text = written(&files[2], "recovery:metrics_updated").await;
+    assert!(
+        text.contains("recovery:congestion_state_updated") && text.contains(r#""title":"ann""#)
+    );
+    assert!((10_000..100_000).contains(&files[0].metadata().unwrap().len()));
+    assert!(!files[1].exists());
+    assert!(small.has_ended() && late.has_ended() && !whole.has_ended());
 }

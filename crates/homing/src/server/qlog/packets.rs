@@ -1,73 +1,27 @@
-//! Packet traces in qlog 0.3, as JSON text sequences (RFC 7464). They hold no stream data.
-
-use std::fs::File;
-use std::io::Write;
-use std::path::Path;
+//! qlog's events for packets. They hold no stream data.
 
 use homing_quic::frame::{Frame, Frames};
-use homing_quic::{ConnectionId, Dir, Direction, Observer, Plaintext, Route, Space, Time};
+use homing_quic::{Dir, Direction, Plaintext, Route, Space};
 use serde_json::{Value, json};
 
-type MakeObserver = Box<dyn FnMut(ConnectionId) -> Option<Box<dyn Observer>> + Send>;
-
-pub(super) fn observers(directory: &Path) -> MakeObserver {
-    let directory = directory.to_owned();
-    Box::new(move |id| {
-        let file = File::create(directory.join(format!("{id:?}.sqlog")));
-        let file = file.inspect_err(|error| tracing::warn!(%error, "cannot create a qlog"));
-        let mut trace = Trace(Some(file.ok()?));
-        trace.record(json!({
-            "qlog_version": "0.3",
-            "qlog_format": "JSON-SEQ",
-            "trace": {
-                "vantage_point": {"type": "server"},
-                "common_fields": {"group_id": format!("{id:?}"), "time_format": "relative"},
-            },
-        }));
-        Some(Box::new(trace))
-    })
-}
-
-/// Unbuffered, so that the trace of a killed process is whole. It ends at the first failed write.
-struct Trace(Option<File>);
-
-impl Trace {
-    fn record(&mut self, record: Value) {
-        if let Some(file) = &mut self.0
-            && let Err(error) = file.write_all(format!("\x1e{record}\n").as_bytes())
-        {
-            tracing::warn!(%error, "cannot write a qlog");
-            self.0 = None;
-        }
-    }
-}
-
-impl Observer for Trace {
-    fn packet(&mut self, now: Time, direction: Direction, route: Route, packet: Plaintext<'_>) {
-        let name = match direction {
-            Direction::Sent => "transport:packet_sent",
-            Direction::Received => "transport:packet_received",
-        };
-        let packet_type = match packet.space {
-            Space::Initial => "initial",
-            Space::Handshake => "handshake",
-            Space::Data => "1RTT",
-        };
-        let frames: Vec<_> = Frames::new(packet.payload)
-            .flatten()
-            .map(describe)
-            .collect();
-        self.record(json!({
-            "time": now.as_micros() as f64 / 1000.0,
-            "name": name,
-            "data": {
-                "header": {"packet_type": packet_type, "packet_number": packet.number},
-                "raw": {"payload_length": packet.payload.len()},
-                "peer": route.peer().to_string(),
-                "frames": frames,
-            },
-        }));
-    }
+pub(super) fn event(direction: Direction, route: Route, packet: Plaintext<'_>) -> super::Event {
+    let name = match direction {
+        Direction::Sent => "transport:packet_sent",
+        Direction::Received => "transport:packet_received",
+    };
+    let packet_type = match packet.space {
+        Space::Initial => "initial",
+        Space::Handshake => "handshake",
+        Space::Data => "1RTT",
+    };
+    let frames = Frames::new(packet.payload).flatten().map(describe);
+    let data = json!({
+        "header": {"packet_type": packet_type, "packet_number": packet.number},
+        "raw": {"payload_length": packet.payload.len()},
+        "peer": route.peer().to_string(),
+        "frames": Vec::from_iter(frames),
+    });
+    (name, data)
 }
 
 fn describe(frame: Frame<'_>) -> Value {

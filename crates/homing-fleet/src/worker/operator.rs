@@ -1,0 +1,79 @@
+//! A worker's answers to an operator.
+
+use std::net::SocketAddr;
+
+use homing_quic::Time;
+
+use super::Worker;
+use crate::Event;
+use crate::admin::{PART_BYTES, Request, Response, Status};
+use crate::message::{Body, Message, Stamp};
+use crate::node::Contact;
+
+/// A fresh [`Request::Ask`] from a holder of the fleet secret.
+#[derive(Debug)]
+pub struct Question {
+    pub bytes: Vec<u8>,
+    from: SocketAddr,
+    stamp: Stamp,
+}
+
+impl Worker {
+    /// Has each question given to `pass_on`, which must not block. One that it drops is asked again.
+    pub fn take_questions(&mut self, pass_on: impl Fn(Question) + Send + 'static) {
+        self.control.pass_question = Some(Box::new(pass_on));
+    }
+
+    /// Sends the application's answer, which is cut off at 300 kB.
+    pub fn answer_question(&mut self, now: Time, question: &Question, answer: &[u8]) {
+        let mut parts = answer.chunks(PART_BYTES);
+        let count = parts.len().clamp(1, u8::MAX.into()) as u8;
+        // A sibling must not send these, since the operator listens to one port.
+        let mut heartbeat = self.heartbeat();
+        let datagrams = Vec::from_iter((0..count).map(|index| {
+            let bytes = parts.next().unwrap_or_default().to_vec();
+            let part = Response::Part {
+                index,
+                count,
+                bytes,
+            };
+            (heartbeat.node).seal(now, question.stamp, Body::Response(part))
+        }));
+        drop(heartbeat);
+        (datagrams.into_iter()).for_each(|it| self.queue(question.from, it));
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        message: &Message,
+        request: Request,
+    ) {
+        let (address, report, stamp) = (self.config.address, self.report(), message.stamp);
+        let node = &mut self.heartbeat().node;
+        node.address = address;
+        if !node.admit(now, from, message, &mut Contact::default()) {
+            return;
+        }
+        let response = match request {
+            Request::Status => Response::Status(Status {
+                address,
+                report,
+                epoch_age_secs: node.epoch.age_secs(now),
+                rotation_waits: None,
+            }),
+            Request::Drain => {
+                node.emit(Event::DrainRequested);
+                Response::Draining
+            }
+            Request::Version => Response::version(),
+            Request::Ask(bytes) => match &self.control.pass_question {
+                Some(pass_on) => return pass_on(Question { bytes, from, stamp }),
+                None => Response::NoApplication,
+            },
+            Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
+        };
+        node.send(now, from, stamp, Body::Response(response));
+    }
+}
