@@ -58,8 +58,12 @@ enum Command {
     Bridge(node::bridge::BridgeArgs),
     /// Carry a local TCP port over one roaming session
     Connect(connect::ConnectArgs),
-    /// Show each node's state, load and key epoch. Exits with 1 if a balancer is missing.
+    /// Show each node's state, load, key epoch and version. Exits with 1 if a balancer is missing.
     Status(operator::status::StatusArgs),
+    /// Show a driver's sessions on every backend. Exits with 1 if one does not answer.
+    Sessions(operator::driver::DriverArgs),
+    /// Have every backend write qlogs of a driver's sessions, for a while
+    Trace(operator::driver::TraceArgs),
     /// Rotate the ID key, or replace the fleet secret
     Keys(operator::keys::KeysArgs),
     /// Ask a node to hand over its traffic and exit
@@ -78,6 +82,7 @@ enum Command {
 }
 
 fn run_command() -> ExitCode {
+    homing_fleet::admin::PROGRAM_VERSION.get_or_init(|| VERSION);
     let outcome = match Command::parse() {
         #[cfg(feature = "simulator")]
         Command::Demo(args) => return simulator::demo(args),
@@ -91,6 +96,8 @@ fn run_command() -> ExitCode {
         Command::Bridge(args) => block_on(node::bridge::run(args)),
         Command::Connect(args) => block_on(connect::run(args)),
         Command::Status(args) => block_on(operator::status::run(args)),
+        Command::Sessions(args) => block_on(operator::driver::run(args, None)),
+        Command::Trace(args) => block_on(operator::driver::run(args.driver, Some(args.time))),
         Command::Keys(args) => block_on(operator::keys::run(args)).and_then(print),
         Command::Drain(args) => block_on(operator::drain::run(args)).and_then(print),
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),

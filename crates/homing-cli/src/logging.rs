@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use prometheus_client::metrics::{counter::Counter, family::Family};
 use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
@@ -14,6 +15,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, Registry, fmt, reload};
 
 use crate::config::{Level, Log, LogFormat};
+use crate::node::Metrics;
 
 const QUEUED_LINES: usize = 2048;
 
@@ -71,8 +73,13 @@ impl Logger {
             .store(settings.lines_per_second.get().into(), Ordering::Relaxed);
     }
 
-    pub fn dropped_lines(&self) -> u64 {
-        self.limit.0.dropped.load(Ordering::Relaxed) + self.queue_overflows.dropped_lines() as u64
+    pub fn add_metrics(&self, metrics: &mut Metrics) {
+        let (budgets, unwritten) = (&self.limit.0, self.queue_overflows.dropped_lines());
+        let dropped = budgets.dropped.load(Ordering::Relaxed) + unwritten as u64;
+        metrics.counter("log_lines_dropped", "Log lines lost", dropped);
+        let errors = budgets.errors.load(Ordering::Relaxed);
+        metrics.counter("log_errors", "Errors logged", errors);
+        metrics.add("log_warnings", "Warnings logged", budgets.warnings.clone());
     }
 }
 
@@ -84,13 +91,26 @@ struct RateLimit(Arc<Budgets>);
 struct Budgets {
     per_second: AtomicU64,
     dropped: AtomicU64,
+    errors: AtomicU64,
+    warnings: Family<[(&'static str, &'static str); 1], Counter>,
     /// When each statement's current second began, and its lines since.
     spent: Mutex<HashMap<Identifier, (Instant, u64)>>,
 }
 
 impl<S: Subscriber> Layer<S> for RateLimit {
     fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
-        let now = Instant::now();
+        let (now, module) = (Instant::now(), event.metadata().target());
+        match *event.metadata().level() {
+            tracing::Level::ERROR => _ = self.0.errors.fetch_add(1, Ordering::Relaxed),
+            tracing::Level::WARN => _ = self.0.warnings.get_or_create(&[("module", module)]).inc(),
+            // It reports each retry, and names no request. Homing logs those that fail in the end.
+            _ if module.starts_with("object_store")
+                && LevelFilter::current() < LevelFilter::DEBUG =>
+            {
+                return false;
+            }
+            _ => {}
+        }
         let mut spent = self.0.spent.lock().expect("nothing panics under this lock");
         let (since, lines) = spent.entry(event.metadata().callsite()).or_insert((now, 0));
         if now - *since >= Duration::from_secs(1) {

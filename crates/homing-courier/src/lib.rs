@@ -32,7 +32,7 @@ pub use protocol::{
 #[cfg(feature = "server")]
 pub use server::{
     Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
-    Presence, Tunnel, Visit,
+    Presence, Tunnel, Visit, inquiry,
 };
 pub use service::{ServiceCode, ServiceStream};
 #[cfg(feature = "server")]

@@ -113,8 +113,14 @@ impl Ledger {
         part: usize,
         operation: &T,
     ) -> Result<T::Output, Error> {
-        let mut results = self.parts[part].run(Script::of(operation)).await?;
-        Ok(operation.read(&mut results))
+        let began = std::time::Instant::now();
+        let results = self.parts[part].run(Script::of(operation)).await;
+        self.shared.metrics.count(began.elapsed(), results.is_err());
+        Ok(operation.read(&mut results?))
+    }
+
+    pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
+        self.shared.metrics.register(registry);
     }
 
     /// Runs the operation in every part, one after another.

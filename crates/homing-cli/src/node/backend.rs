@@ -122,13 +122,16 @@ impl Service for Backend {
             current.load().applications.serve(session);
             std::future::ready(())
         };
+        let qlog = debug_output(config, config.log.qlog.as_ref(), "QLOGDIR");
         let server = ServerBuilder::new(offer.load().server.clone(), handler)
-            .qlog_dir(debug_output(config, config.log.qlog.as_ref(), "QLOGDIR"))
+            .qlog_dir(qlog.clone())
             .gather(config.backend.gather)
             .join(fleet)?;
         server.set_drain_limit(config.backend.drain_limit);
         let server = Arc::new(server);
         courier.attach(config, &server);
+        let traces = config.state_dir(Self::ROLE)?.join("qlog");
+        courier.answer_operators(server.clone(), qlog.is_none().then_some(traces));
         Ok(Self {
             server,
             courier,
@@ -159,10 +162,7 @@ impl Service for Backend {
         metrics.gauge("weight", "backend.weight times the workers", weight);
         add_packets(metrics, &stats);
         overload::add_metrics(metrics, &stats);
-        self.courier.photos.metrics(metrics);
-        if let Some(dispatch) = self.courier.dispatch() {
-            super::dispatch::add_metrics(metrics, dispatch);
-        }
+        self.courier.add_metrics(metrics);
         self.offer.load().identity.add_metrics(metrics);
     }
 
@@ -248,7 +248,7 @@ fn add_sessions(metrics: &mut Metrics, stats: &ServerStats) {
         sum: stats.move_time.as_secs_f64(),
         buckets: bounds.into_iter().zip(stats.move_buckets).collect(),
     };
-    metrics.histogram(
+    metrics.add(
         "handover_seconds",
         "From first hearing of a session's new path to using it",
         handovers,

@@ -1,5 +1,6 @@
 //! A backend's one courier application, with its store and its link to dispatch.
 
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 /// Holds the courier from the first time that the settings ask for one.
 #[derive(Default)]
 pub struct CourierSlot {
-    service: OnceLock<Arc<CourierService>>,
+    service: Arc<OnceLock<Arc<CourierService>>>,
     jwks: ArcSwapOption<Fetcher>,
     pub photos: crate::photos::Keeper,
 }
@@ -99,6 +100,26 @@ impl CourierSlot {
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
             standing.follow_dispatch(move || dispatch.is_left_out());
         }
+    }
+
+    /// Serves `homing sessions`, and `homing trace` if there is a folder for its `traces`.
+    pub fn answer_operators(&self, server: Arc<Server>, traces: Option<PathBuf>) {
+        let service = self.service.clone();
+        let answer = move |question: &[u8]| {
+            let answer = match (serde_json::from_slice(question), service.get()) {
+                (Ok(inquiry), Some(it)) => it.courier.answer(&inquiry, traces.as_deref()),
+                (Ok(_), None) => Ok(Vec::new()),
+                (Err(error), _) => Err(error.to_string()),
+            };
+            serde_json::to_vec(&answer).expect("plain data always encodes")
+        };
+        tokio::spawn(async move { server.answer_operators(answer).await });
+    }
+
+    pub fn add_metrics(&self, metrics: &mut super::Metrics) {
+        self.photos.metrics(metrics);
+        (self.service.get()).inspect(|it| it.courier.register_metrics(&mut metrics.0));
+        (self.dispatch()).inspect(|it| dispatch::add_metrics(metrics, it));
     }
 
     /// A backend is unready while it holds its sessions to learn who is revoked, or lacks the keys of JWTs.

@@ -7,9 +7,9 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
+use prometheus_client::registry::{Metric, Registry};
 
-pub struct Metrics(Registry);
+pub struct Metrics(pub Registry);
 
 impl Metrics {
     pub fn new() -> Self {
@@ -55,8 +55,8 @@ impl Metrics {
         self.0.register(name, help, family);
     }
 
-    pub fn histogram(&mut self, name: &str, help: &str, histogram: Histogram) {
-        self.0.register(name, help, histogram);
+    pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
+        self.0.register(name, help, metric);
     }
 
     pub fn into_text(self) -> String {

@@ -332,11 +332,7 @@ impl<S: Service> admin::Observed for Node<S> {
             "Reloads refused since the last good one",
             self.failed_reloads.load(Ordering::Relaxed),
         );
-        metrics.counter(
-            "log_lines_dropped",
-            "Lines over the rate limit, or that standard error did not take",
-            self.logger.dropped_lines(),
-        );
+        self.logger.add_metrics(&mut metrics);
         self.service.metrics(&mut metrics);
         metrics
     }

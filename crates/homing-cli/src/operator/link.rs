@@ -1,12 +1,13 @@
 //! Admin requests over UDP.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use homing_fleet::admin::{Exchange, NodeStatus, Progress, Request, Response, Status};
 use homing_fleet::{Secrets, State};
 use tokio::net::UdpSocket;
@@ -16,6 +17,8 @@ use crate::config::Config;
 
 const RESEND: Duration = Duration::from_millis(200);
 const TRIES: usize = 10;
+/// Each takes a socket.
+const AT_ONCE: usize = 200;
 
 /// A way into the fleet through one of its balancers.
 pub struct Link {
@@ -32,29 +35,37 @@ impl Link {
             .iter()
             .map(|&seed| ask(&secrets, seed, Request::Status))
             .collect();
-        let (mut best, mut faults) = (None, String::new());
+        let (mut statuses, mut faults) = (Vec::new(), String::new());
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Response::Status(status)) => {
-                    best = best
-                        .into_iter()
-                        .chain([status])
-                        .max_by_key(|it: &Status| it.report.state.grade())
-                }
+                Ok(Response::Status(status)) => statuses.push(status),
                 Ok(other) => faults += &format!("\n  unexpected answer {other:?}"),
                 Err(error) => faults += &format!("\n  {error:#}"),
             }
-            if best.is_some_and(|status| status.report.state == State::Ready) {
+            if statuses.iter().any(|it| it.report.state == State::Ready) {
                 break;
             }
         }
         drop(answers);
+        let best = statuses
+            .into_iter()
+            .max_by_key(|it| it.report.state.grade());
         let balancer = best.with_context(|| format!("no balancer answered:{faults}"))?;
         Ok(Self { secrets, balancer })
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {
         ask(&self.secrets, self.balancer.address, request).await
+    }
+
+    pub async fn ask_each(
+        &self,
+        nodes: impl IntoIterator<Item = SocketAddr>,
+        request: Request,
+    ) -> BTreeMap<SocketAddr, Result<Response>> {
+        let ask = async |node| (node, ask(&self.secrets, node, request.clone()).await);
+        let answers = stream::iter(nodes).map(&ask).buffer_unordered(AT_ONCE);
+        answers.collect().await
     }
 
     /// Every balancer and worker that the balancer knows.

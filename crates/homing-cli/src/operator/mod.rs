@@ -1,7 +1,7 @@
 //! The commands that ask a running fleet, as any holder of its secret may.
 
 pub mod drain;
-
+pub mod driver;
 pub mod id;
 pub mod keys;
 mod link;

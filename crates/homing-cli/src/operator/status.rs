@@ -1,15 +1,14 @@
-//! `homing status`: each node's state, load and epoch.
+//! `homing status`: each node's state, load, epoch and version.
 
 use std::net::SocketAddr;
 
-use anyhow::{Result, ensure};
-use futures_util::future::join_all;
-use homing_fleet::Role;
-use homing_fleet::admin::{NodeStatus, Request};
+use anyhow::{Result, bail};
+use homing_fleet::admin::{NodeStatus, Request, Response};
+use homing_fleet::{Role, State};
 use serde::Serialize;
 
 use super::NotYet;
-use super::link::{Link, ask};
+use super::link::Link;
 use crate::config::ConfigArgs;
 use crate::node;
 
@@ -40,6 +39,7 @@ struct Process {
     role: node::Role,
     address: SocketAddr,
     state: &'static str,
+    weight: u16,
     /// Of a bridge, its connections.
     sessions: u64,
     /// A backend's own workers, or those that a balancer hears.
@@ -47,82 +47,70 @@ struct Process {
     epoch: u32,
     secret: String,
     silent_ms: u32,
+    /// With its commit, if the node itself has answered.
+    version: Option<String>,
 }
 
 /// Fails, after printing, if a balancer is missing or less than the stated quorum is heard.
 pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
-    let mut nodes = Vec::from_iter(link.nodes().await?.iter().map(Process::new));
     let (seeds, unresolved) = config.look_up_seeds().await?;
-    nodes.extend(absent_seeds(&link, seeds, &nodes).await);
-    nodes.sort_by_key(|process| (process.role, process.address));
+    let (seen_by, nodes) = (link.balancer.address, processes(&link, seeds).await?);
+    let backends = nodes.iter().filter(|it| it.role == node::Role::Backend);
     let status = FleetStatus {
-        seen_by: link.balancer.address,
+        seen_by,
         epoch: link.balancer.report.epoch,
-        sessions: nodes
-            .iter()
-            .filter(|it| it.role == node::Role::Backend)
-            .map(|node| node.sessions)
-            .sum(),
+        sessions: backends.map(|it| it.sessions).sum(),
         nodes,
     };
-    crate::print(if args.json {
-        serde_json::to_string_pretty(&status)?
-    } else {
-        status.table()
+    crate::print(match args.json {
+        true => serde_json::to_string_pretty(&status)?,
+        false => status.table(),
     })?;
-    if let Role::Balancer {
+    let Role::Balancer {
         balancers, quorum, ..
     } = link.balancer.report.role
-        && quorum.is_none_or(|it| it.get() <= balancers / 2)
-    {
-        eprintln!(
-            "homing: {} hears {balancers} balancers; set its `fleet.quorum` to over half of those that may run at once",
-            status.seen_by
-        );
+    else {
+        bail!("{seen_by} is not a balancer");
+    };
+    let quorum = quorum.map_or(0, u16::from);
+    if quorum <= balancers / 2 {
+        crate::report(format_args!(
+            "{seen_by} hears {balancers} balancers; set its `fleet.quorum` to over half of those that may run at once"
+        ));
     }
     let missing = status.nodes.iter().filter(|node| node.state == MISSING);
-    let missing: Vec<_> = missing.map(|node| node.address.to_string()).collect();
-    ensure!(
-        missing.is_empty(),
-        NotYet(format!(
-            "missing balancers: {}; one that is gone for good is listed for ten minutes, and while it is in `fleet.balancers`",
-            missing.join(", ")
-        ))
-    );
-    if let Role::Balancer {
-        balancers,
-        quorum: Some(quorum),
-        ..
-    } = link.balancer.report.role
-    {
-        ensure!(
-            balancers >= quorum.get(),
-            NotYet(format!(
-                "{} hears {balancers} of the {quorum} balancers that `fleet.quorum` asks for",
-                status.seen_by
-            ))
-        );
+    let missing = Vec::from_iter(missing.map(|it| it.address.to_string())).join(", ");
+    if !missing.is_empty() {
+        bail!(NotYet(format!(
+            "missing balancers: {missing}; one that is gone for good is listed for ten minutes, and while it is in `fleet.balancers`"
+        )));
+    } else if balancers < quorum {
+        bail!(NotYet(format!(
+            "{seen_by} hears {balancers} of the {quorum} balancers that `fleet.quorum` asks for"
+        )));
     }
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
-/// The balancers of `fleet.balancers` that the fleet does not know, and that do not answer.
-async fn absent_seeds(link: &Link, mut seeds: Vec<SocketAddr>, known: &[Process]) -> Vec<Process> {
+/// The nodes that the fleet knows, and the `seeds` that it does not know and that do not answer.
+async fn processes(link: &Link, mut seeds: Vec<SocketAddr>) -> Result<Vec<Process>> {
+    let nodes = link.nodes().await?;
     // A name may have addresses of both families, and a fleet uses one.
-    seeds.retain(|seed| {
-        seed.is_ipv4() == link.balancer.address.is_ipv4()
-            && known.iter().all(|node| node.address != *seed)
+    seeds.retain(|seed| seed.is_ipv4() == link.balancer.address.is_ipv4());
+    seeds.retain(|seed| nodes.iter().all(|node| node.address != *seed));
+    let heard = nodes.iter().filter(|it| !it.suspect).map(|it| it.address);
+    let asked = heard.chain(seeds.iter().copied());
+    let answers = link.ask_each(asked, Request::Version).await;
+    let known = nodes.iter().map(|node| match answers.get(&node.address) {
+        Some(Ok(Response::Version(version))) => Process::new(node, version.clone()),
+        _ => Process::new(node, None),
     });
-    let answers = join_all(
-        seeds
-            .iter()
-            .map(|&it| ask(&link.secrets, it, Request::Status)),
-    )
-    .await;
-    let absent = seeds.into_iter().zip(answers).filter(|it| it.1.is_err());
-    absent.map(|(it, _)| Process::unheard(it)).collect()
+    let absent = seeds.into_iter().filter(|seed| answers[seed].is_err());
+    let mut all = Vec::from_iter(known.chain(absent.map(Process::unheard)));
+    all.sort_by_key(|process| (process.role, process.address));
+    Ok(all)
 }
 
 impl Process {
@@ -132,15 +120,17 @@ impl Process {
             role: node::Role::Balancer,
             address,
             state: MISSING,
+            weight: 0,
             sessions: 0,
             workers: 0,
             epoch: 0,
             secret: "-".into(),
             silent_ms: 0,
+            version: None,
         }
     }
 
-    fn new(node: &NodeStatus) -> Self {
+    fn new(node: &NodeStatus, version: Option<String>) -> Self {
         let report = node.report;
         let (role, workers, silent) = match report.role {
             Role::Balancer { workers, .. } => (node::Role::Balancer, workers, MISSING),
@@ -150,53 +140,40 @@ impl Process {
         Self {
             role,
             address: node.address,
-            state: if node.suspect {
-                silent
-            } else {
-                report.state.name()
+            state: match (role, report.state, report.weight) {
+                _ if node.suspect => silent,
+                (node::Role::Backend, State::Ready, 0) => "cordoned",
+                (_, state, _) => state.name(),
             },
+            weight: report.weight,
             sessions: report.sessions.into(),
             workers,
             epoch: report.epoch,
             secret: report.secrets.in_use().to_string(),
             silent_ms: node.silent_millis,
+            version,
         }
     }
 }
 
 impl FleetStatus {
     fn table(&self) -> String {
-        let width = self
-            .nodes
-            .iter()
-            .map(|node| node.address.to_string().len())
-            .fold(7, usize::max);
-        let mut lines = vec![format!(
-            "ROLE      {:width$}  STATE         SESSIONS  WORKERS  EPOCH  SECRET",
-            "ADDRESS"
-        )];
-        for Process {
-            role,
-            address,
-            state,
-            sessions,
-            workers,
-            epoch,
-            secret,
-            ..
-        } in &self.nodes
-        {
-            let sessions = match role {
+        let addresses = self.nodes.iter().map(|it| it.address.to_string().len());
+        let width = addresses.fold(7, usize::max);
+        let mut text = format!("ROLE      {:width$}  ", "ADDRESS");
+        text += "STATE         SESSIONS  WORKERS  EPOCH  SECRET    VERSION\n";
+        for it in &self.nodes {
+            let sessions = match it.role {
                 node::Role::Balancer => "-".into(),
-                _ => sessions.to_string(),
+                _ => it.sessions.to_string(),
             };
-            let role = role.name();
-            lines.push(format!("{role:8}  {address:width$}  {state:12}  {sessions:>8}  {workers:7}  {epoch:5}  {secret}"));
+            let (role, version) = (it.role.name(), it.version.as_deref().unwrap_or("-"));
+            text += &format!(
+                "{role:8}  {:width$}  {:12}  {sessions:>8}  {:7}  {:5}  {:8}  {version}\n",
+                it.address, it.state, it.workers, it.epoch, it.secret
+            );
         }
-        lines.push(format!(
-            "\n{} sessions in epoch {}, as {} sees it",
-            self.sessions, self.epoch, self.seen_by
-        ));
-        lines.join("\n")
+        let (sessions, epoch, seen_by) = (self.sessions, self.epoch, self.seen_by);
+        format!("{text}\n{sessions} sessions in epoch {epoch}, as {seen_by} sees it")
     }
 }

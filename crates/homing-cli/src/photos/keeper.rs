@@ -81,6 +81,7 @@ impl Keeper {
         let Some(store) = self.standing.get().and(self.store.get()) else {
             return;
         };
+        store.ledger().register_metrics(&mut metrics.0);
         let (stats, is_ready) = (store.stats(), store.trouble().is_none());
         metrics.gauge(
             "photo_store_ready",

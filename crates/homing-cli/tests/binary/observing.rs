@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
+use crate::dispatch::rig::Phone;
 use crate::support::stock::{self, echo};
 use crate::support::{Conditions, Fleet, Nat, Role, any_port, distinct_sockets, until};
 
@@ -27,11 +28,15 @@ async fn status_and_a_decoded_id_agree_on_a_sessions_owner() {
                 .as_array()
                 .unwrap()
                 .iter()
-                .all(|node| node["state"] == "ready")
+                .all(|node| node["state"] == "ready" && node["version"].is_string())
     })
     .await;
     let nodes = status["nodes"].as_array().unwrap();
     assert_eq!(nodes.len(), 6);
+    let version = String::from_utf8(fleet.homing(&["--version"]).await.stdout).unwrap();
+    let version = version.trim().strip_prefix("homing ").unwrap();
+    let table = String::from_utf8(fleet.homing(&["status"]).await.stdout).unwrap();
+    assert!(table.contains(version), "{table}");
     for node in nodes {
         assert_eq!(
             node["sessions"] == 1,
@@ -321,4 +326,32 @@ async fn a_nats_password_reaches_neither_the_log_nor_other_users() {
     assert!(!fleet.log().contains("hunter2"));
     let manifest = fs::metadata(fleet.dir().join("fleet.json")).unwrap();
     assert_eq!(manifest.permissions().mode() & 0o077, 0);
+}
+
+#[tokio::test]
+async fn a_drivers_sessions_are_shown_and_a_backend_that_does_not_answer_is_named() {
+    let fleet = Fleet::up(&["--backends", "2", "--threads", "2"]).await;
+    let mut phones = Vec::new();
+    for driver in ["ann"; 7].into_iter().chain(["bob"]) {
+        phones.push(Phone::of(&fleet, driver).await);
+        phones.last().unwrap().upload("1").await.unwrap();
+    }
+    for (driver, count) in [("ann", 7), ("bob", 1), ("nobody", 0)] {
+        let sessions = fleet.json(&["sessions", driver, "--json"]).await;
+        let sessions = sessions.as_array().unwrap();
+        assert_eq!(sessions.len(), count, "{sessions:?}");
+        assert!(sessions.iter().all(|it| it["paths"][0]["peer"].is_string()));
+    }
+    let too_long = fleet.homing(&["trace", "ann", "--for", "2h"]).await;
+    assert_eq!(too_long.status.code(), Some(2));
+
+    let paused = &fleet.nodes(Role::Backend)[0];
+    paused.signal(nix::sys::signal::Signal::SIGSTOP);
+    until("the paused backend's name", async || {
+        let output = fleet.homing(&["sessions", "ann"]).await;
+        let fault = String::from_utf8_lossy(&output.stderr);
+        output.status.code() == Some(1) && fault.contains(paused.option("--tunnel"))
+    })
+    .await;
+    paused.signal(nix::sys::signal::Signal::SIGCONT);
 }

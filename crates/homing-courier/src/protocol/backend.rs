@@ -20,7 +20,7 @@ use super::wire::{
 };
 use super::{
     Fault, Heading, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, Saved, UpdateId,
-    UpdateOutcome,
+    UpdateOutcome, UploadProgress, Wait,
 };
 use crate::token::KeyId;
 use crate::{ItemId, Name, TokenError, TokenKey, token};
@@ -157,6 +157,7 @@ pub enum Report {
     Answer(Option<UpdateOutcome>),
     /// An item of this size is durable.
     Item(ItemId, u64),
+    Waits(Box<[Wait]>),
 }
 
 /// On an `Err`, close the session with the fault's code.
@@ -249,6 +250,11 @@ impl BackendSession {
 
     pub fn origin(&self) -> Option<Origin> {
         self.origin
+    }
+
+    /// The items on their way to the store.
+    pub fn uploads(&self) -> impl Iterator<Item = UploadProgress<'_>> {
+        self.uploads.iter().filter_map(Upload::progress)
     }
 
     /// Call this after every other call, even one that failed.
@@ -587,6 +593,7 @@ impl BackendSession {
                 }
             }
             (kind::NETWORK, ..) => self.network = String::from_utf8_lossy(piece.bytes).parse().ok(),
+            (kind::WAITS, ..) => (self.reports).push(Report::Waits(Wait::decode_all(piece.bytes))),
             (kind::PINGS_AWAITED, ..) => self.custody.hurry(self.next_ping),
             (kind::PING_NUMBER, ..) => self.next_ping = piece.bytes.try_get_u64()?,
             (kind::PING, ..) => {

@@ -19,6 +19,7 @@ mod phone_session;
 mod sending;
 mod unanswered;
 mod upload;
+mod waits;
 mod wire;
 
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
@@ -31,6 +32,8 @@ pub use phone::{
     REMEMBERED_SENDERS, REMEMBERED_UPDATES, ServiceOpening, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};
+pub use upload::UploadProgress;
+pub use waits::{Reason, WAIT_BUCKETS_MS, Wait, WaitKind};
 pub use wire::{
     ALPN, CONTROL_STREAM, Fault, MAX_MESSAGE_BYTES, Owner, PROBE_BYTES, PROBE_STREAM, Refusal,
 };

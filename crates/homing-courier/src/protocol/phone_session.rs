@@ -174,6 +174,15 @@ impl PhoneSession {
         self.send_message(session, kind::NETWORK, name.as_bytes());
     }
 
+    pub fn report_waits(&mut self, session: &mut Connection, report: &[u8]) {
+        self.send_message(session, kind::WAITS, report);
+    }
+
+    /// Where the last message ends in the control stream.
+    pub fn written(&self) -> u64 {
+        self.control.end()
+    }
+
     pub fn send_token(&mut self, session: &mut Connection, token: &str) {
         self.send_message(session, kind::TOKEN, token.as_bytes());
     }

@@ -42,6 +42,14 @@ pub(super) struct Sender<'a> {
     pub resumes: bool,
 }
 
+/// How far an item has come that has no outcome yet.
+pub struct UploadProgress<'a> {
+    pub stream: StreamId,
+    pub heading: &'a Heading,
+    pub received: u64,
+    pub is_whole: bool,
+}
+
 impl Upload {
     pub fn new(stream: StreamId) -> Self {
         Self {
@@ -52,6 +60,20 @@ impl Upload {
 
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Done)
+    }
+
+    pub fn progress(&self) -> Option<UploadProgress<'_>> {
+        let (heading, missing) = match &self.stage {
+            Stage::Body(body) if body.kept => (&body.heading, Some(body.missing_bytes)),
+            Stage::Storing(heading) => (&**heading, None),
+            _ => return None,
+        };
+        Some(UploadProgress {
+            stream: self.stream,
+            heading,
+            received: heading.size - missing.unwrap_or(0),
+            is_whole: missing.is_none(),
+        })
     }
 
     pub fn has_outcome(&self) -> bool {

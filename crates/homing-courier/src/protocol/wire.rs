@@ -59,6 +59,7 @@ pub(super) mod kind {
     pub const STAMP: u8 = 0x12;
     pub const UPDATES_ENDED: u8 = 0x13;
     pub const WRONG_BYTE: u8 = 0x14;
+    pub const WAITS: u8 = 0x15;
 }
 
 /// Why a session must end. Its driver closes it with [`Fault::code`] and this text.
@@ -278,8 +279,7 @@ impl Deframer {
             let [kind, length @ ..] = self.header;
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
-            let streamed =
-                !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::WRONG_BYTE);
+            let streamed = !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::WAITS);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

@@ -12,6 +12,7 @@ use thin_vec::ThinVec;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::observe::TimedUploads;
 use super::{Courier, Departure, Presence, Visit};
 use crate::protocol::BackendSession;
 use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
@@ -26,8 +27,9 @@ pub(super) struct Line {
 
 pub(super) struct State {
     pub protocol: BackendSession,
-    /// Those who wait for the phone's answers, in the order of their updates.
-    waiting: ThinVec<oneshot::Sender<UpdateOutcome>>,
+    pub timed: TimedUploads,
+    /// Those who wait for the phone's answers, in the order of their updates, and when each was sent.
+    waiting: ThinVec<(oneshot::Sender<UpdateOutcome>, u64)>,
     unheard: Option<Box<Unheard>>,
     /// Why this end closed the session.
     closed_for: Option<Box<Departure>>,
@@ -83,6 +85,7 @@ impl Line {
         let clock = Clock::start();
         let state = Mutex::new(State {
             protocol: BackendSession::new(clock.now_us()),
+            timed: TimedUploads::default(),
             waiting: ThinVec::new(),
             unheard: None,
             closed_for: None,
@@ -140,7 +143,7 @@ impl Line {
             }));
         }
         let (answer, outcome) = oneshot::channel();
-        state.waiting.extend(answers.then_some(answer));
+        state.waiting.extend(answers.then_some((answer, now_us)));
         Ok(PendingUpdate { id, outcome })
     }
 
@@ -173,18 +176,19 @@ impl Line {
         (self.session).with_connection(|session| session.stats().bytes_received)
     }
 
-    pub fn answer(&self, answer: Option<UpdateOutcome>) {
+    /// Returns how long the answer took.
+    pub fn answer(&self, answer: Option<UpdateOutcome>) -> Option<Duration> {
         let State {
             waiting, unheard, ..
         } = &mut *self.state.lock();
-        if !waiting.is_empty() {
-            let waiter = waiting.remove(0);
-            _ = answer.map(|it| waiter.send(it));
-        }
+        let oldest = (!waiting.is_empty()).then(|| waiting.remove(0));
         if waiting.is_empty() {
             waiting.shrink_to_fit();
             *unheard = None;
         }
+        let (waiter, sent_us) = oldest?;
+        _ = waiter.send(answer?);
+        Some(Duration::from_micros(self.clock.now_us() - sent_us))
     }
 
     pub fn refuse(&self, fault: Fault) {

@@ -3,6 +3,7 @@
 mod activity;
 mod clerk;
 mod line;
+mod observe;
 mod pings;
 mod roster;
 mod task;
@@ -23,6 +24,8 @@ use tokio::time::Instant;
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Presence, Visit};
 use self::line::Line;
 pub use self::line::PendingUpdate;
+use self::observe::Records;
+pub use self::observe::inquiry;
 use self::pings::Outlet;
 pub use self::pings::{Ping, PingOwner, PingTicket};
 use self::roster::Roster;
@@ -50,6 +53,7 @@ struct Shared {
     services: ArcSwapOption<Services>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
+    records: Records,
     vetting: Arc<Vetting>,
     /// Shut while no driver is served. Some phones take an acknowledgement for a ping's outcome.
     valve: Arc<Valve>,
@@ -74,6 +78,7 @@ impl Courier {
             services: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
+            records: Records::new(),
             vetting: vetting.clone(),
             valve: Valve::new(move || vetting.is_serving()),
             sender: crate::random_number(),

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use homing::quic::Event;
-use homing::{Session, StreamId};
+use homing::{PathEvent, Session, StreamId};
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
@@ -90,6 +90,9 @@ impl SessionTask {
             if let Poll::Ready(event) = self.line.session.poll_event(cx) {
                 match event {
                     Event::Closed => return Poll::Ready(self.handle(event)),
+                    Event::Path(PathEvent::Moved { took, .. }) => {
+                        self.shared.records.on_move(&self.line, took)
+                    }
                     Event::Path(_) | Event::Finished(_) => {}
                     Event::Alarm => {
                         self.armed_us = None;
@@ -105,6 +108,7 @@ impl SessionTask {
                         .line
                         .act(|it, session, now_us| it.piece_saved(session, stream, saved, now_us)),
                     Progress::Done(outcome) => {
+                        (self.shared.records).on_outcome(&self.line, stream, outcome.is_ok());
                         let reports = self.line.act(|protocol, session, _| {
                             protocol.item_stored(session, stream, outcome);
                             protocol.take_reports()
@@ -185,6 +189,7 @@ impl SessionTask {
             self.line.revoke();
             return Err(Fault::InvalidToken);
         }
+        self.shared.records.on_arrival(&self.line, &driver);
         self.listed = Some((driver, visit));
         self.announce(ActivityKind::Arrived);
         Ok(())
@@ -193,7 +198,12 @@ impl SessionTask {
     fn pass_on(&mut self, reports: impl IntoIterator<Item = Report>) {
         for report in reports {
             match report {
-                Report::Answer(answer) => self.line.answer(answer),
+                Report::Answer(answer) => {
+                    if let Some(took) = self.line.answer(answer) {
+                        self.shared.records.on_update_answered(&self.line, took);
+                    }
+                }
+                Report::Waits(waits) => self.shared.records.on_waits(&self.line, &waits),
                 Report::Ping(ping, mark) => self.take_ping(ping, mark),
                 Report::Item(
                     ItemId {
@@ -253,7 +263,13 @@ impl SessionTask {
     }
 
     fn set_alarm(&mut self) {
-        let deadline_us = self.line.state.lock().protocol.deadline_us();
+        let mut state = self.line.state.lock();
+        let slow_us = self.shared.records.follow_uploads(&self.line, &mut state);
+        let deadline_us = slow_us
+            .into_iter()
+            .chain(state.protocol.deadline_us())
+            .min();
+        drop(state);
         if let Some(deadline_us) = deadline_us.and_then(NonZeroU64::new)
             && self.armed_us.replace(deadline_us) != Some(deadline_us)
         {
@@ -285,6 +301,7 @@ impl SessionTask {
 impl Drop for SessionTask {
     fn drop(&mut self) {
         let cause = self.line.departure();
+        self.shared.records.on_end(&self.line);
         self.log_close(&cause);
         if let Some((driver, _)) = &self.listed {
             let last = self.shared.roster.lock().remove(driver, &self.line);

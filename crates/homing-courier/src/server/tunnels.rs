@@ -50,6 +50,9 @@ impl Tunnel {
         }
         let tunnel = Arc::new(self);
         let listing = Listing { shared, tunnel };
+        for driver in &listing.tunnel.drivers {
+            (listing.shared.records.traces).follow(driver, &listing.tunnel.session);
+        }
         match listing.enter() {
             true => serve.await,
             false => listing.tunnel.revoke(),

@@ -118,6 +118,19 @@ fn a_fault_at_any_moment_costs_a_slow_upload_little() {
 }
 
 #[test]
+fn a_backend_that_wakes_shares_a_slow_upload_only_until_its_first_piece() {
+    let mut world = connected(0);
+    world.uplink_bits_per_s = 250_000;
+    let mut folder = Folder::from([(0, item(0, 600_000, false))]);
+    world.phone.send_item(folder[&0].clone());
+    run(&mut world, &mut folder, 1000);
+    world.backends[0].paused_until = world.now + Duration::from_secs(3);
+    run(&mut world, &mut folder, 45_000);
+    assert!(folder.is_empty());
+    assert!(world.seen.bytes < 750_000, "{}", world.seen.bytes);
+}
+
+#[test]
 fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its_order() {
     let (seeds, mut resumed) = (
         std::env::var("SEEDS").map_or(30, |it| it.parse().unwrap()),

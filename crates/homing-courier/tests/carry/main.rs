@@ -2,6 +2,7 @@
 
 mod items;
 mod shelf;
+mod waits;
 mod world;
 
 use std::collections::BTreeSet;

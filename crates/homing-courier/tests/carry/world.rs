@@ -12,7 +12,7 @@ use homing::quic::{
 };
 use homing::rustls::pki_types::PrivateKeyDer;
 use homing_courier::protocol::{
-    BackendSession, Contents, Outgoing, Persistence, Phone, PhoneEvent, Report, test_photo,
+    BackendSession, Contents, Outgoing, Persistence, Phone, PhoneEvent, Report, Wait, test_photo,
 };
 use homing_courier::{
     ALPN, Config, Fault, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
@@ -60,6 +60,7 @@ pub struct Seen {
     /// What any backend has said of each ping.
     pub ping_outcomes: Vec<(u64, PingOutcome)>,
     pub shelf: Shelf,
+    pub waits: Vec<Wait>,
     pub faults: Vec<Fault>,
     /// How many the phone has sent.
     pub datagrams: u64,
@@ -436,6 +437,7 @@ impl Backend {
                     let id = served.unanswered.pop_front().unwrap();
                     seen.outcomes.push((id, answer.unwrap()));
                 }
+                Report::Waits(waits) => seen.waits.extend(waits),
                 Report::Item(..) => {}
             }
         }

@@ -191,3 +191,43 @@ async fn a_test_ping_outside_a_test_is_skipped() {
         ActivityKind::Ping { ping, mark }
     );
 }
+
+#[tokio::test]
+async fn reports_of_waits_count_within_a_drivers_allowance_and_none_ends_the_session() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (session, mut control, _probes) = open(&depot).await;
+    let report = |body: &[u8]| [&[21], &(body.len() as u32).to_be_bytes()[..], body].concat();
+    let reset = [7, 1, 0, 0, 0x0b, 0xb8, 0, 2, 0, 40];
+    let endless_moves = [[2].as_slice(), &[0xff; 9]].concat();
+    let (began, mut messages) = (std::time::Instant::now(), hello(1));
+    for body in [
+        &reset[..],
+        &[],
+        &reset[..9],
+        &[0xee; 40],
+        &endless_moves.repeat(6000),
+    ] {
+        messages.extend(report(body));
+    }
+    messages.extend([3, 0, 0, 0, 0]);
+    let mut activities = observe(&depot.courier);
+    control.0.write_all(&messages).await.unwrap();
+    while !matches!(next(&mut activities).await, ActivityKind::Ping { .. }) {}
+
+    let (mut registry, mut text) = (Default::default(), String::new());
+    depot.courier.register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    let value = |series: &str| -> f64 {
+        let mut values = text.lines().filter_map(|it| it.strip_prefix(series));
+        values.next().unwrap().trim().parse().unwrap()
+    };
+    assert_eq!(value(r#"phone_connects_total{reason="reset"}"#), 1.0);
+    assert_eq!(value(r#"phone_wait_seconds_sum{kind="connect"}"#), 3.0);
+    let moves = value(r#"phone_wait_seconds_count{kind="move"}"#);
+    assert!((255.0..=513.0 + 4.0 * began.elapsed().as_secs_f64()).contains(&moves));
+    assert_eq!(
+        value(r#"phone_wait_seconds_sum{kind="move"}"#),
+        moves * 600.0
+    );
+    assert_eq!(session.close_reason(), None);
+}

@@ -1,6 +1,7 @@
 //! The databases, which know no rule, and the worker that feeds one of them.
 
 mod memory;
+mod metrics;
 pub(crate) mod postgres;
 pub(crate) mod sqlite;
 mod takeover;

@@ -49,6 +49,7 @@ pub(crate) struct Shared {
     /// Is set by the first part to connect, if nothing has set it.
     pub id: Mutex<Option<LedgerId>>,
     pub memory_file: OnceLock<File>,
+    pub metrics: super::metrics::Metrics,
 }
 
 /// The worker ends when the last of these is dropped.

@@ -7,6 +7,7 @@ mod link;
 mod memory;
 mod pings;
 mod services;
+mod stopwatch;
 
 use homing::quic::{Connection, Dialer, Event as Transport, dialer::SessionNumber};
 use smallvec::SmallVec;
@@ -19,6 +20,7 @@ pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
 pub use self::services::ServiceOpening;
+use self::stopwatch::Stopwatch;
 use super::{
     CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome, Refusal,
     Saved, UpdateId,
@@ -98,6 +100,7 @@ pub struct Phone {
     awaits_echo: bool,
     /// A phone under a load test never needs one.
     inbox: Option<Box<Inbox>>,
+    stopwatch: Option<Box<Stopwatch>>,
     events: Vec<PhoneEvent>,
 }
 
@@ -116,8 +119,14 @@ impl Phone {
             items: Items::default(),
             awaits_echo: false,
             inbox: None,
+            stopwatch: Some(Box::default()),
             events: Vec::new(),
         }
+    }
+
+    /// Has the phone tell no backend what it has waited for. A load test does this by itself.
+    pub fn stop_reporting_waits(&mut self) {
+        self.stopwatch = None;
     }
 
     /// Greets and adopts a session that has just connected. It fails as [`PhoneSession::greet`] does.
@@ -128,6 +137,9 @@ impl Phone {
         token: &str,
         plan: Option<&LoadPlan>,
     ) -> Result<(), Fault> {
+        if plan.is_some() {
+            self.stop_reporting_waits();
+        }
         let protocol = match self.early.take().filter(|it| it.0 == session) {
             Some(early) => early.1,
             None => sessions.with(session, |it| {
@@ -178,6 +190,9 @@ impl Phone {
             return;
         };
         let link = &mut self.links[index];
+        if let Some(stopwatch) = &mut self.stopwatch {
+            stopwatch.see(sessions, session, event, now_us);
+        }
         match event {
             Transport::Draining => link.is_draining = true,
             Transport::Silent => link.fall_silent(sessions, now_us),
@@ -212,6 +227,9 @@ impl Phone {
         for (age, link) in self.links.iter_mut().rev().enumerate() {
             link.watch_backend(sessions, age == 0 && self.pings.is_awaited());
         }
+        if let Some(stopwatch) = &mut self.stopwatch {
+            stopwatch.advance(sessions, &mut self.links, &self.events, now_us);
+        }
         std::mem::take(&mut self.events)
     }
 
@@ -233,11 +251,13 @@ impl Phone {
 
     /// Queues an item behind those of its rank or a higher one.
     pub fn send_item(&mut self, item: Outgoing) {
+        (self.stopwatch.iter_mut()).for_each(|it| it.take_item(item.ticket));
         self.items.push(item);
     }
 
     /// Stops sending the item with this ticket. It may have been stored already.
     pub fn cancel_item(&mut self, sessions: &mut impl Sessions, ticket: u64) {
+        (self.stopwatch.iter_mut()).for_each(|it| _ = it.forget_item(ticket));
         self.items.cancel(sessions, &mut self.links, ticket);
     }
 
@@ -336,6 +356,12 @@ impl Phone {
             Event::Confirmed(id) => (id, Ok(())),
             Event::Refused(id, refusal) => (id, Err(refusal)),
             Event::Saved(id, saved) => {
+                // Its link is slow and this session works, so a copy would only halve its rate.
+                for other in self.links.iter_mut().filter(|it| it.session != session) {
+                    other.act(sessions, |protocol, it| {
+                        protocol.items.abandon(it, &id, false)
+                    });
+                }
                 let ticket = self.items.note_saved(&id, saved);
                 return (self.events).extend(ticket.map(|it| PhoneEvent::ItemSaved(it, saved)));
             }
