@@ -23,7 +23,9 @@ groups:
 
       # Nodes that are down export nothing, so the rule above cannot see them.
       - alert: HomingRoleDown
-        expr: absent(homing_node_info{role="balancer"}) or absent(homing_node_info{role="backend"})
+        expr: >-
+          absent(homing_node_info{role="balancer"}) or absent(homing_node_info{role="backend"})
+            or absent(homing_node_info{role="bridge"}) and on () max_over_time(homing_node_info{role="bridge"}[1h])
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No {{ $labels.role }} is running"}
@@ -82,13 +84,43 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has events that NATS or their stream has not taken"}
 
-      - alert: HomingHandoversSlow
-        expr: >
-          1 - sum(rate(homing_handover_seconds_bucket{le="0.4"}[5m]))
-            / sum(rate(homing_handover_seconds_count[5m])) > 0.01
-        for: 5m
-        labels: {severity: page}
-        annotations: {summary: "{{ $value | humanizePercentage }} of handovers take over 400 ms"}
+      - alert: HomingDispatchDenied
+        expr: increase(homing_dispatch_denied_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "NATS denies {{ $labels.instance }} a permission"}
+
+      - alert: HomingLedgerSlow
+        expr: >-
+          1 - sum(rate(homing_ledger_seconds_bucket{le="0.5"}[5m])) / sum(rate(homing_ledger_seconds_count[5m])) > 0.01
+            or sum(rate(homing_ledger_failures_total[5m])) / sum(rate(homing_ledger_seconds_count[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the ledger's requests take over 500 ms, or fail"}
+
+      - alert: HomingPhotoStoreSlow
+        expr: >-
+          1 - sum(rate(homing_photo_seconds_bucket{waiting_for="store",le="2.0"}[5m]))
+            / sum(rate(homing_photo_seconds_count{waiting_for="store"}[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value | humanizePercentage }} of photos wait over 2 s for the store"}
+
+      # These two rest on phones' word, and a carrier can raise them, so neither pages.
+      - alert: HomingPhonesWait
+        expr: >-
+          1 - sum(rate(homing_phone_wait_seconds_bucket{kind="message",le="2.0"}[10m]))
+            / (sum(rate(homing_phone_wait_seconds_count{kind="message"}[10m])) > 1) > 0.05
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Phones say that {{ $value | humanizePercentage }} of their pings wait over 2 s"}
+
+      - alert: HomingPhonesReconnect
+        expr: >-
+          sum by (reason) (increase(homing_phone_connects_total{reason=~"reset|silence|out_of_ids|error"}[10m]))
+            > 10 + 0.2 * scalar(sum(homing_sessions))
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Phones keep losing their sessions: {{ $labels.reason }}"}
 
       - alert: HomingKernelDrops
         expr: sum by (instance) (rate(homing_dropped_packets_total{reason=~".*_queue_full"}[2m])) > 100
@@ -113,6 +145,19 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} hears no quorum, so stock clients of a silent backend get no reset"}
+
+      # A machine that vanishes may leave service discovery too, and so raise no HomingNodeDown.
+      - alert: HomingQuorumAtRisk
+        expr: max(homing_balancers_heard == homing_quorum) < max(quantile_over_time(0.5, homing_balancers_heard[1d]))
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Balancers are missing, and one more loss would end the quorum"}
+
+      - alert: HomingWorkersUnheard
+        expr: homing_workers_heard < scalar(max(homing_workers_heard))
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is cut off from workers that another balancer hears"}
 
       - alert: HomingQuorumTooLow
         expr: homing_balancers_heard >= 2 * (homing_quorum > 0)
@@ -148,6 +193,24 @@ groups:
         expr: homing_config_failed_reloads > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} runs on older settings than its files hold"}
+
+      - alert: HomingErrorLogged
+        expr: increase(homing_log_errors_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has logged an error"}
+
+      # Phones can cause the warnings of these modules.
+      - alert: HomingWarningsLast
+        expr: increase(homing_log_warnings_total{module!~".*courier::server.*|.*gateway::relay"}[10m]) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps logging warnings from {{ $labels.module }}"}
+
+      - alert: HomingUpgradeUnfinished
+        expr: count(count by (commit) (homing_node_info)) > 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "The nodes have run {{ $value }} different builds for a day"}
 
       - alert: HomingCertificateExpiring
         expr: homing_certificate_expiry_timestamp_seconds - time() < 14 * 86400
