@@ -34,7 +34,8 @@ pub struct TransportConfig {
     pub move_copies: u8,
     /// Offer Homing's extensions. Without them, this end behaves towards any peer as to a stock one.
     pub extensions: bool,
-    /// A client validates its standby path again this often. A server lets it lapse after 25 s.
+    /// A client validates its standby path again this often. A cellular radio sleeps after about 10 s,
+    /// and a server lets the path lapse after 25 s.
     pub standby_refresh: Duration,
 }
 
@@ -53,7 +54,7 @@ impl Default for TransportConfig {
             max_datagram: 1400,
             move_copies: 2,
             extensions: true,
-            standby_refresh: Duration::from_secs(15),
+            standby_refresh: Duration::from_secs(9),
         }
     }
 }

@@ -227,8 +227,12 @@ impl DataKeys {
             Direction::Received => &self.remote,
         };
         unmask(&*keys.header, packet, number_offset);
-        Opened::read(packet, number_offset, expected)
-            .filter(|opened| opened.decrypt(&*keys.packet, packet))
+        let opened = Opened::read(packet, number_offset, expected)?;
+        let key = match &self.previous {
+            Some(previous) if opened.phase() != self.phase => &previous.keys.remote,
+            _ => &keys.packet,
+        };
+        opened.decrypt(&**key, packet).then_some(opened)
     }
 
     /// RFC 9001 §6.6.

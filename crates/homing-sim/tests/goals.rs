@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use homing_sim::check::Promise;
-use homing_sim::deterministic::{Settings, Simulation, play};
+use homing_sim::deterministic::{Settings, Simulation, play, sweep};
 use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet: the scenario, the figure, and a value that it may not grow past.
 /// Each must be missed, so that a fix takes its line out.
 const OPEN: &[(&str, &str, f64)] = &[
-    ("fades/large-update", "update_delay_ms.p99", 800.0),
+    ("fades/large-update", "update_delay_ms.p99", 500.0),
     ("tcp/large-photo", "groups.clean.ping_ms.p99", 1000.0),
     ("tcp/no-stampede", "tcp_share", 0.1),
 ];
@@ -47,7 +47,8 @@ macro_rules! scenarios {
 scenarios! {
     failures: [depot_fade, silent_wifi, slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
-    fades: [quiet_rebinding, sleeping_radio, stalls, worse_standby],
+    fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
+    fades: [far_standby, worse_standby],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
     tcp: [no_stampede, policed, udp_returns]
 }
@@ -74,5 +75,19 @@ fn a_client_that_lets_its_standby_lapse_breaks_p12() {
         assert_eq!(violations(&settings), 0);
         settings.transport.standby_refresh = Duration::from_secs(100);
         assert_eq!(violations(&settings), 10);
+    }
+}
+
+#[test]
+fn seeds_that_once_broke_p12_pass() {
+    let plain = [2708, 10044, 10118, 38204, 44792, 46846, 53016].map(|it| (it, false));
+    for (offset, dense) in plain.into_iter().chain([(10_018_694, true)]) {
+        let settings = Settings {
+            dense,
+            ..Settings::default()
+        };
+        let seed = 2_600_000_000 + offset;
+        let failures = sweep(seed..seed + 1, 1, &settings, |_, _| {}).failures;
+        assert!(failures.is_empty(), "{failures:?}");
     }
 }

@@ -134,6 +134,7 @@ impl Sendings {
             if is_new {
                 if !rank.is_small {
                     session.mark_upload(stream);
+                    session.expect_length(stream, item.unsent.end());
                 }
                 self.write(session, stream);
             }

@@ -1,12 +1,16 @@
 //! Tells the paths what the active one delivers, so that they can judge it.
 
 use super::Connection;
+use crate::paths::{Awaited, COPY_BYTES};
 use crate::recovery::{Fate, SentFrame, Settled};
 use crate::{Load, Time};
 
 impl Connection {
     #[inline]
     pub(super) fn measure(&mut self, frame: SentFrame, fate: Fate) {
+        if fate == Fate::Lost && self.streams.is_awaited(&frame) {
+            self.recovery.oldest.on_lost();
+        }
         if let (Some(paths), SentFrame::Stream { len, .. }) = (self.paths.client(), frame) {
             match fate {
                 Fate::Acked => paths.meter.on_delivered(len),
@@ -15,29 +19,46 @@ impl Connection {
         }
     }
 
-    /// Whether data that a standby path would copy has arrived. A client copies only its messages.
+    /// Whether data that a standby path would copy has arrived. Comes before the frames are settled.
     pub(super) fn ends_lateness(&self, settled: &Settled) -> bool {
-        settled.iter().any(|it| match *it {
-            (SentFrame::Stream { id, .. }, Fate::Acked) => {
-                self.paths.is_server() || self.streams.is_message(id)
+        (settled.iter()).any(|(frame, fate)| *fate == Fate::Acked && self.streams.is_awaited(frame))
+    }
+
+    /// Comes after they are. A transfer may wait in its own queue, so it is late only if none of it arrives.
+    pub(super) fn follow_delivery(&mut self, now: Time, has_arrived: bool) {
+        match self.streams.awaited_bytes() {
+            0 => self.recovery.oldest.restart(Time::NEVER),
+            _ if !has_arrived => {}
+            ..=COPY_BYTES => {
+                let mut flight = self.data.sent.packets.iter();
+                let is_awaited = |frame| self.streams.is_awaited(frame);
+                let first = flight.find(|it| it.frames.iter().any(is_awaited));
+                self.recovery
+                    .oldest
+                    .advance(first.map_or(now, |it| it.time));
             }
-            _ => false,
+            _ => self.recovery.oldest.restart(now),
+        }
+        self.follow_upload(now);
+    }
+
+    /// The data that a standby path would copy. A busy fleet is late for its own reasons.
+    #[inline]
+    pub(super) fn awaited(&self, now: Time) -> Option<Awaited> {
+        let since = self.recovery.oldest.since()?;
+        (self.homing && self.fleet_load(now) == Load::Normal).then(|| Awaited {
+            since,
+            least_rtt: self.recovery.least_rtt(),
+            ack_wait: self.recovery.ack_wait(),
         })
     }
 
-    /// Comes after an acknowledgement's frames have been settled.
-    pub(super) fn follow_delivery(&mut self, now: Time, ends_lateness: bool) {
-        let awaits_more = match self.paths.is_server() {
-            false => self.streams.has_messages_in_flight(),
-            true => !self.data.sent.packets.is_empty(),
-        };
-        if ends_lateness || !(awaits_more || self.paths.is_server()) {
-            self.paths.on_data_delivered();
+    #[inline]
+    pub(super) fn follow_messages(&mut self, now: Time) {
+        let awaited = self.paths.as_client().and_then(|_| self.awaited(now));
+        if let Some(paths) = self.paths.client() {
+            paths.follow_messages(awaited);
         }
-        if ends_lateness && awaits_more {
-            self.paths.on_data_sent(now, self.recovery.least_rtt());
-        }
-        self.follow_upload(now);
     }
 
     /// A busy fleet is slow for its own reasons.

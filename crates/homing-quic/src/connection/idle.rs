@@ -105,8 +105,9 @@ impl Idle {
         };
         let is_wanted = self.keep_alive != Duration::MAX && !self.sent_since_receive;
         let quick = quick.filter(|_| is_wanted && load(self.last_sent) == Load::Normal);
-        let gap = gap.min(quick.unwrap_or(Duration::MAX));
-        (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check)
+        // Only what is heard shows that the path works.
+        let quick_at = self.last_sent.min(self.since) + quick.unwrap_or(Duration::MAX);
+        (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check.min(quick_at))
     }
 
     /// When a packet must leave for a dead backend's reset to answer. It need hold only padding:

@@ -201,6 +201,7 @@ impl Connection {
                 self.moves += 1;
                 self.recovery
                     .on_new_path(change.rtt, self.paths.is_server());
+                self.recovery.on_rate_shown(change.rate);
             }
         } else if let Some(rtt) = change.rtt {
             self.recovery.on_path_timed(rtt);

@@ -72,6 +72,12 @@ impl Connection {
         self.streams.set_priority(id, priority);
     }
 
+    /// Client: says how long the stream will be, so that the session knows whether the rest is worth
+    /// a move to its standby. It binds the writer to nothing.
+    pub fn expect_length(&mut self, id: StreamId, length: u64) {
+        self.streams.expect_length(id, length);
+    }
+
     /// `Ok(0)` is the end of the stream (for a non-empty `buffer`), reported once.
     pub fn read(&mut self, id: StreamId, buffer: &mut [u8]) -> Result<usize, ReadError> {
         let bytes = self.peek(id)?;

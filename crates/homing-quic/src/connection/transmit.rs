@@ -73,6 +73,7 @@ impl Connection {
             return Some(transmit);
         }
         self.follow_upload(now);
+        self.follow_messages(now);
         loop {
             let (outlet, probe) = self.with_paths(now, Paths::take_other_probe)?;
             if let Some(transmit) =
@@ -315,7 +316,7 @@ impl Connection {
             self.streams.write_frames(out, &mut frames, plan.bulk);
         }
         if has_stream_data(&frames) && (plan.small || self.paths.is_server()) {
-            self.paths.on_data_sent(now, self.recovery.least_rtt());
+            self.recovery.oldest.on_sent(now);
         }
         if plan.small && has_stream_data(&frames) {
             self.recovery.owes_message_copy = !self.paths.is_reliable();
@@ -349,23 +350,16 @@ impl Connection {
         }
     }
 
-    /// Server: repeats the late messages by a standby path. Larger ones follow once the client has
-    /// moved there, and a PING asks it to. A busy fleet is late for its own reasons.
+    /// Server: repeats late data by a standby path.
     #[cfg(feature = "server")]
     fn transmit_by_standby(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
-        let may_copy = self.homing && self.fleet_load(now) == Load::Normal;
+        let awaited = self.awaited(now);
         let Paths::Server(paths) = &mut self.paths else {
             return None;
         };
-        let late = || u64::from(may_copy) * self.streams.outstanding_bytes();
-        let (to, late_bytes) = paths.take_standby(now, &mut self.peer_ids, late)?;
-        let copies = PathFrames {
-            with_copies: true,
-            with_ping: late_bytes.start == 0,
-            late_bytes,
-            ..PathFrames::default()
-        };
-        self.transmit_probe(now, buffer, to, &copies, None)
+        let late = || self.streams.awaited_bytes();
+        let (to, copy) = paths.take_copy(now, &mut self.peer_ids, awaited, late)?;
+        self.transmit_probe(now, buffer, to, &copy, None)
     }
 
     /// A packet for a path that the session is not on. It stays out of loss recovery.
@@ -397,6 +391,7 @@ impl Connection {
                     late if late.is_empty() => session.streams.write_copies(out),
                     late => session.streams.write_late(out, late),
                 };
+                session.recovery.oldest.on_copied();
                 let log = &mut session.data.sent;
                 log.strays.on_doubled(now, log.next_number, frames);
             }

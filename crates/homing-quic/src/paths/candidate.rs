@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::challenge::{Purpose, WANTS_NO_IDS};
+use super::copier::Copier;
 use super::gate::Budget;
-use super::lateness::Lateness;
 use super::repeats::back_off;
 use super::way_back::WayBack;
 use super::{Arrival, Context, ProbeData};
@@ -66,8 +66,10 @@ pub(super) struct Candidate {
     pub only_checks: bool,
     /// Its last packet held no data, or only copies beside a check, so the client is not moving there.
     pub only_probes: bool,
+    /// The client has asked for it to be validated, which it does not for a port that it only tries.
+    pub is_kept: bool,
     pub way: WayBack,
-    pub lateness: Lateness,
+    pub copier: Copier,
     last_challenge: Option<Time>,
     challenge_at: Time,
     /// The challenge that is due was drawn by a packet, not by the timer.
@@ -95,8 +97,9 @@ impl Candidate {
             mere_replay: false,
             only_checks: false,
             only_probes: false,
+            is_kept: false,
             way: WayBack::new(route),
-            lateness: Lateness::NONE,
+            copier: Copier::IDLE,
             last_challenge: None,
             challenge_at: Time::NEVER,
             drawn: false,
@@ -113,6 +116,7 @@ impl Candidate {
         let is_check = |data| Purpose::of(data) == Purpose::Check;
         self.only_checks = homing && arrival.challenges.iter().any(is_check);
         self.only_probes = !arrival.non_probing || self.only_checks;
+        self.is_kept |= !arrival.challenges.iter().all(is_check);
         self.budget.earn(arrival.len);
         self.original |= arrival.fresh;
         if !self.only_probes && self.claim.is_none_or(|claim| claim.number < arrival.number) {
@@ -147,7 +151,7 @@ impl Candidate {
     /// has fallen back on another path meanwhile, that is a copy of what is in flight.
     pub fn on_answer(&mut self, now: Time, asked: Time) {
         if self.proof.is_none() && self.claim.is_some() {
-            self.lateness.due = now;
+            self.copier.is_owed = true;
         }
         if self.proof.is_none_or(|proof| proof.asked < asked) {
             self.proof = Some(Proof {
@@ -258,7 +262,9 @@ impl Candidate {
     }
 
     pub fn deadline(&self) -> Time {
-        self.challenge_at.min(self.expiry()).min(self.lateness.due)
+        self.challenge_at
+            .min(self.expiry())
+            .min(self.copier.lateness.due)
     }
 
     /// The lowest is evicted first. Losing a candidate loses only its timed repeats.

@@ -7,6 +7,8 @@
 mod candidate;
 mod challenge;
 mod client;
+#[cfg(feature = "server")]
+mod copier;
 mod gate;
 mod lateness;
 mod repeats;
@@ -26,6 +28,7 @@ pub(crate) use self::challenge::{FLEET_IS_FULL, SessionKey};
 pub(crate) use self::client::{Choice, ClientPaths, Meter, Questions};
 pub use self::client::{Kind, Path, path_of};
 pub(crate) use self::gate::{Cargo, Gate, Repeat};
+pub(crate) use self::lateness::{Awaited, COPY_BYTES};
 pub(crate) use self::repeats::Schedule;
 #[cfg(feature = "server")]
 pub(crate) use self::server::ServerPaths;
@@ -74,8 +77,9 @@ pub(crate) struct Arrival {
     /// No packet with a higher number has come.
     pub is_newest: bool,
     pub non_probing: bool,
-    /// It holds stream data or a PING.
-    pub has_data: bool,
+    pub has_ping: bool,
+    /// The last stream that it has data of.
+    pub stream: Option<crate::StreamId>,
     pub padded: bool,
     pub brings_ids: bool,
     pub challenges: ProbeData,
@@ -86,7 +90,8 @@ impl Arrival {
     pub fn note(&mut self, frame: &Frame<'_>) {
         self.non_probing |= !frame.is_probing();
         match *frame {
-            Frame::Stream { .. } | Frame::Ping => self.has_data = true,
+            Frame::Stream { id, .. } => self.stream = Some(id),
+            Frame::Ping => self.has_ping = true,
             Frame::Padding => self.padded = true,
             Frame::NewConnectionId { .. } => self.brings_ids = true,
             Frame::PathChallenge(data) => self.challenges.push(data),
@@ -179,6 +184,8 @@ pub(crate) struct Change {
     pub same_path: bool,
     /// A challenge has timed the active path.
     pub rtt: Option<Duration>,
+    /// The bytes a second that the new path has just been seen to carry, or 0.
+    pub rate: u64,
     /// The server is about to switch, and the packets that follow decide how soon.
     pub challenged: bool,
     /// There is no path, and no ID for a new one.
@@ -316,17 +323,6 @@ impl Paths {
         if let Self::Server(paths) = self {
             paths.on_bulk(now);
         }
-    }
-
-    /// Data that a standby path would copy is on the active one, whose round trip is `least_rtt` at best.
-    #[inline]
-    pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
-        either!(self, paths => paths.on_data_sent(now, least_rtt))
-    }
-
-    #[inline]
-    pub fn on_data_delivered(&mut self) {
-        either!(self, paths => paths.end_lateness())
     }
 
     /// A full packet of stream data has arrived, or has been given up.

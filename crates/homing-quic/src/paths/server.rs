@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::candidate::{CHALLENGE_INTERVAL, Candidate};
 use super::challenge::Purpose;
 use super::gate::Budget;
-use super::lateness::Lateness;
+use super::lateness::Awaited;
 use super::repeats::{UNTIMED_RTT, last_chance};
 use super::reply_ids::ReplyIds;
 use super::way_back::WayBack;
@@ -172,27 +172,6 @@ impl ServerPaths {
         })
     }
 
-    /// A port on the active path's own network is no standby. A round trip that has grown is excused
-    /// only as far as the standby's is no shorter.
-    pub(super) fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
-        let active = self.route.remote.ip();
-        self.best_rtt_ms = least_rtt.as_millis().min(self.best_rtt_ms.into()) as u16;
-        let best_rtt = Duration::from_millis(self.best_rtt_ms.into());
-        for candidate in &mut self.candidates {
-            if let Some(proof) = candidate.proof
-                && candidate.only_probes
-                && candidate.route.remote.ip() != active
-            {
-                let rtt = least_rtt.min(best_rtt.max(proof.answered - proof.asked));
-                candidate.lateness.await_acknowledgement(now, rtt);
-            }
-        }
-    }
-
-    pub(super) fn end_lateness(&mut self) {
-        (self.candidates.iter_mut()).for_each(|it| it.lateness = Lateness::NONE);
-    }
-
     /// The other addresses whose proofs still hold, with their round trips.
     pub fn proven(&self, now: Time) -> impl Iterator<Item = (Route, Duration)> {
         let proofs =
@@ -200,30 +179,40 @@ impl ServerPaths {
         proofs.map(|(route, proof)| (route, proof.answered - proof.asked))
     }
 
-    /// The standby path that is due a copy of late data, and which of the `late_bytes` it takes.
-    pub fn take_standby(
+    /// The next packet of a copy that a standby path is due. A round trip that has grown is excused only
+    /// as far as the standby's is no shorter.
+    pub fn take_copy(
         &mut self,
         now: Time,
         ids: &mut PeerIds,
+        awaited: Option<Awaited>,
         late_bytes: impl Fn() -> u64,
-    ) -> Option<(Outlet, Range<u64>)> {
-        for candidate in self
-            .candidates
-            .iter_mut()
-            .filter(|it| it.lateness.due <= now)
-        {
-            let late = late_bytes();
-            let Some(proof) = candidate.live_proof(now).filter(|_| late > 0) else {
-                candidate.lateness = Lateness::NONE;
+    ) -> Option<(Outlet, PathFrames)> {
+        if let Some(awaited) = awaited {
+            self.best_rtt_ms = awaited.least_rtt.as_millis().min(self.best_rtt_ms.into()) as u16;
+        }
+        let best_rtt = Duration::from_millis(self.best_rtt_ms.into());
+        for candidate in &mut self.candidates {
+            let is_standby =
+                (candidate.is_kept && candidate.only_probes) || candidate.copier.is_owed;
+            let proof = candidate.live_proof(now).filter(|_| is_standby);
+            let late = proof.and(awaited).map_or(0, |_| late_bytes());
+            let Some((proof, mut awaited)) = proof.zip(awaited).filter(|_| late > 0) else {
+                candidate.copier.stop();
                 continue;
             };
             let rtt = proof.answered - proof.asked;
+            awaited.least_rtt = awaited.least_rtt.min(best_rtt.max(rtt));
+            candidate.copier.lateness.follow(awaited, rtt);
+            let Some(copy) = candidate.copier.take_packet(now, rtt, late) else {
+                continue;
+            };
             let outlet = Outlet {
                 route: candidate.route,
                 id: self.reply_ids.choose(proof.id, ids),
                 allowance: usize::MAX,
             };
-            return Some((outlet, candidate.lateness.take_part(now, rtt, late)));
+            return Some((outlet, copy));
         }
         None
     }
@@ -310,10 +299,6 @@ impl ServerPaths {
         let answers_check = self.take_answers(arrival, context);
         if let Some(index) = self.winner(now) {
             return self.switch(index, context);
-        }
-        // A standby that has only now answered serves the data that is already in flight.
-        if context.in_flight && !arrival.responses.is_empty() {
-            self.on_data_sent(now, context.least_rtt);
         }
         let contends = from.is_some_and(|index| {
             let candidate = &mut self.candidates[index];
@@ -512,7 +497,6 @@ impl ServerPaths {
         let now = context.now;
         let candidate = self.candidates.swap_remove(index);
         self.candidates.shrink_to_fit();
-        self.end_lateness();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
         if self.route.remote.ip() != candidate.route.remote.ip() {
             self.best_rtt_ms = u16::MAX;
@@ -530,9 +514,11 @@ impl ServerPaths {
             local: self.route.local,
             took,
         }));
+        let rtt = proof.answered - proof.asked;
         Change {
             switched: true,
-            rtt: Some(proof.answered - proof.asked),
+            rtt: Some(rtt),
+            rate: candidate.copier.rate_shown(now, rtt),
             ..Change::default()
         }
     }

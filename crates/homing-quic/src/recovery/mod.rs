@@ -5,6 +5,7 @@ pub(crate) mod figures;
 mod flight;
 mod mtu;
 mod networks;
+mod oldest;
 mod pacer;
 mod received;
 mod rtt;
@@ -19,7 +20,9 @@ use smallvec::SmallVec;
 
 use self::congestion::{Congestion, INITIAL_WINDOW, Sample, WINDOW_AFTER_MOVE};
 use self::mtu::Mtu;
+pub(crate) use self::mtu::is_full_size;
 pub(crate) use self::networks::Networks;
+use self::oldest::Oldest;
 use self::pacer::{Pacer, Rate};
 pub(crate) use self::received::{Novelty, ReceivedLog};
 use self::rtt::Rtt;
@@ -104,6 +107,7 @@ pub(crate) struct Recovery {
     trickle_clock: Time,
     /// A small message has been sent, and no copy of it.
     pub owes_message_copy: bool,
+    pub oldest: Oldest,
     backoff: u8,
     /// Probe timeouts since the last acknowledgement.
     timeouts: u8,
@@ -133,6 +137,7 @@ impl Recovery {
             paced_until: Time::NEVER,
             trickle_clock: Time::ZERO,
             owes_message_copy: false,
+            oldest: Oldest::NONE,
             backoff: 0,
             timeouts: 0,
             stalls: 0,
@@ -563,6 +568,11 @@ impl Recovery {
         self.mtu.restart();
         self.pacer = Pacer::default();
         (self.in_flight, self.backoff, self.timeouts, self.refund) = (0, 0, 0, 0);
+    }
+
+    /// A new path has just carried so many bytes a second, so its first window is what it clears in 250 ms.
+    pub fn on_rate_shown(&mut self, rate: u64) {
+        self.congestion.widen_first_window(rate / 4);
     }
 
     /// A challenge has timed a path that no acknowledgement has.

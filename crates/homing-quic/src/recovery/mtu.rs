@@ -16,6 +16,11 @@ const PAUSE: u8 = 8;
 const BLACK_HOLE_LOSSES: u8 = 3;
 const SEARCH_AGAIN: u64 = 30_000_000;
 
+/// Whether this is one of the sizes that a sender fills its packets to.
+pub(crate) fn is_full_size(len: usize) -> bool {
+    len == MIN_DATAGRAM || LADDER.contains(&(len as u16))
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Mtu {
     pub current: u16,

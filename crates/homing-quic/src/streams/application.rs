@@ -81,6 +81,12 @@ impl Streams {
         self.review(index);
     }
 
+    pub fn expect_length(&mut self, id: StreamId, length: u64) {
+        if let Some(index) = self.find(id) {
+            self.table[index].send.expected_length = length.try_into().unwrap_or(u32::MAX);
+        }
+    }
+
     pub fn peek(&mut self, id: StreamId) -> Result<&[u8], ReadError> {
         let index = self.find(id).ok_or(ReadError::UnknownStream)?;
         let receive = &mut self.table[index].receive;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::uploads::Turn;
-use super::{Dir, Stream, StreamId, Streams};
+use super::{Dir, Stream, Streams};
 use crate::Event;
 use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
 use crate::wire::frame::kind;
@@ -22,7 +22,7 @@ pub(crate) struct Backlog {
 /// Bulk data that only the network holds back.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Transfer {
-    /// What has been written and is not acknowledged.
+    /// What has been written or announced, and is not acknowledged.
     pub bytes: u64,
     /// A writer may add more.
     pub is_open: bool,
@@ -52,22 +52,27 @@ impl Streams {
             .any(|it| it.turn == Turn::NotAnUpload && (it.send.is_small() || it.send.priority > 0))
     }
 
-    #[cfg(feature = "server")]
-    pub fn outstanding_bytes(&self) -> u64 {
-        let sends = self.table.iter().map(|it| &it.send);
-        let ranges = sends
-            .filter(|it| it.is_live())
-            .map(|it| it.buffer.outstanding());
+    /// The unacknowledged bytes that a standby path would copy.
+    pub fn awaited_bytes(&self) -> u64 {
+        let ranges = self.table.iter().filter_map(|it| self.awaited(it));
         ranges.map(|it| it.end - it.start).sum()
     }
 
-    pub fn has_messages_in_flight(&self) -> bool {
-        let mut sends = self.table.iter().map(|it| &it.send);
-        sends.any(|it| it.is_live() && it.is_small() && !it.buffer.outstanding().is_empty())
+    /// Whether `frame` has some of those.
+    pub fn is_awaited(&self, frame: &SentFrame) -> bool {
+        let SentFrame::Stream {
+            id, offset, len, ..
+        } = *frame
+        else {
+            return false;
+        };
+        let awaited = self.find(id).and_then(|it| self.awaited(&self.table[it]));
+        awaited.is_some_and(|it| it.start < offset + u64::from(len))
     }
 
-    pub fn is_message(&self, id: StreamId) -> bool {
-        (self.find(id)).is_some_and(|index| self.table[index].send.is_small())
+    /// A client copies only its messages.
+    fn awaited(&self, Stream { send, .. }: &Stream) -> Option<Range<u64>> {
+        (send.is_live() && (self.is_server || send.is_small())).then(|| send.buffer.outstanding())
     }
 
     /// A stream that waits for its writer or for credit says nothing of the network.
@@ -78,7 +83,9 @@ impl Streams {
             .filter_map(|it| {
                 let is_open = it.state == SendState::Open;
                 let is_all_sent = !is_open && !it.held && it.buffer.unsent() == 0;
-                let bytes = it.buffer.unacknowledged();
+                let unwritten = u64::from(it.expected_length).saturating_sub(it.buffer.end());
+                let bytes = it.buffer.unacknowledged() + unwritten;
+                let is_open = is_open && unwritten == 0;
                 (is_all_sent || it.is_ready(self.send_credit))
                     .then_some(Transfer { bytes, is_open })
             });

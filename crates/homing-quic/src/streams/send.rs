@@ -32,6 +32,8 @@ pub(super) struct SendHalf {
     pub limit: u64,
     /// The part of `limit` that the server has taken back for now. Lost bytes there wait too.
     pub withdrawn: u32,
+    /// The length that the writer has said the stream will reach, or 0.
+    pub expected_length: u32,
     pub reset_code: u64,
     /// The peer asked for the reset, and the writer has not yet given the stream up.
     pub stopped: bool,
@@ -58,6 +60,7 @@ impl SendHalf {
             },
             limit: limit.unwrap_or(0),
             withdrawn: 0,
+            expected_length: 0,
             reset_code: 0,
             stopped: false,
             announce: false,

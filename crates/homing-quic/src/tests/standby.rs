@@ -55,7 +55,8 @@ fn an_update_reaches_a_quiet_phone_whose_path_has_died_or_been_rebound() {
             }
             let took = update(&mut world, len);
             assert!(took <= limit, "{took} ms for {len} bytes");
-            assert!(update(&mut world, 1000) <= 90, "the next one is late too");
+            let next = update(&mut world, 1000);
+            assert!(next <= 90, "{next} ms for the one after {len} bytes");
             world.link().loss = 0.0;
             world.run(5000);
             assert!(world.has_followed(), "it has not gone back");
@@ -72,7 +73,8 @@ fn a_path_that_works_leaves_the_standby_unused_however_slow_it_is() {
             update(&mut world, len);
             world.run(300);
         }
-        assert_eq!(world.server.sent_to(world.address(cell), is_stream), []);
+        let copies = world.server.sent_to(world.address(cell), is_stream);
+        assert_eq!(copies, [], "{rtt_ms} ms");
         assert_eq!(world.phone.session.stats().moves, 0);
     }
 }
@@ -161,6 +163,47 @@ fn an_upload_takes_about_as_long_as_on_the_better_link_and_the_phone_then_return
             world.run(15_000);
             assert!(world.has_followed(), "it has not gone back at {rates:?}");
         }
+    }
+}
+
+/// The milliseconds until the phone has read `len` bytes, which the server writes so many at a time and so far apart.
+fn download(world: &mut World, len: usize, (piece, gap_ms): (usize, u64)) -> u64 {
+    let id = world.server.session().open(Dir::Uni).unwrap();
+    let (start, mut written, mut read) = (world.now, 0, 0);
+    while read < len {
+        let piece = vec![7; piece.min(len - written)];
+        written += world.server.session().write(id, &piece).unwrap_or(0);
+        world.run(gap_ms);
+        world.phone.session.accept(Dir::Uni);
+        while let Ok(count @ 1..) = world.phone.session.read(id, &mut [0; 4096]) {
+            read += count;
+        }
+        assert!((world.now - start).as_secs() < 100);
+    }
+    (world.now - start).as_millis() as u64
+}
+
+#[test]
+fn a_download_takes_about_as_long_as_on_the_better_link() {
+    for is_warm in [true, false] {
+        for rates @ [wifi, cell] in [[200, 5000], [1000, 20_000], [128, 1000], [1500, 300]] {
+            let (mut world, _) = with_rates(is_warm, rates, 60);
+            let took = download(&mut world, 1_000_000, (65_536, 5));
+            let best = 8_000_000 / wifi.max(cell);
+            assert!(took <= best * 9 / 8 + 2000, "{took} ms at {rates:?}");
+            assert_eq!(world.phone.session.stats().moves > 0, wifi < cell);
+            world.run(15_000);
+            assert!(world.has_followed(), "it has not gone back at {rates:?}");
+        }
+    }
+}
+
+#[test]
+fn a_download_that_its_writer_holds_back_wakes_no_standby() {
+    for pace in [(1448, 20), (4096, 50), (16_384, 300)] {
+        let (mut world, cell) = with_rates(false, [20_000, 5000], 60);
+        download(&mut world, 500_000, pace);
+        assert_eq!(bytes_on(&world, cell), 0, "{pace:?}");
     }
 }
 

@@ -356,6 +356,7 @@ impl ClientPaths {
         {
             active.width.signs = 0;
         }
+        (self.reserve.download).on_arrival(context.now, arrival, context.least_rtt);
         self.read_sign_of_loss(context.now, arrival.number);
         // A balancer that sheds load drops whole ports, so a further one that is answered must win.
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);
@@ -507,7 +508,9 @@ impl ClientPaths {
             (leg.local, leg.id, probe)
         } else {
             let leg = self.standby.as_mut().filter(|leg| leg.is_due(now))?;
-            let probe = leg.take_probe(false, context);
+            let mut probe = leg.take_probe(false, context);
+            // Nothing waits on a mere refresh.
+            probe.repeated &= leg.rtt.is_none() || !self.reserve.is_timed() || is_overdue;
             // The fault may be the backend's, and only the active path's silence can show that.
             if let Some(active) = self.active.as_mut().filter(|_| leg.is_third_try()) {
                 active.challenge_by(now);
@@ -536,12 +539,12 @@ impl ClientPaths {
         }
     }
 
-    /// Takes the standby leg if the server has sent data there, as it does when the active path leaves
-    /// data unacknowledged. Data that was sent before the session left that path does not count, nor a
+    /// Takes the standby leg if the server has sent a PING there, as it does when the active path leaves
+    /// data unacknowledged. One that was sent before the session left that path does not count, nor a
     /// copy that a later packet has overtaken.
     fn take_called_standby(&mut self, arrival: &Arrival, context: &Context<'_>) -> Option<Leg> {
         let is_call =
-            arrival.has_data && arrival.is_newest && context.homing && self.active.is_some();
+            arrival.has_ping && arrival.is_newest && context.homing && self.active.is_some();
         if !is_call || self.standby.as_ref()?.local != arrival.route.local {
             return None;
         }
@@ -663,15 +666,14 @@ impl ClientPaths {
                 outrun.abandon(context);
             }
         }
-        self.switched_at = now;
+        (self.switched_at, self.is_lossy) = (now, false);
         let same_path = is_on(&self.active, path);
         let is_same_kind = |old: &Leg| old.kind() == leg.kind();
-        let rate = self.meter.rate();
+        let rate = self.transfer().rate();
         let same_way = same_path && self.active.as_ref().is_some_and(is_same_kind);
         if !same_way {
-            self.meter = Meter::default();
+            (self.meter, self.reserve.download) = Default::default();
         }
-        self.end_lateness();
         match self.active.replace(leg) {
             Some(old) if same_path => old.abandon(context),
             Some(mut old)

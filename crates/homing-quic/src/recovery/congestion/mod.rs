@@ -100,6 +100,10 @@ impl Congestion {
         model.map_or(self.first_window.into(), |it| it.window())
     }
 
+    pub fn widen_first_window(&mut self, window: u64) {
+        self.first_window = window.clamp(self.first_window.into(), u16::MAX.into()) as u16;
+    }
+
     pub fn is_cold(&self) -> bool {
         self.model.as_ref().is_none_or(|it| it.is_cold())
     }

@@ -57,17 +57,23 @@ impl Server {
 
     pub fn receive_together(&mut self, now: Time, remote: SocketAddr, run: &mut [&mut [u8]]) {
         if run.iter().all(|datagram| short_id(datagram).is_some()) {
-            run.iter().for_each(|it| self.note_responses(now, it));
+            let mut unread: Vec<_> = run.iter().map(|it| it.to_vec()).collect();
+            unread.retain(|it| !self.note_responses(now, it));
             let local = self.way;
             let route = Route { remote, local };
             self.listener.receive_run(now, route, Ecn::NotEct, run);
+            // A packet that begins a key update can be read only now.
+            for datagram in unread {
+                self.note_responses(now, &datagram);
+            }
         } else {
             run.iter_mut()
                 .for_each(|it| _ = self.receive(now, remote, it));
         }
     }
 
-    fn note_responses(&mut self, now: Time, datagram: &[u8]) {
+    /// Returns whether the datagram could be read.
+    fn note_responses(&mut self, now: Time, datagram: &[u8]) -> bool {
         let mut datagram = datagram.to_vec();
         let session = self.id.and_then(|id| self.listener.session(id));
         let packet = session.and_then(|it| it.inspect(Direction::Received, &mut datagram));
@@ -78,6 +84,7 @@ impl Server {
                 self.answered.insert(address, now);
             }
         }
+        packet.is_some()
     }
 
     /// Returns whether it sent anything.

@@ -4,28 +4,31 @@
 //! watch either one, and only the terms differ: the chosen network is the cheaper.
 //! `docs/paths.md` gives the rules, and `journal/leaving-a-poor-path.md` the reasons.
 
+mod download;
 mod probation;
 mod train;
 
 use std::time::Duration;
 
+use self::download::Download;
 use self::probation::{FAR_QUICKER, Probation};
 use self::train::Train;
 use super::leg::Leg;
-use super::{Choice, ClientPaths, is_on};
+use super::search::SILENCE;
+use super::{Choice, ClientPaths, Meter, is_on};
 use crate::Time;
 use crate::frame::Ack;
 use crate::paths::challenge::{PRECISION, Purpose};
-use crate::paths::lateness::{Lateness, wait_for};
+use crate::paths::lateness::{Awaited, Lateness, SHORTEST_WAIT, wait_for};
 use crate::paths::{Context, PathFrames};
 
 /// Beside a cold standby, the active path is never quiet for longer than this.
 const QUICK_KEEP_ALIVE: Duration = Duration::from_millis(1850);
 /// A cold standby stays warm for this long after the last sign of trouble.
 const WARM_SPELL: Duration = Duration::from_secs(25);
-/// An upload is worth a costlier network only below this many bytes a second, 2 Mbit/s.
+/// A transfer is worth a costlier network only below this many bytes a second, 2 Mbit/s.
 const POOR_RATE: u64 = 250_000;
-/// A move and the start on the new path cost an upload about so many round trips.
+/// A move and the start on the new path cost a transfer about so many round trips.
 const ROUND_TRIPS_TO_MOVE: u32 = 4;
 /// A measure is acted on for this long. The radio that gave it is still awake.
 const FRESH: Duration = Duration::from_secs(1);
@@ -50,6 +53,7 @@ pub(super) struct Reserve {
     /// The round trips of its last two answers.
     rtts: [Option<Duration>; 2],
     gauge: Gauge,
+    pub download: Download,
     late_messages: Lateness,
 }
 
@@ -72,12 +76,17 @@ impl Reserve {
             best_rtt: LONGEST_RTT,
             rtts: [None; 2],
             gauge: Gauge::default(),
+            download: Download::default(),
             late_messages: Lateness::NONE,
         }
     }
 
     pub fn is_away(&self) -> bool {
         self.is_away
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.rtt().is_some()
     }
 
     /// A first answer may have waited for the radio to wake.
@@ -99,15 +108,12 @@ impl ClientPaths {
     pub(super) fn take_wish(&mut self, wish: Choice) -> Choice {
         let before = swapped(self.choice, self.reserve.is_away);
         if (before.chosen, before.standby) != (wish.chosen, wish.standby) {
-            self.reserve = Reserve {
-                late_messages: self.reserve.late_messages,
-                ..Reserve::new()
-            };
+            self.reserve = Reserve::new();
         }
         swapped(wish, self.reserve.is_away)
     }
 
-    /// The session is leaving the chosen path for the standby, or the other way round. An upload
+    /// The session is leaving the chosen path for the standby, or the other way round. A transfer
     /// had this `rate` on the path that it leaves.
     pub(super) fn change_roles(&mut self, now: Time, rate: Option<u64>) {
         let reserve = &mut self.reserve;
@@ -127,11 +133,19 @@ impl ClientPaths {
         };
     }
 
+    /// The meter of the upload if there is one, and otherwise of the download.
+    pub(super) fn transfer(&self) -> &Meter {
+        match self.meter.is_uploading() {
+            true => &self.meter,
+            false => &self.reserve.download.meter,
+        }
+    }
+
     /// Takes the standby leg, if the session should move there now.
     pub(super) fn take_standby(&mut self, context: &mut Context<'_>) -> Option<Leg> {
         self.choice.standby?;
         self.tend_warmth(context);
-        let is_better = self.is_standby_better(context);
+        let is_better = self.is_standby_better(context) || self.beats_former_path(context);
         let mut leg = self.standby.take_if(|_| is_better)?;
         leg.since = context.now;
         let is_late = context.now >= self.awaited_since() + wait_for(context.least_rtt);
@@ -141,6 +155,16 @@ impl ClientPaths {
         Some(leg)
     }
 
+    /// A move that gets no answer leaves the session on a path that may go at any time, and the slower
+    /// that is, the later its going would be noticed.
+    fn beats_former_path(&mut self, context: &Context<'_>) -> bool {
+        let is_stuck = |next: &Leg| context.now >= next.since + SILENCE;
+        let rtt = self.standby.as_ref().and_then(|leg| leg.id.and(leg.rtt));
+        (!context.busy && self.next.as_ref().is_some_and(is_stuck))
+            && rtt.is_some_and(|rtt| 2 * rtt + SHORTEST_WAIT / 2 < context.least_rtt)
+            && self.refresh_standby(context.now)
+    }
+
     fn is_standby_better(&mut self, context: &Context<'_>) -> bool {
         let may_judge = context.homing && !context.busy && self.next.is_none();
         if !(may_judge && self.is_answered() && self.has_standby_leg()) {
@@ -148,8 +172,8 @@ impl ClientPaths {
             return false;
         }
         self.read_train(context.now);
-        if self.meter.is_uploading() {
-            return self.would_speed_upload(context);
+        if self.meter.is_uploading() || self.transfer().rate().is_some() {
+            return self.would_speed_transfer(context);
         }
         let answered = self.standby.as_ref().filter(|leg| leg.rtt.is_some());
         let Some(asked) = answered.map(|leg| leg.answered_for) else {
@@ -163,10 +187,10 @@ impl ClientPaths {
     }
 
     /// Measures the standby if that could change the answer, and says whether it is the better path.
-    fn would_speed_upload(&mut self, context: &Context<'_>) -> bool {
+    fn would_speed_transfer(&mut self, context: &Context<'_>) -> bool {
         let (now, reserve) = (context.now, &self.reserve);
         let is_barred = reserve.is_away && now < reserve.probation.begins;
-        let Some(own_rate) = self.meter.rate() else {
+        let Some(own_rate) = self.transfer().rate() else {
             return false;
         };
         if reserve.gauge.train.is_some() || !self.is_worth_moving(own_rate, u64::MAX) {
@@ -192,9 +216,9 @@ impl ClientPaths {
         false
     }
 
-    /// Whether an upload that runs at `own_rate` should move to a standby of this `rate`.
+    /// Whether a transfer that runs at `own_rate` should move to a standby of this `rate`.
     fn is_worth_moving(&self, own_rate: u64, rate: u64) -> bool {
-        let bytes = self.meter.bytes_left().saturating_mul(1_000_000);
+        let bytes = self.transfer().bytes_left().saturating_mul(1_000_000);
         let time_at = |rate: u64| Duration::from_micros(bytes / rate.max(1));
         let rtt = self.reserve.rtt().unwrap_or_default();
         let (staying, moving) = (time_at(own_rate), time_at(rate) + ROUND_TRIPS_TO_MOVE * rtt);
@@ -258,9 +282,15 @@ impl ClientPaths {
         }
     }
 
-    pub fn on_data_sent(&mut self, now: Time, least_rtt: Duration) {
-        let rtt = self.fair_rtt(least_rtt);
-        self.reserve.late_messages.await_acknowledgement(now, rtt);
+    /// A move sends messages again, so their wait begins again too.
+    pub fn follow_messages(&mut self, awaited: Option<Awaited>) {
+        let Some(mut awaited) = awaited.filter(|_| self.is_answered()) else {
+            return self.reserve.late_messages = Lateness::NONE;
+        };
+        awaited.since = awaited.since.max(self.switched_at);
+        awaited.least_rtt = self.fair_rtt(awaited.least_rtt);
+        let rtt = self.standby.as_ref().and_then(|leg| leg.rtt);
+        (self.reserve.late_messages).follow(awaited, rtt.unwrap_or(LONGEST_RTT));
     }
 
     /// The round trip that the active path is held to. One that has grown longer is excused only as far
@@ -277,22 +307,15 @@ impl ClientPaths {
         wait_for(self.fair_rtt(least_rtt))
     }
 
-    pub fn end_lateness(&mut self) {
-        self.reserve.late_messages = Lateness::NONE;
-    }
-
     /// A copy of late messages, or a packet of a train. Neither moves the server.
     pub(super) fn take_standby_probe(&mut self, context: &Context<'_>) -> Option<PathFrames> {
-        let may_copy = context.homing && !context.busy && self.is_answered();
         let leg = self.standby.as_mut().filter(|leg| leg.id.is_some())?;
         let late = &mut self.reserve.late_messages;
-        if late.due <= context.now && may_copy {
+        if late.due <= context.now {
             late.on_copy(context.now, leg.rtt.unwrap_or_default());
             let mut probe = PathFrames::default();
             leg.ask(Purpose::Check, &mut probe, context);
             return Some(probe.with_copies(true));
-        } else if late.due <= context.now {
-            *late = Lateness::NONE;
         }
         self.reserve.gauge.train.as_mut()?.take_probe(leg, context)
     }
@@ -340,7 +363,7 @@ impl ClientPaths {
             self.reserve.best_rtt = self.reserve.best_rtt.min(context.least_rtt);
         }
         self.reserve.wake_at = match self.has_cold_standby() && !context.crowded {
-            true => self.awaited_since() + self.wait(context.least_rtt) * 3 / 2,
+            true => self.awaited_since() + self.wait(context.least_rtt) + SHORTEST_WAIT / 2,
             false => Time::NEVER,
         };
     }
@@ -353,7 +376,7 @@ impl ClientPaths {
         };
         let is_slow = |rate| self.is_worth_moving(rate, u64::MAX);
         let may_cool = now >= self.reserve.warm_until && self.is_answered() && !self.silent;
-        if now >= self.reserve.wake_at || self.meter.rate().is_some_and(is_slow) {
+        if now >= self.reserve.wake_at || self.transfer().rate().is_some_and(is_slow) {
             self.reserve.warm_until = now + WARM_SPELL;
             let leg = self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
             if self.may_move {
