@@ -3,7 +3,7 @@
 use super::Connection;
 use crate::paths::{Awaited, COPY_BYTES};
 use crate::recovery::{Fate, SentFrame, Settled};
-use crate::{Load, Time};
+use crate::{Load, Route, Time};
 
 impl Connection {
     #[inline]
@@ -16,6 +16,14 @@ impl Connection {
                 Fate::Acked => paths.meter.on_delivered(len),
                 Fate::Lost => paths.meter.on_lost(len),
             }
+        }
+    }
+
+    /// Comes before a fresh packet is read. One that came by another port may follow the active one's death.
+    #[inline]
+    pub(super) fn watch_peers_loss(&mut self, route: Route, number: u64) {
+        if self.paths.active().is_some_and(|it| it.route == route) {
+            (self.recovery).on_peer_packet(number.cmp(&self.data.received.expected()));
         }
     }
 

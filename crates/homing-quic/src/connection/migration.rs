@@ -76,8 +76,9 @@ impl Connection {
     pub(crate) fn report_to(&self, now: Time, ways: &mut Ways) {
         if let Some((paths, port)) = self.paths.as_client().zip(self.active_port()) {
             // A fading radio loses packets too, but it also delays them, and a standby is the better cure.
-            let is_steady =
-                self.recovery.rtt() <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN;
+            let is_steady = self.recovery.rtt()
+                <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN
+                && !self.recovery.has_bad_radio();
             // So does a slow link with a short queue, but a firewall passes single packets at speed.
             let is_fast = self.recovery.time_of_full_packet() < STEADY_MARGIN;
             let is_busy = self.fleet_load(now) > Load::Normal;

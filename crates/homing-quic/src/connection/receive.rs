@@ -194,6 +194,7 @@ impl Connection {
                     self.pass_over(envelope, arrival, &packet[opened.payload.clone()]);
                     return Err(DropReason::NotAccepting);
                 }
+                self.watch_peers_loss(envelope.route, number);
                 let note = |frame: &Frame<'_>| arrival.note(frame);
                 let Some(eliciting) = self.read_packet(envelope, Space::Data, opened, packet, note)
                 else {

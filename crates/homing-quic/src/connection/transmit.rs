@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use crate::ids::IdSource;
-use crate::paths::{Cargo, Outlet, PathFrames, Paths, Repeat};
+use crate::paths::{COPY_BYTES, Cargo, Outlet, PathFrames, Paths, Repeat};
 use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
@@ -262,10 +262,12 @@ impl Connection {
         if plan.ping || !self.confirmed || !probe.is_empty() {
             return MIN_DATAGRAM;
         }
+        // An update that P12 covers is not risked in a probe.
+        let is_long = || !self.paths.is_server() || self.recovery.in_flight() > COPY_BYTES;
         let probe = self
             .recovery
             .mtu_probe_size(now)
-            .filter(|_| plan.bulk && !plan.small && !self.paths.is_reliable());
+            .filter(|_| plan.bulk && !plan.small && !self.paths.is_reliable() && is_long());
         probe.unwrap_or(self.recovery.mtu())
     }
 

@@ -19,6 +19,8 @@ const HEAD_START: Duration = Duration::from_millis(200);
 /// The gap between handshakes that search for a port, and the gap that a crowd of phones can afford.
 const QUICK_GAP: Duration = Duration::from_millis(90);
 const PATIENT_GAP: Duration = Duration::from_millis(500);
+/// A cold standby's turn comes this much later, so that one lost packet wakes no radio.
+const COLD_DELAY: Duration = Duration::from_millis(300);
 /// Handshakes leave in the order of their numbers.
 const LEAST_GAP: Duration = Duration::from_millis(1);
 /// A full search tries this many ports. With one of two balancers hung, all lead there once in 500.
@@ -204,15 +206,19 @@ impl Dialer {
             let wants_more = way.turns.in_this_race < untried || race.racers < least_racers;
             way.turns.in_this_race == 0 || (way.has_ports() && wants_more)
         };
+        let cold = self.choice.cold_standby();
+        let wake_at = self.dial_began + HEAD_START + COLD_DELAY;
+        let is_asleep = |way: &Way| Some(way.path) == cold && now < wake_at;
         let ways = self.ways.list.iter().enumerate();
         let (rank, way) = ways
             .filter(|(_, way)| way.port().is_some() && !way.turns.sits_out && is_owed(way))
-            .min_by_key(|(_, way)| way.turns.latest)?;
+            .min_by_key(|(_, way)| (is_asleep(way), way.turns.latest))?;
         let is_quick = least_racers == FULL_SEARCH || (searcher.is_some() && !is_patient);
         let gap = if is_quick { QUICK_GAP } else { PATIENT_GAP };
         let earliest = self.dial_began + self.backoff.answer_wait(HEAD_START);
         let due = match way.turns.latest {
             _ if race.racers == 0 => return Some((now, rank)),
+            _ if is_asleep(way) => wake_at,
             _ if way.kind() == Kind::Tcp => now,
             None => earliest,
             Some(_) => earliest.max(race.last_racer_at + self.backoff.answer_wait(gap)),

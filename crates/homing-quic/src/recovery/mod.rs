@@ -14,6 +14,7 @@ mod spares;
 mod strays;
 mod suspects;
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -315,6 +316,15 @@ impl Recovery {
         }
     }
 
+    /// A packet of the peer's has come, whose number compares so with the one that was expected.
+    #[inline]
+    pub fn on_peer_packet(&mut self, order: Ordering) {
+        // Until then, what is missing went by the last path.
+        if self.rtt.is_measured() {
+            self.congestion.signs.on_peer_packet(order);
+        }
+    }
+
     /// Comes before `on_ack`, with the length of the datagram that holds the frame.
     pub fn on_ack_carrier(&mut self, len: usize) {
         self.congestion.signs.is_answered_in_full = len >= MIN_DATAGRAM;
@@ -451,6 +461,7 @@ impl Recovery {
         }
         self.on_loss_timer(now, space, log, settled);
         if any_acked {
+            self.pacer.on_acked(self.in_flight);
             if self.timeouts >= PERSISTENT_TIMEOUTS && silence >= PERSISTENT_SILENCE {
                 self.congestion = Congestion::new(INITIAL_WINDOW);
                 self.answered_again = now;
@@ -521,6 +532,11 @@ impl Recovery {
         self.stalls >= STALLS
     }
 
+    /// Whether even the peer's acknowledgements are often lost, which no policer would do.
+    pub fn has_bad_radio(&self) -> bool {
+        self.congestion.signs.loss.is_frequent_both_ways()
+    }
+
     /// What a packet's size adds to its round trip, which shows the link's own speed.
     pub fn time_of_full_packet(&self) -> Duration {
         let [small, full] = self.least_by_size;
@@ -541,7 +557,9 @@ impl Recovery {
         let mut mtu = self.mtu.clone();
         mtu.on_new_port();
         let least_by_size = self.least_by_size;
+        let loss = self.congestion.signs.loss;
         self.on_new_path(rtt, false);
+        self.congestion.signs.loss = loss.on_new_port();
         (self.mtu, self.least_by_size) = (mtu, least_by_size);
     }
 

@@ -58,6 +58,12 @@ impl Pacer {
         self.updated = now;
     }
 
+    /// A burst that has arrived holds nothing back, but for the gap that follows any packet.
+    pub fn on_acked(&mut self, in_flight: u64) {
+        let most = in_flight + 2 * MAX_DATAGRAM as u64;
+        self.ahead = u64::from(self.ahead).min(most) as u32;
+    }
+
     /// Once a burst is spent, the next waits until half of one may go.
     pub fn next_send(&self, rate: Rate) -> Time {
         let ahead = self.ahead(rate);

@@ -85,6 +85,14 @@ fn random_loss_does_not_cut_the_rate() {
     }
 }
 
+#[test]
+fn a_radio_that_loses_a_fifth_both_ways_is_still_filled() {
+    let took = |seed| upload(&mut connect(seed, 80, 3000, 0.2), 10 * PHOTO);
+    let mean = (0..8).map(took).sum::<u64>() / 8;
+    // The link itself takes 8.7 s.
+    assert!(mean < 12_000, "{mean} ms");
+}
+
 /// The bytes that the phone sends for one photo, in percent of it.
 fn percent_sent(world: &mut World) -> u64 {
     let before = world.phone.session.stats().bytes_sent;

@@ -111,6 +111,11 @@ impl Choice {
         self.is_settled |= is_wide && self.chosen == Some(path);
     }
 
+    /// The standby path, if it is to be left untouched while another may work.
+    pub fn cold_standby(&self) -> Option<Path> {
+        (self.standby).filter(|_| self.is_standby_cold && self.standby != self.chosen)
+    }
+
     pub fn is_proven(&self, path: Path) -> bool {
         self.proven == Some(path)
     }

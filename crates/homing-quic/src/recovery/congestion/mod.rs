@@ -16,6 +16,7 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::num::NonZeroU16;
 
 use self::delay::Delay;
@@ -53,7 +54,7 @@ pub(super) struct Sample {
 #[derive(Debug)]
 pub(super) struct Signs {
     delay: Delay,
-    loss: Loss,
+    pub loss: Loss,
     /// The fleet is short of room, so no queue is competed for and nothing is risked.
     pub is_pressed: bool,
     /// The newest acknowledgement rode in a full packet, which a slow link took longer over.
@@ -254,6 +255,12 @@ impl Congestion {
 }
 
 impl Signs {
+    /// Bulk data may overflow a queue, and a busy fleet sheds packets, so neither says anything of the radio.
+    pub fn on_peer_packet(&mut self, order: Ordering) {
+        let counts = !(self.is_pressed || self.is_answered_in_full);
+        (self.loss).on_peer_packet(if counts { order } else { Ordering::Equal });
+    }
+
     fn narrow_rate(&self) -> Option<u64> {
         self.narrow.map(|rate| rate.get().into())
     }

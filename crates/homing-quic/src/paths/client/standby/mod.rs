@@ -34,7 +34,7 @@ const ROUND_TRIPS_TO_MOVE: u32 = 4;
 const FRESH: Duration = Duration::from_secs(1);
 /// A standby that has proved no better is measured again after the first of these, and then four
 /// times as long each time. The chosen network costs nothing to measure, so it has shorter times.
-const REMEASURE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(1024));
+const REMEASURE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(1024));
 const REMEASURE_CHOSEN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
 
 const LONGEST_RTT: Duration = Duration::from_secs(60);

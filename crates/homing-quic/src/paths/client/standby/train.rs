@@ -15,8 +15,8 @@ use crate::wire::header::MIN_DATAGRAM;
 
 /// A train holds what the active way delivers in an eighth of a second, within these many packets.
 const PACKETS: (u64, u64) = (8, 16);
-/// The challenge behind it goes twice, this far apart.
-const TAIL_GAP: Duration = Duration::from_millis(2);
+/// A challenge follows it after each of these. Those that arrive together get one answer, which may be lost.
+const TAILS_MS: [u64; 4] = [0, 2, 60, 200];
 /// No shorter time is believed, since jitter can hide that much.
 const SHORTEST_SPREAD: Duration = Duration::from_millis(10);
 /// An answer that is later than a round trip and this shows a path that is of no use.
@@ -52,16 +52,12 @@ impl Train {
 
     /// When its next packet leaves, or it is given up.
     pub fn deadline(&self) -> Time {
-        self.left_at
-            + match self.sent.saturating_sub(self.packets) {
-                0 => Duration::ZERO,
-                1 => TAIL_GAP,
-                _ => self.base + PATIENCE,
-            }
+        let tail = TAILS_MS.get(self.sent.saturating_sub(self.packets) as usize);
+        self.left_at + tail.map_or(self.base + PATIENCE, |&ms| Duration::from_millis(ms))
     }
 
     pub fn take_probe(&mut self, leg: &mut Leg, context: &Context<'_>) -> Option<PathFrames> {
-        if self.sent > self.packets + 1 || context.now < self.deadline() {
+        if self.sent == self.packets + TAILS_MS.len() as u64 || context.now < self.deadline() {
             return None;
         }
         if self.sent == 0 {
