@@ -37,7 +37,7 @@ impl Connection {
         match self.streams.awaited_bytes() {
             0 => self.recovery.oldest.restart(Time::NEVER),
             _ if !has_arrived => {}
-            ..=COPY_BYTES => {
+            1..=COPY_BYTES => {
                 let mut flight = self.data.sent.packets.iter();
                 let is_awaited = |frame| self.streams.is_awaited(frame);
                 let first = flight.find(|it| it.frames.iter().any(is_awaited));

@@ -129,7 +129,13 @@ impl ClientPaths {
         reserve.rtts = [None; 2];
         reserve.gauge = Gauge {
             latest: rate.map(|rate| (now, rate)),
-            ..Gauge::default()
+            // A policer's burst fools a train, so a costly path's real rate stands for longer.
+            trains: if reserve.is_away {
+                0
+            } else {
+                3 * u8::from(rate.is_some())
+            },
+            train: None,
         };
     }
 
