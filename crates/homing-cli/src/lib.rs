@@ -51,11 +51,11 @@ enum Command {
     /// Check the settings and every file that they name
     Check(check::CheckArgs),
     /// Run a balancer
-    Balancer(node::balancer::BalancerArgs),
+    Balancer(node::PublicArgs),
     /// Run a backend
     Backend(node::backend::BackendArgs),
     /// Run a bridge, for phones whose network blocks UDP
-    Bridge(node::bridge::BridgeArgs),
+    Bridge(node::PublicArgs),
     /// Carry a local TCP port over one roaming session
     Connect(connect::ConnectArgs),
     /// Show each node's state, load, key epoch and version. Exits with 1 if a balancer is missing.
@@ -91,9 +91,9 @@ fn run_command() -> ExitCode {
         Command::Up(args) => block_on(up::run(args)),
         Command::Init(args) => init::run(&args).and_then(print),
         Command::Check(args) => block_on(check::run(args)).and_then(print),
-        Command::Balancer(args) => block_on(node::balancer::run(args)),
+        Command::Balancer(args) => block_on(args.run::<homing_balancer::Balancer>()),
         Command::Backend(args) => block_on(node::backend::run(args)),
-        Command::Bridge(args) => block_on(node::bridge::run(args)),
+        Command::Bridge(args) => block_on(args.run::<node::bridge::Bridge>()),
         Command::Connect(args) => block_on(connect::run(args)),
         Command::Status(args) => block_on(operator::status::run(args)),
         Command::Sessions(args) => block_on(operator::driver::run(args, None)),

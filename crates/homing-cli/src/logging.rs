@@ -14,7 +14,7 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, Registry, fmt, reload};
 
-use crate::config::{Level, Log, LogFormat};
+use crate::config::{Log, LogFormat};
 use crate::node::Metrics;
 
 const QUEUED_LINES: usize = 2048;
@@ -57,15 +57,8 @@ impl Logger {
     }
 
     pub fn apply(&self, settings: &Log) {
-        let level = match settings.level {
-            Level::Error => LevelFilter::ERROR,
-            Level::Warn => LevelFilter::WARN,
-            Level::Info => LevelFilter::INFO,
-            Level::Debug => LevelFilter::DEBUG,
-            Level::Trace => LevelFilter::TRACE,
-        };
         self.level
-            .reload(level)
+            .reload(settings.level)
             .expect("the subscriber lives as long as the process");
         self.limit
             .0

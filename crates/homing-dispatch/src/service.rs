@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::Prefix;
 use crate::agent::{Agent, Figures};
 use crate::deliveries::Deliveries;
-use crate::events::{EventStats, Events, Streams};
+use crate::events::{Events, Streams};
 use crate::lease::Reach;
 use crate::link::Link;
 use crate::message::Verdict;
@@ -40,7 +40,7 @@ pub struct Settings {
 
 /// One backend's link to the dispatch system. Clones share it.
 #[derive(Clone)]
-pub struct Dispatch(Arc<Shared>);
+pub struct Dispatch(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub events: Arc<Events>,
@@ -55,29 +55,6 @@ pub(crate) struct Shared {
     stopped: watch::Sender<bool>,
     pub client: Client,
     pub overruns: AtomicU64,
-}
-
-#[derive(Clone, Debug)]
-pub struct Stats {
-    pub connected: bool,
-    /// Backends heard over NATS, this one included.
-    pub backends: usize,
-    /// Backends that hold a lease, or `None` while the ledger does not answer.
-    pub roll: Option<usize>,
-    /// Backends whose leases lapsed in the last hour, and that have not returned.
-    pub lapsed: usize,
-    /// Drivers whose place this backend keeps.
-    pub kept_drivers: usize,
-    pub revocations: usize,
-    pub roll_calls: u64,
-    pub queued_bytes: usize,
-    /// Answers given, by their result.
-    pub answers: Vec<(&'static str, u64)>,
-    /// Messages other than events that were dropped, by kind.
-    pub dropped: Vec<(&'static str, u64)>,
-    /// What NATS has refused for lack of a permission.
-    pub denied: u64,
-    pub events: EventStats,
 }
 
 impl Dispatch {
@@ -205,31 +182,6 @@ impl Dispatch {
             let _ = tokio::time::timeout(STOP_LIMIT, stopped.wait_for(|&done| done)).await;
         }
         self.0.events.log_unsettled();
-    }
-
-    pub fn stats(&self) -> Stats {
-        let (shared, figures) = (&self.0, *self.0.figures.lock());
-        let (connected, oversized) = (self.is_connected(), shared.client.oversized());
-        let (events, letters) = (shared.events.stats(), shared.outbox.letters.lock());
-        let count = |verdict: Verdict| shared.answers[verdict as usize].load(Relaxed);
-        Stats {
-            connected,
-            backends: figures.heard,
-            roll: figures.roll,
-            lapsed: figures.lapsed,
-            kept_drivers: figures.hints,
-            revocations: figures.revocations,
-            roll_calls: figures.roll_calls,
-            queued_bytes: letters.bytes + events.queued_bytes,
-            answers: Verdict::ALL.map(|it| (it.name(), count(it))).into(),
-            dropped: vec![
-                ("request", letters.dropped),
-                ("oversized", oversized),
-                ("incoming", shared.overruns.load(Relaxed)),
-            ],
-            denied: shared.client.denied(),
-            events,
-        }
     }
 }
 

@@ -1,8 +1,9 @@
-//! What every node asks of its machine. All of it may block, so keep it off the packet threads.
+//! What every node asks of its machine, and shows it. Much of it may block, so keep it off the packet threads.
 
 mod addresses;
 mod file;
 mod memory;
+pub mod metrics;
 mod seeds;
 
 pub use addresses::public_ips;

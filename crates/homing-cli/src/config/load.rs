@@ -135,11 +135,22 @@ impl Origin {
         }
     }
 
+    /// Text from a web page may hold a space that looks like TOML's and is not.
+    fn odd_space(&self, offset: usize) -> Option<String> {
+        let number = self.text.get(..offset)?.matches('\n').count();
+        let mut line = self.text.lines().nth(number)?.chars();
+        let code = line.find(|it| it.is_whitespace() && !it.is_ascii())? as u32;
+        Some(format!(
+            "; replace the line's U+{code:04X} with a plain space"
+        ))
+    }
+
     fn parse(self) -> Result<Config> {
         // The file is read alone first, since merging loses the lines.
         toml::from_str::<Config>(&self.text).map_err(|error| {
-            let place = self.place(error.span().map(|span| span.start));
-            anyhow!("{place}: {}", error.message())
+            let offset = error.span().map(|span| span.start);
+            let hint = offset.and_then(|it| self.odd_space(it)).unwrap_or_default();
+            anyhow!("{}: {}{hint}", self.place(offset), error.message())
         })?;
         let mut root: Table = self.text.parse()?;
         for set in &self.overrides {
@@ -188,6 +199,7 @@ mod tests {
     fn each_fault_is_named_with_its_file_and_line() {
         for (lines, cause) in [
             ("[backend]\ndrian = '5s'", "unknown field `drian`"),
+            ("[backend]\ndrain =\u{a0}'5s'", "U+00A0 with a plain space"),
             ("\n[balanser]", "unknown field `balanser`"),
             ("[backend]\ndrain = 5", "expected a duration"),
             ("[backend]\nthreads = 0", "nonzero"),

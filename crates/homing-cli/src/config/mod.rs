@@ -19,7 +19,7 @@ pub use bridge::Bridge;
 pub use load::{ConfigArgs, Origin, Override};
 pub use nested::Nested;
 pub use services::Services;
-pub use values::{HostPort, Level, NatsServers, PortRange, parse_duration};
+pub use values::{HostPort, NatsServers, PortRange, parse_duration};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -244,7 +244,8 @@ fn one_minute() -> Duration {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Log {
-    pub level: Level,
+    #[serde(deserialize_with = "values::level")]
+    pub level: tracing::Level,
     pub format: LogFormat,
     pub lines_per_second: NonZeroU32,
     pub qlog: Option<PathBuf>,
@@ -254,7 +255,7 @@ pub struct Log {
 impl Default for Log {
     fn default() -> Self {
         Self {
-            level: Level::Info,
+            level: tracing::Level::INFO,
             format: LogFormat::Json,
             lines_per_second: const { NonZeroU32::new(1000).unwrap() },
             qlog: None,

@@ -185,17 +185,6 @@ impl TryFrom<Vec<u16>> for PortRange {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Level {
-    #[serde(alias = "ERROR")]
-    Error,
-    #[serde(alias = "WARN")]
-    Warn,
-    #[serde(alias = "INFO")]
-    Info,
-    #[serde(alias = "DEBUG")]
-    Debug,
-    #[serde(alias = "TRACE")]
-    Trace,
+pub fn level<'de, D: Deserializer<'de>>(value: D) -> Result<tracing::Level, D::Error> {
+    String::deserialize(value)?.parse().map_err(Error::custom)
 }

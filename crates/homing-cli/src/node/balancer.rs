@@ -8,8 +8,8 @@ use homing_balancer::{Balancer, Grading};
 use homing_fleet::{Report, Secrets};
 
 use super::metrics::Metrics;
-use super::{NodeArgs, Role, Service};
-use crate::config::{Config, Override};
+use super::{Role, Service};
+use crate::config::Config;
 use crate::host::cores;
 
 const WATCH: Duration = Duration::from_millis(100);
@@ -17,24 +17,6 @@ const WATCH: Duration = Duration::from_millis(100);
 const QUIET: Duration = Duration::from_secs(2);
 /// Cloud load balancers take up to a minute to act on failed health checks.
 const LONGEST_DRAIN: Duration = Duration::from_secs(90);
-
-#[derive(clap::Args)]
-pub struct BalancerArgs {
-    /// The public address [default: [::]:443]
-    #[arg(long, value_name = "IP:PORT")]
-    listen: Option<SocketAddr>,
-    #[command(flatten)]
-    node: NodeArgs,
-}
-
-pub async fn run(args: BalancerArgs) -> Result<()> {
-    let mut settings = args.node.settings(Role::Balancer)?;
-    settings.set.extend(
-        args.listen
-            .map(|address| Override::new("balancer", "listen", address.to_string())),
-    );
-    super::run::<Balancer>(settings).await
-}
 
 impl Service for Balancer {
     const ROLE: Role = Role::Balancer;

@@ -12,29 +12,13 @@ use homing_fleet::{Report, Secrets, State};
 
 use super::identity::Identity;
 use super::metrics::Metrics;
-use super::{NodeArgs, Role, Service};
-use crate::config::{Config, Override};
+use super::{Role, Service};
+use crate::config::Config;
 use crate::host::cores;
 
 const WATCH: Duration = Duration::from_millis(50);
 
-#[derive(clap::Args)]
-pub struct BridgeArgs {
-    /// The TCP address that phones reach [default: [::]:443]
-    #[arg(long, value_name = "IP:PORT")]
-    listen: Option<SocketAddr>,
-    #[command(flatten)]
-    node: NodeArgs,
-}
-
-pub async fn run(args: BridgeArgs) -> Result<()> {
-    let mut settings = args.node.settings(Role::Bridge)?;
-    let listen = (args.listen).map(|it| Override::new("bridge", "listen", it.to_string()));
-    settings.set.extend(listen);
-    super::run::<Bridge>(settings).await
-}
-
-struct Bridge {
+pub struct Bridge {
     running: homing_bridge::Bridge,
     identity: ArcSwapOption<Identity>,
 }

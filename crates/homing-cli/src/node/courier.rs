@@ -119,7 +119,7 @@ impl CourierSlot {
     pub fn add_metrics(&self, metrics: &mut super::Metrics) {
         self.photos.metrics(metrics);
         (self.service.get()).inspect(|it| it.courier.register_metrics(&mut metrics.0));
-        (self.dispatch()).inspect(|it| dispatch::add_metrics(metrics, it));
+        (self.dispatch()).inspect(|it| it.add_metrics(metrics));
     }
 
     /// A backend is unready while it holds its sessions to learn who is revoked, or lacks the keys of JWTs.

@@ -1,4 +1,4 @@
-//! A backend's link to NATS: its settings and its metrics.
+//! The settings of a backend's link to NATS.
 
 use std::io;
 use std::path::PathBuf;
@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
-use homing_dispatch::{Access, Dispatch, Login, ServerAddr, Settings};
+use homing_dispatch::{Access, Login, ServerAddr, Settings};
 use rustls::ClientConfig;
 use rustls::crypto::aws_lc_rs;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::time::timeout;
 
-use super::metrics::Metrics;
 use crate::config::{self, Config};
 use crate::{files, pem};
 
@@ -131,85 +130,4 @@ fn log_in(config: &Config, table: &config::Dispatch) -> Result<Login> {
         (Some(token), None) | (None, Some(token)) => Login::Token(token),
         (None, None) => Login::Anonymous,
     })
-}
-
-pub fn add_metrics(metrics: &mut Metrics, dispatch: &Dispatch) {
-    let stats = dispatch.stats();
-    for (name, help, value) in [
-        (
-            "dispatch_connected",
-            "1 while NATS joins this backend to at least half of the roll",
-            stats.connected.into(),
-        ),
-        (
-            "dispatch_backends",
-            "Backends heard over NATS",
-            stats.backends,
-        ),
-        (
-            "dispatch_roll",
-            "Backends that hold a lease, or 0 while the ledger does not answer",
-            stats.roll.unwrap_or(0),
-        ),
-        (
-            "dispatch_lapsed",
-            "Backends whose leases lapsed in the last hour, and that have not returned",
-            stats.lapsed,
-        ),
-        (
-            "dispatch_kept_drivers",
-            "Drivers whose place this backend keeps",
-            stats.kept_drivers,
-        ),
-        (
-            "dispatch_revocations",
-            "Drivers who have ever been revoked",
-            stats.revocations,
-        ),
-        (
-            "dispatch_queued_bytes",
-            "What waits to be published",
-            stats.queued_bytes,
-        ),
-    ] {
-        metrics.gauge(name, help, value);
-    }
-    metrics.counter(
-        "dispatch_roll_calls",
-        "Questions put to every backend",
-        stats.roll_calls,
-    );
-    metrics.counter(
-        "dispatch_denied",
-        "What NATS has refused for lack of a permission",
-        stats.denied,
-    );
-    metrics.gauge(
-        "dispatch_event_wait_seconds",
-        "How long the oldest event has waited for NATS or its stream",
-        stats.events.oldest.as_secs(),
-    );
-    metrics.counter(
-        "dispatch_event_repeats",
-        "Events that were published again",
-        stats.events.repeats,
-    );
-    metrics.counters(
-        "dispatch_events",
-        "Events, by what became of them",
-        "outcome",
-        stats.events.outcomes,
-    );
-    metrics.counters(
-        "dispatch_answers",
-        "Answers to dispatchers",
-        "result",
-        stats.answers,
-    );
-    metrics.counters(
-        "dispatch_dropped",
-        "Messages dropped for lack of room",
-        "kind",
-        stats.dropped,
-    );
 }

@@ -3,13 +3,12 @@
 mod admin;
 mod applications;
 pub mod backend;
-pub mod balancer;
+mod balancer;
 pub mod bridge;
 mod courier;
 pub mod dispatch;
 mod identity;
 mod jwks;
-mod metrics;
 mod overload;
 mod reload;
 mod renewal;
@@ -24,6 +23,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use homing_fleet::{Report, Secrets, State};
+use homing_host::metrics;
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 use tokio::time::{MissedTickBehavior, interval};
@@ -99,6 +99,25 @@ impl NodeArgs {
         ];
         config.set.extend(options.into_iter().flatten());
         Ok(config)
+    }
+}
+
+/// For the roles that phones reach.
+#[derive(clap::Args)]
+pub struct PublicArgs {
+    /// The public address, which is a balancer's on UDP and a bridge's on TCP [default: [::]:443]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+impl PublicArgs {
+    pub async fn run<S: Service>(self) -> Result<()> {
+        let mut settings = self.node.settings(S::ROLE)?;
+        let set = |it: SocketAddr| Override::new(S::ROLE.name(), "listen", it.to_string());
+        settings.set.extend(self.listen.map(set));
+        run::<S>(settings).await
     }
 }
 
@@ -205,24 +224,24 @@ impl<S: Service> Node<S> {
         let mut lookups = tokio::task::JoinSet::new();
         loop {
             tokio::select! {
-                            request = signals.next() => match request {
-                                Request::Reload => {
-                                    lookups = tokio::task::JoinSet::new();
-            certificate = CertificateFiles::new(&settings.config, S::ROLE);
-                                    self.reload(settings).await;
-                                }
-                                Request::Stop => return Ok(()),
-                            },
-                            outcome = self.service.dismissed() => return outcome,
-                            _ = look_up.tick(), if lookups.is_empty() => {
-                                let config = settings.config.clone();
-                                lookups.spawn(async move { config.seeds().await });
-                            }
-                            _ = look_at_files.tick() => if certificate.have_changed(&settings.config, S::ROLE) {
-                                self.renew_certificate(&settings.config);
-                            },
-                            Some(seeds) = lookups.join_next() => settings.set_seeds(seeds?, &self.service),
-                        }
+                request = signals.next() => match request {
+                    Request::Reload => {
+                        lookups = tokio::task::JoinSet::new();
+                        certificate = CertificateFiles::new(&settings.config, S::ROLE);
+                        self.reload(settings).await;
+                    }
+                    Request::Stop => return Ok(()),
+                },
+                outcome = self.service.dismissed() => return outcome,
+                _ = look_up.tick(), if lookups.is_empty() => {
+                    let config = settings.config.clone();
+                    lookups.spawn(async move { config.seeds().await });
+                }
+                _ = look_at_files.tick() => if certificate.have_changed(&settings.config, S::ROLE) {
+                    self.renew_certificate(&settings.config);
+                },
+                Some(seeds) = lookups.join_next() => settings.set_seeds(seeds?, &self.service),
+            }
         }
     }
 
@@ -300,7 +319,7 @@ impl<S: Service> admin::Observed for Node<S> {
             .iter()
             .min_by_key(|report| report.epoch)
             .expect("a node has a thread");
-        let mut metrics = Metrics::new();
+        let mut metrics = Metrics::default();
         metrics.info(
             "node_info",
             "This process",

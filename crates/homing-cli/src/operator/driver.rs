@@ -69,8 +69,9 @@ pub async fn run(args: DriverArgs, trace_for: Option<Duration>) -> Result<()> {
     crate::print(match trace_for {
         _ if args.json => serde_json::to_string_pretty(&sessions)?,
         Some(time) => format!(
-            "{text}{answered} backends will trace {} for {time:?} more",
-            args.driver
+            "{text}{answered} backends will trace {} for {} s more",
+            args.driver,
+            time.as_secs()
         ),
         None => format!(
             "{text}sessions of {} on {answered} backends: {count}",

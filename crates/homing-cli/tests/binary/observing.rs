@@ -355,3 +355,25 @@ async fn a_drivers_sessions_are_shown_and_a_backend_that_does_not_answer_is_name
     .await;
     paused.signal(nix::sys::signal::Signal::SIGCONT);
 }
+
+#[tokio::test]
+async fn a_trace_of_a_lossy_session_has_its_losses_and_no_more() {
+    let fleet = Fleet::echoing(&[ONE_OF_EACH, &["--set", "log.qlog=traces"]].concat()).await;
+    let lossy = Conditions {
+        loss: 0.05,
+        ..Conditions::default()
+    };
+    let nat = Nat::start(fleet.manifest.public, lossy).await;
+    let session = stock::session_at(&stock::endpoint(&fleet), nat.address).await;
+    echo(&session, 2_000_000).await;
+    let count = |event| -> usize {
+        let traces = fs::read_dir(fleet.dir().join("traces")).unwrap();
+        let texts = traces.map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+        texts.map(|it| it.matches(event).count()).sum()
+    };
+    until("the trace", async || count("packet_sent") > 1350).await;
+    let (lost, sent) = (count("recovery:packet_lost"), count("packet_sent"));
+    println!("{lost} of {sent} packets were lost");
+    assert!((10..sent / 2).contains(&lost));
+    assert!(count("congestion_state_updated") > 1 && count("congestion_window") > 1);
+}

@@ -1,7 +1,7 @@
 //! Limits what one driver can add to the log and the histograms, so that none can crowd out the others.
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use tokio::time::Instant;
 
@@ -10,33 +10,54 @@ use crate::Name;
 /// Drivers share these by a hash, so that a session needs no memory for it.
 const SLOTS: usize = 1 << 14;
 
+const TICKS_PER_SECOND: u32 = 4;
+
 pub(super) struct Allowance {
-    /// The millisecond at which each slot will have its whole burst again.
-    refilled_ms: Box<[AtomicU64]>,
+    /// The tick at which each slot will have its whole burst again.
+    refilled: Box<[AtomicU32]>,
     hasher: RandomState,
     began: Instant,
-    gap_ms: u64,
-    burst: u64,
+    ticks_each: u32,
+    burst: u32,
 }
 
 impl Allowance {
-    pub fn new(per_second: u64, burst: u64) -> Self {
+    pub fn new(per_second: u32, burst: u32) -> Self {
         Self {
-            refilled_ms: (0..SLOTS).map(|_| AtomicU64::new(0)).collect(),
+            refilled: (0..SLOTS).map(|_| AtomicU32::new(0)).collect(),
             hasher: RandomState::new(),
             began: Instant::now(),
-            gap_ms: 1000 / per_second,
+            ticks_each: TICKS_PER_SECOND.div_ceil(per_second),
             burst,
         }
     }
 
-    pub fn take(&self, driver: &Name, count: u64) -> bool {
-        let now_ms = self.began.elapsed().as_millis() as u64;
-        let spend = |refilled_ms: u64| {
-            let later_ms = refilled_ms.max(now_ms) + count * self.gap_ms;
-            (later_ms <= now_ms + self.burst * self.gap_ms).then_some(later_ms)
+    pub fn take(&self, driver: &Name, count: u32) -> bool {
+        let now = (self.began.elapsed() * TICKS_PER_SECOND).as_secs() as u32;
+        let spend = |refilled: u32| {
+            let later = refilled.max(now) + count * self.ticks_each;
+            (later <= now + self.burst * self.ticks_each).then_some(later)
         };
-        let slot = &self.refilled_ms[self.hasher.hash_one(driver) as usize % SLOTS];
+        let slot = &self.refilled[self.hasher.hash_one(driver) as usize % SLOTS];
         (slot.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend)).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_driver_gets_a_burst_and_then_a_rate_and_leaves_others_theirs() {
+        let allowance = Allowance::new(2, 64);
+        let taken = |driver: u64| {
+            (0..100)
+                .filter(|_| allowance.take(&driver.into(), 1))
+                .count()
+        };
+        assert_eq!((taken(0), taken(0)), (64, 0));
+        assert!((1..10).any(|other| taken(other) == 64));
+        tokio::time::advance(std::time::Duration::from_secs(5)).await;
+        assert_eq!(taken(0), 10);
     }
 }

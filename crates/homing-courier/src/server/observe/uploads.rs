@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homing::quic::Load;
+use homing::quic::{Connection, Inflow, Load};
 use homing::{Session, StreamId};
 use thin_vec::ThinVec;
 
@@ -151,9 +151,14 @@ impl TimedUpload {
         if std::mem::replace(&mut self.received, progress.received) != progress.received {
             self.gap_us = 0;
         }
+        // A reset is reported only once, and is the protocol's to see.
+        let is_unread = |it: &mut Connection| {
+            !matches!(it.inflow(self.stream), Inflow::Reset(_))
+                && it.peek(self.stream).is_ok_and(|it| !it.is_empty())
+        };
         let is_held = || {
             session.look(|it, now| it.fleet_load(now) != Load::Normal)
-                || session.with_connection(|it| it.peek(self.stream).is_ok_and(|it| !it.is_empty()))
+                || session.with_connection(is_unread)
         };
         self.party = match progress.is_whole {
             true => Party::Store,

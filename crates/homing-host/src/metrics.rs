@@ -11,11 +11,13 @@ use prometheus_client::registry::{Metric, Registry};
 
 pub struct Metrics(pub Registry);
 
-impl Metrics {
-    pub fn new() -> Self {
+impl Default for Metrics {
+    fn default() -> Self {
         Self(Registry::with_prefix("homing"))
     }
+}
 
+impl Metrics {
     pub fn gauge(&mut self, name: &str, help: &str, value: impl TryInto<i64>) {
         self.0.register(
             name,
