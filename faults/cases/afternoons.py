@@ -95,7 +95,6 @@ def crash_hides_why_a_photo_was_slow(control: bool) -> None:
     expect(reasons & {"reset", "silence"}, f"she reconnected for {reasons}")
     felt = await_line(site.other, "a phone waited", kind="photo")
     expect(felt["ms"] >= 5000, f"{felt} leaves out the time before the crash")
-    await_line(site.other, "an upload ended", delivery="slow", outcome="stored")
     expect_soon(lambda: traced_events(site.other), "the trace to follow her")
 
 
@@ -111,3 +110,5 @@ def slow_store_passes_for_a_slow_network(control: bool) -> None:
     expect(line["store_ms"] > line["network_ms"], f"{line} blames her network")
     site.fleet.minio.resume()
     site.app.do("receipt", seconds=60)
+    line = await_line(site.owner, "an upload ended", delivery="stuck")
+    expect(line["store_ms"] > line["network_ms"], f"{line} blames her network")

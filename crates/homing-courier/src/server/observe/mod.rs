@@ -23,8 +23,9 @@ use super::line::{Line, State};
 use crate::Name;
 use crate::protocol::{BackendSession, Wait};
 
-/// An update gets a line if its answer took this long.
-const LATE_UPDATE: Duration = Duration::from_secs(1);
+/// An update or a stored item gets a line if it took this long. A line for each would add a twentieth to a
+/// worker's cost for a photo.
+const NOTABLE: Duration = Duration::from_secs(1);
 
 /// Logs a line about a driver's session, with its path, if the driver's allowance has room.
 macro_rules! log {
@@ -88,7 +89,7 @@ impl Records {
 
     pub fn on_update_answered(&self, line: &Line, took: Duration) {
         self.metrics.updates.observe(took.as_secs_f64());
-        if took >= LATE_UPDATE {
+        if took >= NOTABLE {
             let (protocol, ms) = (&line.state.lock().protocol, took.as_millis() as u64);
             log!(
                 INFO,
@@ -153,8 +154,11 @@ impl Records {
         for party in Party::ALL.into_iter().filter(|_| is_stored) {
             (self.metrics.photos(party)).observe(upload.waited_for(party).as_secs_f64());
         }
-        let outcome = if is_stored { "stored" } else { "refused" };
-        self.log_upload(&line.session, &state.protocol, &upload, Some(outcome));
+        let took: Duration = Party::ALL.map(|it| upload.waited_for(it)).iter().sum();
+        if !is_stored || took >= NOTABLE || tracing::enabled!(tracing::Level::DEBUG) {
+            let outcome = if is_stored { "stored" } else { "refused" };
+            self.log_upload(&line.session, &state.protocol, &upload, Some(outcome));
+        }
     }
 
     pub fn on_end(&self, line: &Line) {
