@@ -146,7 +146,9 @@ mod tests {
     fn any_bytes_give_a_bounded_report_that_is_written_back_the_same() {
         let mut most = 0;
         for seed in 0..500 {
-            let bytes = Vec::from_iter((0..seed * 3).map(|it| (mix(seed << 32 | it) % 13) as u8));
+            let bytes = Vec::from_iter(
+                (0..seed * 3).map(|it| (seed % 2 + mix(seed << 32 | it) % (1 + seed % 16)) as u8),
+            );
             let waits = Wait::decode_all(&bytes);
             assert_eq!(Wait::decode_all(&Wait::encode_all(waits.clone())), waits);
             most = most.max(waits.len());
