@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
+use homing_courier::TokenKey;
 use http::Request;
 use http_body_util::Full;
-use hyper::client::conn::http1;
-use hyper_util::rt::TokioIo;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use quinn::crypto::rustls::QuicClientConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -26,24 +27,33 @@ pub struct Dialer {
     route: Route,
     address: SocketAddr,
     endpoint: Option<quinn::Endpoint>,
+    token_key: Option<TokenKey>,
 }
 
 pub enum Client {
     Http1(http1::SendRequest<Full<Bytes>>),
+    Http2(http2::SendRequest<Full<Bytes>>),
     Http3(h3::client::SendRequest<h3_quinn::OpenStreams, Bytes>),
 }
 
 impl Dialer {
     pub fn new(front: &Front) -> Result<Self> {
+        let mut token_key = None;
         let endpoint = match front.route {
             Route::Direct | Route::Connect => None,
             Route::Tcp => Some(endpoint(front, b"homing/tcp")?),
+            Route::NamedTcp | Route::NamedHttp | Route::NamedHttp2 => {
+                let keys = TokenKey::parse_all(&std::fs::read(front.file("token.key"))?);
+                token_key = keys.context("no token key")?.pop();
+                Some(endpoint(front, homing_courier::ALPN)?)
+            }
             Route::Http3 | Route::Caddy => Some(endpoint(front, b"h3")?),
         };
         Ok(Self {
             route: front.route,
             address: front.address,
             endpoint,
+            token_key,
         })
     }
 
@@ -58,6 +68,16 @@ impl Dialer {
             let (send, recv) = connection.open_bi().await?;
             return Client::over(tokio::io::join(recv, send)).await;
         }
+        if let Some(key) = &self.token_key {
+            let pipe = open_service(&connection, key).await?;
+            if self.route != Route::NamedHttp2 {
+                return Client::over(pipe).await;
+            }
+            let (requests, driver) =
+                http2::handshake(TokioExecutor::new(), TokioIo::new(pipe)).await?;
+            tokio::spawn(driver);
+            return Ok(Client::Http2(requests));
+        }
         let (mut driver, requests) = h3::client::builder()
             .send_grease(false)
             .build(h3_quinn::Connection::new(connection))
@@ -65,6 +85,26 @@ impl Dialer {
         tokio::spawn(async move { driver.wait_idle().await });
         Ok(Client::Http3(requests))
     }
+}
+
+/// Logs in as a new driver, and opens a stream to the service `api`, as `docs/wire-formats.md` says.
+async fn open_service(
+    connection: &quinn::Connection,
+    key: &TokenKey,
+) -> Result<tokio::io::Join<quinn::RecvStream, quinn::SendStream>> {
+    let token = key.sign(&fastrand::u64(..).into(), u64::MAX);
+    let mut hello = vec![1];
+    hello.put_u32(3 + token.len() as u32);
+    hello.put_u8(1);
+    hello.put_u16(token.len() as u16);
+    hello.put_slice(token.as_bytes());
+    let (mut control, probe) = (connection.open_bi().await?, connection.open_bi().await?);
+    control.0.write_all(&hello).await?;
+    let (mut send, recv) = connection.open_bi().await?;
+    send.write_all(b"\0\0\0\x03api").await?;
+    let ended = send.stopped();
+    tokio::spawn(async move { (ended.await, control, probe) });
+    Ok(tokio::io::join(recv, send))
 }
 
 fn endpoint(front: &Front, alpn: &[u8]) -> Result<quinn::Endpoint> {
@@ -111,6 +151,12 @@ impl Client {
                 let request = request
                     .uri(path)
                     .header("host", "localhost")
+                    .body(body.into())?;
+                service::expect(requests.send_request(request).await?.into_body(), expected).await
+            }
+            Self::Http2(requests) => {
+                let request = request
+                    .uri(format!("http://localhost{path}"))
                     .body(body.into())?;
                 service::expect(requests.send_request(request).await?.into_body(), expected).await
             }

@@ -21,6 +21,12 @@ pub enum Route {
     Tcp,
     /// The same, behind `homing connect`
     Connect,
+    /// HTTP/1.1 on a driver's session, to a named service by `tcp://`
+    NamedTcp,
+    /// The same by `http://`, which names the driver in each request
+    NamedHttp,
+    /// The same with HTTP/2, as gRPC uses
+    NamedHttp2,
     /// Through a balancer and the HTTP/3 gateway
     Http3,
     /// Through Caddy's HTTP/3, with no balancer
@@ -48,9 +54,13 @@ impl Front {
         match route {
             Route::Direct => {}
             Route::Tcp | Route::Connect => {
-                front.start_fleet(&args.homing, "--anonymous --forward")?
+                front.start_fleet(&args.homing, "--anonymous --forward=")?
             }
-            Route::Http3 => front.start_fleet(&args.homing, "--http3")?,
+            Route::NamedTcp => front.start_fleet(&args.homing, "--service=api=tcp://")?,
+            Route::NamedHttp | Route::NamedHttp2 => {
+                front.start_fleet(&args.homing, "--service=api=http://")?
+            }
+            Route::Http3 => front.start_fleet(&args.homing, "--http3=")?,
             Route::Caddy => front.start_caddy(args)?,
         }
         if route == Route::Connect {
@@ -92,7 +102,7 @@ impl Front {
         let options = "--balancers 1 --backends 1 --threads 1";
         self.spawn(
             homing,
-            &format!("up --dir . {options} {mode} {}", self.address),
+            &format!("up --dir . {options} {mode}{}", self.address),
         )?;
         wait_until(|| self.file("fleet.json").exists())?;
         let fleet: serde_json::Value = serde_json::from_slice(&fs::read(self.file("fleet.json"))?)?;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use http::{Method, Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use tokio::net::TcpSocket;
 
 pub static CONTENTS: LazyLock<Vec<u8>> =
@@ -41,7 +41,12 @@ async fn accept(listener: std::net::TcpListener) -> Result<()> {
     loop {
         let (tcp, _) = listener.accept().await?;
         tcp.set_nodelay(true)?;
-        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(tcp), service_fn(answer)));
+        let server = auto::Builder::new(TokioExecutor::new());
+        tokio::spawn(
+            server
+                .serve_connection(TokioIo::new(tcp), service_fn(answer))
+                .into_owned(),
+        );
     }
 }
 
