@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use homing::Session;
 use homing_courier::Name;
-use http::{HeaderMap, HeaderName, HeaderValue};
+use http::{HeaderName, HeaderValue};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use ppp::v2;
 
@@ -68,15 +68,6 @@ fn address_header(address: IpAddr) -> Header {
 fn header(name: &'static str, value: String) -> Header {
     let value = value.try_into().expect("it is printable ASCII");
     (HeaderName::from_static(name), value)
-}
-
-/// Puts the gateway's headers in place of any like them.
-pub(crate) fn vouch(headers: &mut HeaderMap, vouched: &[Header]) {
-    let forged = headers.keys().filter(|name| is_vouched(name.as_str()));
-    for name in Vec::from_iter(forged.cloned()) {
-        headers.remove(name);
-    }
-    headers.extend(vouched.iter().cloned());
 }
 
 pub(crate) fn is_vouched(name: &str) -> bool {

@@ -6,6 +6,7 @@
 
 mod caller;
 mod connect;
+mod http1;
 mod http3;
 mod relay;
 mod rewrite;

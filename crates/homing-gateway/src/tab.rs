@@ -5,15 +5,14 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use homing::quic::{Account, Connection};
 use homing::{Session, StreamId};
 use tokio::time::Instant;
 
-use crate::relay::STALL;
+use crate::relay::{CHUNK_BYTES, LEAST_CHUNK_BYTES, STALL};
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
 const STEP_BYTES: usize = 4 << 10;
@@ -37,6 +36,7 @@ pub(crate) struct Tab(Arc<Sum>);
 struct Sum {
     session: Session,
     bytes: AtomicUsize,
+    was_tight: AtomicBool,
     /// The session is the courier's, which keeps its own account.
     is_drivers: bool,
 }
@@ -56,11 +56,6 @@ pub(crate) struct Progress {
     pub queued: libc::c_int,
     /// From what the client has acknowledged to what it was sent.
     pub delivery: Option<Range<u64>>,
-}
-
-struct Charged {
-    bytes: Vec<u8>,
-    _charge: Charge,
 }
 
 impl Tab {
@@ -85,6 +80,7 @@ impl Tab {
         Self(Arc::new(Sum {
             session,
             bytes,
+            was_tight: AtomicBool::new(false),
             is_drivers,
         }))
     }
@@ -96,14 +92,8 @@ impl Tab {
     pub fn charge(&self, bytes: usize) -> Charge {
         let tab = self.clone();
         let mut charge = Charge { tab, bytes: 0 };
-        charge.raise_to(bytes);
+        charge.set(bytes);
         charge
-    }
-
-    /// The buffer counts for as long as anyone keeps a part of it.
-    pub fn hold(&self, bytes: Vec<u8>) -> Bytes {
-        let _charge = self.charge(bytes.capacity() + size_of::<Charged>());
-        Bytes::from_owner(Charged { bytes, _charge })
     }
 
     /// Counts `bytes` only if `step` has to wait, and until it is done.
@@ -177,9 +167,24 @@ impl Tab {
         }
     }
 
-    /// Comes before a piece of an upload is written to the service, while memory is tight.
-    pub fn note_piece(&self, id: StreamId, is_service_behind: bool) {
-        (self.session()).with_connection(|it| it.set_reader_behind(id, is_service_behind));
+    /// How much of an upload to take from its stream. That frees its buffer only once it is empty, so
+    /// a chunk that waits adds to it.
+    pub fn chunk_bytes(&self) -> usize {
+        let is_tight = self.is_tight();
+        self.0.was_tight.store(is_tight, Relaxed);
+        if is_tight {
+            LEAST_CHUNK_BYTES
+        } else {
+            CHUNK_BYTES
+        }
+    }
+
+    /// Comes before that chunk is written to the service.
+    pub fn note_chunk(&self, id: StreamId, is_service_behind: impl FnOnce() -> bool) {
+        if self.0.was_tight.load(Relaxed) {
+            let is_behind = is_service_behind();
+            (self.session()).with_connection(|it| it.set_reader_behind(id, is_behind));
+        }
     }
 
     pub fn should_wait(&self) -> bool {
@@ -187,7 +192,7 @@ impl Tab {
             .with_connection(|it| it.should_wait_for_memory())
     }
 
-    pub fn is_tight(&self) -> bool {
+    fn is_tight(&self) -> bool {
         self.session().with_connection(|it| it.is_memory_tight())
     }
 
@@ -220,36 +225,20 @@ impl Charge {
     }
 
     pub fn add(&mut self, bytes: usize) {
-        self.bytes += bytes;
-        let before = self.tab.0.bytes.fetch_add(bytes, Relaxed);
-        self.tab.report(before, before + bytes);
+        self.set(self.bytes + bytes);
     }
 
     pub fn set(&mut self, bytes: usize) {
-        self.raise_to(bytes);
-        self.lower_to(bytes);
-    }
-
-    pub fn raise_to(&mut self, bytes: usize) {
-        self.add(bytes.saturating_sub(self.bytes));
-    }
-
-    pub fn lower_to(&mut self, bytes: usize) {
-        let less = self.bytes.saturating_sub(bytes);
-        self.bytes -= less;
-        let before = self.tab.0.bytes.fetch_sub(less, Relaxed);
-        self.tab.report(before, before - less);
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        if change != 0 {
+            let before = self.tab.0.bytes.fetch_add(change, Relaxed);
+            self.tab.report(before, before.wrapping_add(change));
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.lower_to(0);
-    }
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.set(0);
     }
 }

@@ -83,7 +83,7 @@ impl TcpGateway {
         match self.dial(tab.session(), driver.as_ref()).await {
             Ok(tcp) => {
                 let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
-                let requests = vouched.map(|it| Requests::new(it, &tab));
+                let requests = vouched.map(|it| Box::new(Requests::new(it, &tab)));
                 let outcome =
                     relay::relay(tcp, Owner::Service, (send, recv), Some(tab), requests).await;
                 if let Err(error) = outcome {

@@ -14,23 +14,22 @@ pub(super) struct Departed(watch::Sender<usize>);
 
 impl Departed {
     /// Counts one for as long as `step` takes.
-    pub async fn count(&self, step: impl Future<Output = ()>) {
+    pub async fn count(&self, step: impl Future) {
         self.0.send_modify(|count| *count += 1);
-        step.await;
+        _ = step.await;
         self.0.send_modify(|count| *count -= 1);
+    }
+
+    pub fn is_full(&self) -> bool {
+        *self.0.borrow() >= MOST
     }
 
     /// Waits until there are few enough, the session can bring no more, or the deadline has come.
     pub async fn room(&self, session: &Session, deadline: Instant) {
-        if *self.0.borrow() >= MOST {
-            Box::pin(async {
-                let mut count = self.0.subscribe();
-                tokio::select! {
-                    _ = timeout_at(deadline, count.wait_for(|&it| it < MOST)) => {}
-                    _ = session.closed() => {}
-                }
-            })
-            .await;
+        let mut count = self.0.subscribe();
+        tokio::select! {
+            _ = timeout_at(deadline, count.wait_for(|&it| it < MOST)) => {}
+            _ = session.closed() => {}
         }
     }
 }

@@ -1,51 +1,128 @@
-//! Reads a request's head, and refuses the malformed ones that `h3` would let through.
+//! Turns the head of an HTTP/3 request into one for an HTTP/1.1 service.
 
-use std::future::poll_fn;
+use h3::error::Code;
+use h3::qpack::{self, DecoderError, HeaderField};
+use http::{HeaderMap, Method, StatusCode, Uri, header};
 
-use bytes::Bytes;
-use h3::error::{Code, StreamError};
-use h3::proto::frame::Frame;
-use h3::qpack::{self, HeaderField};
-use h3::quic::SendStream;
-use h3::server::{RequestResolver, RequestStream};
-use http::Request;
+use super::{Failure, MAX_HEADER_BYTES};
+use crate::caller::{Header, is_vouched};
+use crate::http1::{parse_length, write_header};
 
-use super::MAX_HEADER_BYTES;
-use super::headers::HOP_BY_HOP;
-use super::transport::{Bidi, Transport};
+const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
 
-#[derive(Debug, thiserror::Error)]
-pub(super) enum HeadError {
-    #[error("the request has {0}")]
-    Malformed(&'static str),
-    #[error(transparent)]
-    Stream(#[from] StreamError),
+/// RFC 9110 §7.6.1.
+pub(super) const HOP_BY_HOP: [&[u8]; 6] = [
+    b"connection",
+    b"keep-alive",
+    b"proxy-connection",
+    b"te",
+    b"transfer-encoding",
+    b"upgrade",
+];
+
+pub(super) struct Head {
+    /// It lacks its last lines until [`Self::finish`].
+    pub text: Vec<u8>,
+    pub method: Method,
+    pub length: Option<u64>,
+    /// The client holds its body back until it gets a 100 (RFC 9110 §10.1.1).
+    pub expects_100: bool,
 }
 
-pub(super) async fn read(
-    mut resolver: RequestResolver<Transport, Bytes>,
-) -> Result<(Request<()>, RequestStream<Bidi, Bytes>), HeadError> {
-    let frame = poll_fn(|cx| resolver.frame_stream.poll_next(cx)).await;
-    // `h3` answers a block that cannot be decoded, as it decodes this one again.
-    if let Ok(Some(Frame::Headers(block))) = &frame
-        && let Ok(decoded) = qpack::decode_stateless(&mut block.clone(), MAX_HEADER_BYTES)
-        && let Some(fault) = decoded.fields.iter().find_map(fault)
-    {
-        resolver.frame_stream.reset(Code::H3_MESSAGE_ERROR.value());
-        return Err(HeadError::Malformed(fault));
+impl Head {
+    pub fn translate(block: &[u8], vouched: &[Header]) -> Result<Self, Failure> {
+        let (method, uri, headers) = decode(block)?;
+        if method == Method::CONNECT {
+            return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
+        }
+        let host = uri.authority().ok_or(BAD_REQUEST)?;
+        let path = uri.path_and_query().ok_or(BAD_REQUEST)?.as_str();
+        if !(path.starts_with('/') || path == "*" && method == Method::OPTIONS) {
+            return Err(BAD_REQUEST);
+        }
+        let mut text = Vec::with_capacity(512);
+        for part in [method.as_str(), " ", path, " HTTP/1.1\r\n"] {
+            text.extend_from_slice(part.as_bytes());
+        }
+        write_header(&mut text, "host", host.as_str().as_bytes());
+        let mut crumbs = Vec::new();
+        for (name, value) in &headers {
+            match name.as_str() {
+                "cookie" => crumbs.push(value.as_bytes()),
+                "host" | "te" => {}
+                name if is_vouched(name) => {}
+                name => write_header(&mut text, name, value.as_bytes()),
+            }
+        }
+        if !crumbs.is_empty() {
+            // RFC 9114 §4.2.1.
+            write_header(&mut text, "cookie", &crumbs.join(&b"; "[..]));
+        }
+        for (name, value) in vouched {
+            write_header(&mut text, name.as_str(), value.as_bytes());
+        }
+        text.extend(b"x-forwarded-proto: https\r\nvia: 3 homing\r\n");
+        let expected = headers.get(header::EXPECT);
+        Ok(Self {
+            text,
+            method,
+            length: content_length(&headers)?,
+            expects_100: expected
+                .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue")),
+        })
     }
-    Ok(resolver.accept_with_frame(frame)?.resolve().await?)
+
+    /// Says how a body whose length the client left open is framed.
+    pub fn finish(&mut self, has_body: bool) {
+        let framing = match (self.length, has_body, &self.method) {
+            (None, true, _) => "transfer-encoding: chunked\r\n\r\n",
+            // RFC 9110 §8.6.
+            (None, false, &Method::POST | &Method::PUT | &Method::PATCH) => {
+                "content-length: 0\r\n\r\n"
+            }
+            _ => "\r\n",
+        };
+        self.text.extend_from_slice(framing.as_bytes());
+    }
 }
 
-/// RFC 9114 §4.2 and §4.3.
+fn decode(mut block: &[u8]) -> Result<(Method, Uri, HeaderMap), Failure> {
+    let malformed = |error: &dyn std::fmt::Display| {
+        tracing::debug!(%error, "a request's head is malformed");
+        Failure::Reset(Code::H3_MESSAGE_ERROR)
+    };
+    let fields = match qpack::decode_stateless(&mut block, MAX_HEADER_BYTES as u64) {
+        Ok(decoded) => decoded.fields,
+        Err(DecoderError::HeaderTooLong(_)) => {
+            return Err(Failure::Status(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE));
+        }
+        Err(_) => return Err(Failure::Session(Code::QPACK_DECOMPRESSION_FAILED)),
+    };
+    if let Some(fault) = fields.iter().find_map(fault) {
+        return Err(malformed(&fault));
+    }
+    let parts = h3::proto::headers::Header::try_from(fields).and_then(|it| it.into_request_parts());
+    let (method, uri, _, headers) = parts.map_err(|error| malformed(&error))?;
+    Ok((method, uri, headers))
+}
+
+/// What RFC 9114 §4.2 and §4.3 forbid, and `h3` would let through.
 fn fault(HeaderField { name, value }: &HeaderField) -> Option<&'static str> {
     match &**name {
         b":status" => Some("a response's pseudo-header"),
         b":authority" | b"host" if value.contains(&b'@') => Some("a user's name in its authority"),
         b"te" if value.eq_ignore_ascii_case(b"trailers") => None,
-        name if HOP_BY_HOP.iter().any(|it| it.as_bytes() == name) => {
-            Some("a field that is about the connection")
-        }
+        name if HOP_BY_HOP.contains(&name) => Some("a field that is about the connection"),
         _ => None,
+    }
+}
+
+/// Anything but one plain number is refused, since the service might read it differently.
+fn content_length(headers: &HeaderMap) -> Result<Option<u64>, Failure> {
+    let mut values = headers.get_all(header::CONTENT_LENGTH).iter();
+    match (values.next(), values.next()) {
+        (None, _) => Ok(None),
+        (Some(only), None) => parse_length(only.as_bytes()).map(Some).ok_or(BAD_REQUEST),
+        _ => Err(BAD_REQUEST),
     }
 }

@@ -1,80 +1,91 @@
 //! Terminates HTTP/3, and passes each request to an HTTP/1.1 service.
+//!
+//! `h3` and `httparse` read and write the heads. One task carries a request and its response, on the
+//! same socket code as forwarding: see `journal/gateways.md`.
 
 mod body;
-mod connector;
 mod departed;
 mod exchange;
 mod frames;
-mod go_ahead;
-mod half_close;
 mod head;
-mod headers;
 mod one_way;
-mod outlet;
-mod read_limit;
-mod transport;
+mod pool;
+mod response;
+mod response_head;
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
-use h3::error::ConnectionError;
-use h3::frame::FrameStream;
-use h3::server::Connection;
-use h3::stream::BufRecvStream;
-use homing::Session;
-use hyper::body::Body;
-use hyper_util::client::legacy::Client;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
-use thread_local::ThreadLocal;
+use h3::error::Code;
+use h3::proto::varint::BufMutExt;
+use homing::quic::Owed;
+use homing::{SendStream, Session};
+use http::StatusCode;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep};
 
-use self::body::RequestBody;
-use self::connector::Connector;
 use self::departed::Departed;
-use self::transport::{Bidi, Transport};
+use self::pool::Pool;
 use crate::Service;
-use crate::relay::CHUNK_BYTES;
+use crate::caller::Vouched;
 use crate::tab::Tab;
 
 pub const HTTP3_ALPN: &[u8] = b"h3";
 
-const MAX_HEADER_BYTES: u64 = 64 * 1024;
+const MAX_HEADER_BYTES: usize = 64 << 10;
 
-/// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
-const MAX_HEADERS: usize = MAX_HEADER_BYTES as usize / 32;
-
-/// What a request takes that has yet to be read. A session's own state is bounded by `max_sessions`.
-const WAITING_BYTES: usize = 1536;
-
-/// Shorter than any common server's keep-alive, so that few requests race the service's close.
-const POOL_IDLE: Duration = Duration::from_secs(1);
+/// A control stream's type, and SETTINGS that give [`MAX_HEADER_BYTES`] and allow no dynamic table.
+const GREETING: &[u8] = b"\0\x04\x05\x06\x80\x01\0\0";
 
 /// The least that a session stays open once its GOAWAY has arrived, for requests that crossed it.
 const GOAWAY_LINGER: Duration = Duration::from_secs(1);
 
 const GOAWAY_CHECK: Duration = Duration::from_millis(100);
 
-/// The first stream that `h3` opens.
-const CONTROL_STREAM: homing::StreamId = homing::StreamId(3);
-
 /// Clones share their connections to the service.
 #[derive(Clone)]
 pub struct HttpGateway {
-    service: Service,
+    pool: Arc<Pool>,
     response_timeout: Duration,
-    /// One for each worker, so that a request never crosses threads.
-    pools: Arc<ThreadLocal<Client<Connector, RequestBody>>>,
+}
+
+/// What a session's requests share.
+struct Client {
+    gateway: HttpGateway,
+    tab: Tab,
+    vouched: Mutex<Vouched>,
+    departed: Departed,
+    requests: Mutex<Requests>,
+}
+
+#[derive(Default)]
+struct Requests {
+    accepted: u64,
+    ended: u64,
+    are_refused: bool,
+}
+
+/// Why a request gets no whole response from the service.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Failure {
+    /// The client gets this, or a reset if the response has begun.
+    Status(StatusCode),
+    Reset(Code),
+    /// The client has broken a rule of the whole session.
+    Session(Code),
+    /// The service's connection ended before any response.
+    Unanswered,
+    Cancelled,
+    SessionEnded,
 }
 
 impl HttpGateway {
     pub fn new(service: Service) -> Self {
         Self {
-            service,
+            pool: Arc::new(Pool::new(service)),
             response_timeout: Duration::from_secs(60),
-            pools: Arc::default(),
         }
     }
 
@@ -89,96 +100,79 @@ impl HttpGateway {
 
     /// Serves a session until it ends, or has drained.
     pub async fn serve(self, session: Session) {
-        if let Err(error) = self.accept_requests(&session).await
-            && !error.is_h3_no_error()
-        {
-            tracing::debug!(session = ?session.id(), %error, "HTTP/3 ended with an error");
-        }
-    }
-
-    async fn accept_requests(&self, session: &Session) -> Result<(), ConnectionError> {
-        let tab = Tab::open(session.clone());
-        let mut builder = h3::server::builder();
-        builder
-            .max_field_section_size(MAX_HEADER_BYTES)
-            .send_grease(false);
-        let mut connection =
-            Box::pin(builder.build::<_, Bytes>(Transport::new(tab.clone()))).await?;
-        // Each request holds a clone. Joining requests instead would wake this task once more for each.
-        let requests = Arc::new(Departed::default());
-        let mut draining = pin!(session.draining());
-        let (mut accepting, mut next_request) = (true, 0);
-        loop {
-            tokio::select! {
-                biased;
-                Ok(halves) = poll_fn(|cx| session.poll_accept_bi(cx)) => {
-                    let stream = Bidi::new(halves, &tab);
-                    if !accepting {
-                        stream.reject();
-                        continue;
-                    }
-                    next_request += 4;
-                    let (watch, cut_off) = (stream.watch(), stream.cut_off());
-                    let stream = FrameStream::new(BufRecvStream::new(stream));
-                    let resolver = connection.create_resolver(stream);
-                    let charge = tab.charge(WAITING_BYTES);
-                    tokio::spawn(exchange::run(self.clone(), resolver, watch, cut_off, charge, requests.clone()));
-                }
-                error = poll_fn(|cx| poll_control(&mut connection, cx)) => return Err(error),
-                () = &mut draining, if accepting => {
-                    // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
-                    accepting = false;
-                    let first = transport::h3_id(homing::StreamId(next_request));
-                    connection.inner.shutdown(&mut None, first).await?;
-                }
-                () = requests_done(session, &requests), if !accepting => return Ok(()),
+        let client = Arc::new(Client {
+            gateway: self,
+            tab: Tab::open(session.clone()),
+            vouched: Mutex::new(Vouched::new(&session, None)),
+            departed: Departed::default(),
+            requests: Mutex::default(),
+        });
+        // In a task of their own, the other streams are not polled for each request.
+        tokio::spawn(client.clone().serve_other_streams());
+        while let Ok((mut send, mut recv)) = poll_fn(|cx| session.poll_accept_bi(cx)).await {
+            let mut requests = client.requests.lock();
+            if requests.are_refused {
+                exchange::reject(&mut send, &mut recv);
+            } else {
+                requests.accepted += 1;
+                tokio::spawn(exchange::run(client.clone(), send, recv));
             }
         }
     }
-
-    fn pool(&self) -> &Client<Connector, RequestBody> {
-        self.pools.get_or(|| self.new_pool())
-    }
-
-    fn new_pool<B: Body<Data: Send> + Send>(&self) -> Client<Connector, B> {
-        Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(POOL_IDLE)
-            .http1_max_buf_size(CHUNK_BYTES)
-            .http1_max_headers(MAX_HEADERS)
-            .build(Connector::new(self.service.clone(), self.response_timeout))
-    }
 }
 
-/// Serves the client's control streams. `h3` is given no request to accept, and a client's GOAWAY,
-/// which is about pushes alone, changes nothing.
-fn poll_control(
-    connection: &mut Connection<Transport, Bytes>,
-    cx: &mut Context<'_>,
-) -> Poll<ConnectionError> {
-    match connection.poll_accept_request_stream(cx) {
-        Poll::Ready(Err(error)) => Poll::Ready(error),
-        _ => Poll::Pending,
-    }
-}
-
-/// Waits until the client has the GOAWAY, then for `GOAWAY_LINGER`, and until no request holds a
-/// clone of `requests`.
-async fn requests_done(session: &Session, requests: &Arc<Departed>) {
-    let began = tokio::time::Instant::now();
-    let in_flight = || session.with_connection(|it| it.watch_delivery(CONTROL_STREAM));
-    loop {
-        Box::pin(tokio::time::sleep(GOAWAY_CHECK)).await;
-        if in_flight().is_none_or(|bytes| bytes.is_empty()) {
-            break;
+impl Client {
+    async fn serve_other_streams(self: Arc<Self>) {
+        let session = self.tab.session();
+        let speak = async {
+            let mut control = session.open_uni().await.ok()?;
+            let code = match self.speak(&mut control).await {
+                Ok(()) => Code::H3_NO_ERROR,
+                Err(_) => Code::H3_CLOSED_CRITICAL_STREAM,
+            };
+            session.close(code.value(), "");
+            Some(())
+        };
+        tokio::select! {
+            _ = speak => {}
+            () = one_way::serve(&self.tab) => {}
         }
     }
-    // A client that was out of reach may wait as long again before it resends a request.
-    Box::pin(tokio::time::sleep(began.elapsed())).await;
-    loop {
-        Box::pin(tokio::time::sleep(GOAWAY_LINGER)).await;
-        if Arc::strong_count(requests) == 1 {
-            return;
+
+    /// Ends when the session has drained.
+    async fn speak(&self, control: &mut SendStream) -> std::io::Result<()> {
+        let session = self.tab.session();
+        // SETTINGS and GOAWAY must not wait behind responses.
+        control.set_priority(i8::MAX);
+        control.write_all(GREETING).await?;
+        session.draining().await;
+        Box::pin(self.drain(control)).await
+    }
+
+    async fn drain(&self, control: &mut SendStream) -> std::io::Result<()> {
+        let (session, began) = (self.tab.session(), Instant::now());
+        // GOAWAY names the first request that will not be served (RFC 9114 §5.2).
+        self.requests.lock().are_refused = true;
+        let mut first = Vec::new();
+        first.write_var(4 * self.requests.lock().accepted);
+        frames::write(control, frames::GOAWAY, &first).await?;
+        let in_flight = || session.with_connection(|it| it.watch_delivery(control.id()));
+        loop {
+            sleep(GOAWAY_CHECK).await;
+            if in_flight().is_none_or(|bytes| bytes.is_empty()) {
+                break;
+            }
+        }
+        // A client that was out of reach may wait as long again before it resends a request.
+        sleep(began.elapsed()).await;
+        loop {
+            sleep(GOAWAY_LINGER).await;
+            let Requests {
+                accepted, ended, ..
+            } = *self.requests.lock();
+            if accepted == ended && session.with_connection(|it| it.watch_ends()) != Owed::Bytes {
+                return Ok(());
+            }
         }
     }
 }

@@ -8,9 +8,9 @@ use std::mem::MaybeUninit;
 
 use httparse::Status;
 
-use super::body::Body;
-use super::{MAX_HEAD_BYTES, NotHttp, Step};
+use super::MAX_HEAD_BYTES;
 use crate::caller::{Header, is_vouched, spelling};
+use crate::http1::{Body, NotHttp, Step, write_header};
 
 const MAX_HEADERS: usize = 256;
 /// Further requests wait for responses to these.
@@ -125,11 +125,7 @@ fn write_head(
     for part in [request.method, Some(" "), request.path, Some(version)] {
         out.extend_from_slice(part.unwrap_or_default().as_bytes());
     }
-    let mut write = |name: &str, value: &[u8]| {
-        for part in [name.as_bytes(), b": ", value, b"\r\n"] {
-            out.extend_from_slice(part);
-        }
-    };
+    let mut write = |name: &str, value: &[u8]| write_header(out, name, value);
     for &httparse::Header { name, value } in &*request.headers {
         let is_like = |it: &str| name.len() == it.len() && spelling(name).eq(it.bytes());
         let is_misspelt = |it| is_like(it) && !name.eq_ignore_ascii_case(it);
@@ -169,7 +165,7 @@ impl Responses {
         while !input.is_empty() {
             let step = match self.body {
                 Body::Over => self.read_head(input)?,
-                _ => self.body.step(input, &mut Vec::new()).ok()?,
+                _ => self.body.step(input, &mut std::io::sink()).ok()?,
             };
             let (Step::Pass(length) | Step::Replace(length)) = step else {
                 break;

@@ -10,8 +10,9 @@ use h2::frame::{Data, Frame, HEADER_LEN, Head, Headers, Kind};
 use http::Method;
 use tokio::io::Join;
 
-use super::{MAX_HEAD_BYTES, NotHttp, Step, pass};
-use crate::caller::{self, Header};
+use super::MAX_HEAD_BYTES;
+use crate::caller::{Header, is_vouched};
+use crate::http1::{NotHttp, Step, pass};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -118,7 +119,11 @@ fn vouch(headers: Headers, vouched: &[Header]) -> Option<Frame> {
     if !is_plain || !is_websocket.unwrap_or(method != Method::CONNECT) {
         return None;
     }
-    caller::vouch(&mut fields, vouched);
+    let forged = fields.keys().filter(|name| is_vouched(name.as_str()));
+    for name in Vec::from_iter(forged.cloned()) {
+        fields.remove(name);
+    }
+    fields.extend(vouched.iter().cloned());
     let mut headers = Headers::new(id, pseudo, fields);
     if is_last {
         headers.set_end_stream();

@@ -4,7 +4,6 @@
 //! idle connection holds almost nothing. Every head is parsed and written anew, so the service cannot
 //! find a request where this found none.
 
-mod body;
 mod http1;
 mod http2;
 #[cfg(test)]
@@ -13,29 +12,16 @@ mod tests;
 use self::http1::Http1;
 use self::http2::{Http2, PREFACE};
 use crate::caller::Header;
+use crate::http1::{NotHttp, Step};
 use crate::relay::CHUNK_BYTES;
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the connection carried {0}")]
-pub struct NotHttp(&'static str);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Pulled {
     Bytes(Vec<u8>),
     NeedsInput,
     /// What comes next depends on a response.
-    NeedsAnswer,
-}
-
-/// What became of the start of the input.
-enum Step {
-    /// So many bytes go to the service as they are.
-    Pass(usize),
-    /// So many are dropped, and anything that takes their place has been written.
-    Replace(usize),
-    NeedsInput,
     NeedsAnswer,
 }
 
@@ -134,11 +120,4 @@ impl Version {
             }
         }
     }
-}
-
-/// Passes as much of `input` as is `left`.
-fn pass(left: &mut u64, input: &[u8]) -> Step {
-    let length = (*left).min(input.len() as u64);
-    *left -= length;
-    Step::Pass(length as usize)
 }

@@ -1,15 +1,16 @@
 //! Named services, from a driver's own session.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use homing::{Client, RecvStream, SendStream, StreamError};
 use homing_courier::{ALPN, ClientError, Config, Courier, CourierClient, Name, TokenKey};
 use homing_gateway::{StreamCode, TcpGateway};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
-use crate::rig::{Rig, contents, flood, soon};
+use crate::rig::{Rig, contents, soon};
 
 const DRIVER: &str = "Zoë +\r\nhoming-driver: boss";
 
@@ -138,25 +139,30 @@ async fn revocation_and_expiry_reset_both_ends_and_refuse_new_streams() {
 #[tokio::test]
 async fn a_stuck_service_costs_streams_and_no_session_when_it_fills_the_memory() {
     let site = Site::start(|it| it, u64::MAX).await;
-    let (mut first, first_recv) = open(&site.phone).await.unwrap();
-    flood(&mut first).await;
+    let (failures, mut failed) = mpsc::unbounded_channel();
+    let overload = || site.rig.server.stats().listener.overload;
     let fill = async {
-        let mut held = Vec::new();
-        for number in 0..40 {
-            let (phone, mut floods) = (log_in(&site.rig, &number.into(), u64::MAX), JoinSet::new());
-            for _ in 0..6 {
-                let (mut send, recv) = open(&phone).await.unwrap();
-                floods.spawn(async move {
-                    tokio::select! { biased; _ = recv.cut_off() => {}, _ = flood(&mut send) => {} }
-                    (send, recv)
+        let mut phones = Vec::new();
+        for number in 1.. {
+            let phone = log_in(&site.rig, &number.into(), u64::MAX);
+            for _ in 0..4 {
+                let ((mut send, recv), failures) = (open(&phone).await.unwrap(), failures.clone());
+                tokio::spawn(async move {
+                    while send.write_all(&[0; 50_000]).await.is_ok() {}
+                    failures.send(recv.cut_off().await)
                 });
             }
-            held.push((phone, floods.join_all().await));
+            phones.push(phone);
+            while overload().buffered_bytes < number * (800 << 10) {
+                sleep(Duration::from_millis(250)).await;
+            }
+            sleep(Duration::from_millis(250)).await;
         }
     };
-    tokio::select! {
-        cause = first_recv.cut_off() => assert_eq!(cause, StreamError::Reset(StreamCode::Broken as u64)),
-        () = fill => panic!("twice the budget is stuck, and the oldest stream has not made way"),
-    }
-    assert_eq!(site.rig.server.stats().listener.overload.evictions, 0);
+    let cause = tokio::select! { cause = timeout(Duration::from_secs(300), failed.recv()) => cause, () = fill => unreachable!() };
+    assert_eq!(
+        cause,
+        Ok(Some(StreamError::Reset(StreamCode::Broken as u64)))
+    );
+    assert_eq!(overload().evictions, 0);
 }

@@ -1,13 +1,27 @@
-//! Finds the end of an HTTP/1 body (RFC 9112 §6 and §7.1). Chunk extensions and trailers are dropped.
+//! The framing of HTTP/1 messages (RFC 9112 §6 and §7.1).
+
+use std::io::Write;
 
 use httparse::Status;
 
-use super::{NotHttp, Step, pass};
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the connection carried {0}")]
+pub struct NotHttp(pub(crate) &'static str);
+
+/// What became of the start of the input.
+pub(crate) enum Step {
+    /// So many bytes go to the service as they are.
+    Pass(usize),
+    /// So many are dropped, and anything that takes their place has been written.
+    Replace(usize),
+    NeedsInput,
+    NeedsAnswer,
+}
 
 const BAD_CHUNK: NotHttp = NotHttp("a malformed chunk");
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Body {
+pub(crate) enum Body {
     #[default]
     Over,
     Bytes(u64),
@@ -33,7 +47,7 @@ impl Body {
                     );
                 }
                 name.eq_ignore_ascii_case("content-length")
-                    .then(|| Self::of_length(value))
+                    .then(|| parse_length(value).map(Self::of_length))
             });
         match (framings.next(), framings.next()) {
             (None, _) => Ok(None),
@@ -44,28 +58,28 @@ impl Body {
         }
     }
 
-    fn of_length(digits: &[u8]) -> Option<Self> {
-        let text = str::from_utf8(digits)
-            .ok()
-            .filter(|it| !it.starts_with('+'))?;
-        Some(match text.parse().ok()? {
+    pub fn of_length(length: u64) -> Self {
+        match length {
             0 => Self::Over,
-            length => Self::Bytes(length),
-        })
+            _ => Self::Bytes(length),
+        }
     }
 
-    pub fn step(&mut self, input: &[u8], out: &mut Vec<u8>) -> Result<Step, NotHttp> {
+    /// Only the body's own bytes pass. Its framing is written anew, without chunk extensions or trailers.
+    pub fn step(&mut self, input: &[u8], out: &mut impl Write) -> Result<Step, NotHttp> {
         let step = match self {
+            _ if input.is_empty() => Step::NeedsInput,
             Self::Over => Step::Replace(0),
             Self::Endless => Step::Pass(input.len()),
             Self::Bytes(left) | Self::Chunk(left) => pass(left, input),
+            Self::ChunkSize if !input[0].is_ascii_hexdigit() => return Err(BAD_CHUNK),
             Self::ChunkSize => {
                 let Status::Complete((length, size)) =
                     httparse::parse_chunk_size(input).or(Err(BAD_CHUNK))?
                 else {
                     return Ok(Step::NeedsInput);
                 };
-                out.extend(format!("{size:x}\r\n").bytes());
+                _ = write!(out, "{size:x}\r\n");
                 *self = if size == 0 {
                     Self::Trailers
                 } else {
@@ -76,7 +90,8 @@ impl Body {
             Self::ChunkEnd if input == b"\r" => Step::NeedsInput,
             Self::ChunkEnd if input.starts_with(b"\r\n") => {
                 *self = Self::ChunkSize;
-                Step::Pass(2)
+                _ = out.write_all(b"\r\n");
+                Step::Replace(2)
             }
             Self::ChunkEnd => return Err(BAD_CHUNK),
             Self::Trailers => {
@@ -84,7 +99,7 @@ impl Body {
                     return Ok(Step::NeedsInput);
                 };
                 if let b"" | b"\r" = &input[..end] {
-                    out.extend(b"\r\n");
+                    _ = out.write_all(b"\r\n");
                     *self = Self::Over;
                 }
                 Step::Replace(end + 1)
@@ -96,5 +111,23 @@ impl Body {
             _ => {}
         }
         Ok(step)
+    }
+}
+
+/// Passes as much of `input` as is `left`.
+pub(crate) fn pass(left: &mut u64, input: &[u8]) -> Step {
+    let length = (*left).min(input.len() as u64);
+    *left -= length;
+    Step::Pass(length as usize)
+}
+
+pub(crate) fn parse_length(digits: &[u8]) -> Option<u64> {
+    let text = str::from_utf8(digits).ok()?;
+    text.parse().ok().filter(|_| !text.starts_with('+'))
+}
+
+pub(crate) fn write_header(out: &mut Vec<u8>, name: &str, value: &[u8]) {
+    for part in [name.as_bytes(), b": ", value, b"\r\n"] {
+        out.extend_from_slice(part);
     }
 }

@@ -1,0 +1,143 @@
+//! Turns the head and the trailers of an HTTP/1 response into HTTP/3's.
+
+use h3::qpack::{self, HeaderField};
+use httparse::{Header, ParserConfig, Status};
+
+use super::MAX_HEADER_BYTES;
+use super::head::HOP_BY_HOP;
+use crate::http1::{Body, NotHttp, parse_length};
+
+/// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
+const MAX_HEADERS: usize = MAX_HEADER_BYTES / 32;
+const SHORTEST_HEADER: usize = "a:\n".len();
+
+const MALFORMED: NotHttp = NotHttp("no HTTP response");
+
+pub(super) struct ResponseHead {
+    pub status: u16,
+    pub block: Vec<u8>,
+    pub body: Body,
+    /// The connection may carry another request.
+    pub keeps_alive: bool,
+    /// The names under `connection`, which are removed from trailers too.
+    listed: Vec<Vec<u8>>,
+}
+
+impl ResponseHead {
+    /// Gives the head and its length, once it is whole.
+    pub fn parse(input: &[u8], is_for_head: bool) -> Result<Option<(usize, Self)>, NotHttp> {
+        let mut room = Vec::with_capacity(MAX_HEADERS.min(input.len() / SHORTEST_HEADER));
+        let mut response = httparse::Response::new(&mut []);
+        let parsed = ParserConfig::default().parse_response_with_uninit_headers(
+            &mut response,
+            input,
+            room.spare_capacity_mut(),
+        );
+        let Status::Complete(length) = parsed.or(Err(MALFORMED))? else {
+            return Ok(None);
+        };
+        // HTTP/3 has no upgrades, and none was asked for.
+        let status = response
+            .code
+            .filter(|&it| it >= 100 && it != 101)
+            .ok_or(MALFORMED)?;
+        let headers = &*response.headers;
+        let body = match is_for_head || matches!(status, 100..200 | 204 | 304) {
+            true => Body::Over,
+            false => framing(headers)?,
+        };
+        let listed = Vec::from_iter(items(headers, "connection").map(<[u8]>::to_ascii_lowercase));
+        // RFC 9110 §8.6 forbids passing on any other length, and some clients end the session at one.
+        let keeps_length = !matches!(status, 100..200 | 204) && Body::announced(headers).is_ok();
+        let fields = fields(headers, &listed, keeps_length);
+        let head = Self {
+            status,
+            block: encode([status_field(status)].into_iter().chain(fields)),
+            body,
+            keeps_alive: response.version == Some(1)
+                && body != Body::Endless
+                && listed.iter().all(|it| it != b"close"),
+            listed,
+        };
+        Ok(Some((length, head)))
+    }
+
+    /// Gives their length once they are whole, and their block. That is left empty if no field remains,
+    /// since some clients end the session at a section with none.
+    pub fn parse_trailers(&self, input: &[u8]) -> Result<Option<(usize, Vec<u8>)>, NotHttp> {
+        let mut room = vec![httparse::EMPTY_HEADER; MAX_HEADERS.min(input.len() / SHORTEST_HEADER)];
+        let Status::Complete((length, headers)) =
+            httparse::parse_headers(input, &mut room).or(Err(MALFORMED))?
+        else {
+            return Ok(None);
+        };
+        let fields = Vec::from_iter(fields(headers, &self.listed, false));
+        Ok(Some((
+            length,
+            if fields.is_empty() {
+                Vec::new()
+            } else {
+                encode(fields)
+            },
+        )))
+    }
+}
+
+/// The block of a response of the gateway's own.
+pub(super) fn bare(status: u16) -> Vec<u8> {
+    let length = (status >= 200).then(|| HeaderField::new("content-length", "0"));
+    encode([status_field(status)].into_iter().chain(length))
+}
+
+/// RFC 9112 §6.3. HTTP/3 has no label for a transfer coding that is left on a body.
+fn framing(headers: &[Header<'_>]) -> Result<Body, NotHttp> {
+    let mut codings =
+        items(headers, "transfer-encoding").filter(|it| !it.eq_ignore_ascii_case(b"identity"));
+    let mut lengths = items(headers, "content-length").map(parse_length);
+    match (codings.next(), lengths.next()) {
+        (Some(coding), _)
+            if coding.eq_ignore_ascii_case(b"chunked") && codings.next().is_none() =>
+        {
+            Ok(Body::ChunkSize)
+        }
+        (Some(_), _) => Err(NotHttp("a transfer coding other than chunked")),
+        (None, None) => Ok(Body::Endless),
+        (None, Some(Some(length))) if lengths.all(|it| it == Some(length)) => {
+            Ok(Body::of_length(length))
+        }
+        (None, Some(_)) => Err(NotHttp("a malformed length")),
+    }
+}
+
+/// The members of a header that is a list.
+fn items<'a>(headers: &'a [Header<'_>], name: &'a str) -> impl Iterator<Item = &'a [u8]> {
+    let named = headers
+        .iter()
+        .filter(|it| it.name.eq_ignore_ascii_case(name));
+    named
+        .flat_map(|it| it.value.split(|&byte| byte == b','))
+        .map(<[u8]>::trim_ascii)
+}
+
+fn fields(
+    headers: &[Header<'_>],
+    listed: &[Vec<u8>],
+    keeps_length: bool,
+) -> impl Iterator<Item = HeaderField> {
+    headers.iter().filter_map(move |header| {
+        let name = header.name.as_bytes().to_ascii_lowercase();
+        let is_hop_by_hop = HOP_BY_HOP.contains(&&name[..]) || listed.contains(&name);
+        (!is_hop_by_hop && (keeps_length || name != b"content-length"))
+            .then(|| HeaderField::new(name, header.value))
+    })
+}
+
+fn status_field(status: u16) -> HeaderField {
+    HeaderField::new(":status", status.to_string())
+}
+
+fn encode(fields: impl IntoIterator<Item = HeaderField>) -> Vec<u8> {
+    let mut block = Vec::with_capacity(256);
+    qpack::encode_stateless(&mut block, fields).expect("any bytes can be packed");
+    block
+}
