@@ -111,24 +111,11 @@ class Job(Stage):
         first = self.phone.said("connected")[0]
         expect(first.endswith(" on wifi"), f"the session is {first}")
 
-    def wifi_is_lost(self) -> None:
-        self.device.leave("wifi")
-        self.phone.ask("down wifi", "moved cellular")
-
-    def wifi_returns(self) -> None:
-        self.device.join("wifi")
-        self.phone.ask("up wifi 2", "moved wifi")
-
-    def wifi_goes_silent(self) -> None:
-        since = len(self.phone.lines)
-        sh("tc qdisc add dev to-wifi root pfifo limit 0")
-        self.phone.expect("moved cellular", since)
-
     def app_is_killed(self) -> None:
         self.kill_app()
         # The app says a receipt before it confirms it, so the last may come again.
         self.may_repeat = len(self.phone.said("receipt"))
-        self.start_app("up wifi 2", "up cellular 1", "wake")
+        self.start_app("up wifi", "up cellular", "wake")
 
     def shut_down(self) -> None:
         since = len(self.dispatcher.lines)
@@ -146,7 +133,7 @@ class Job(Stage):
     def visit_depots(self) -> None:
         def work_behind(name: str, mend: Mend, *commands: str) -> None:
             """Wi-Fi is the only network, and must carry the app's first session by TCP."""
-            self.restart("up wifi 2", *commands)
+            self.restart("up wifi", *commands)
             self.phone.ask("state", "on wifi by tcp")
             self.work_through(lambda: None, name)
             self.shut_down()
@@ -162,8 +149,8 @@ class Job(Stage):
         allow_udp = depot.block_udp("wifi")
         work_behind("nginx", depot.Nginx(self.fleet).enforce("wifi"))
         allow_udp()
-        self.restart("up wifi 2")
-        self.phone.ask("up cellular 1\ncharging", "standby cellular")
+        self.restart("up wifi")
+        self.phone.ask("up cellular\ncharging", "standby cellular")
 
     def try_streams_and_mistakes(self) -> None:
         data = self.file(random.Random(0).randbytes(PHOTO_BYTES))

@@ -120,7 +120,7 @@ class Kills(Stage):
         )
 
     def both_ends_know_the_network(self) -> None:
-        for command, network in ("down wifi", "cellular"), ("up wifi 2", "wifi"):
+        for command, network in ("down wifi", "cellular"), ("up wifi", "wifi"):
             self.phone.ask(command, f"moved {network}")
             self.phone.ask("state", f"on {network} by udp")
             self.await_network(network)
@@ -150,7 +150,7 @@ class Kills(Stage):
         self.queue("slow", photo)
         self.await_progress("slow", PHOTO_BYTES * 0.5)
         self.kill_app()
-        self.start_app("up wifi 2")
+        self.start_app("up wifi")
         self.await_progress("slow", PHOTO_BYTES * 0.7)
         sessions = len(self.phone.said("connected"))
         self.backend_is_killed()
@@ -200,12 +200,12 @@ class Kills(Stage):
 
         # While this file exists, the app shows an update and never confirms it.
         hang = self.file(b"").rename("hang")
-        self.start_app("up wifi 2")
+        self.start_app("up wifi")
         self.phone.expect("update note")
         self.kill_app()
         hang.unlink()
         for update in "next run", "last run":
-            self.start_app("up wifi 2")
+            self.start_app("up wifi")
             self.dispatch.keep(update)
             self.phone.expect(f"confirmed {update}")
             self.kill_app()

@@ -92,10 +92,23 @@ class Stage:
         return path
 
     def log_in(self) -> None:
-        self.phone.tell("up wifi 2", "up cellular 1")
+        self.phone.tell("up wifi", "up cellular")
         self.phone.expect("token refused")
         self.token.write_text(self.fleet.token(DRIVER))
         expect_soon(lambda: self.phone.said("connected"), "the phone's session")
+
+    def wifi_is_lost(self) -> None:
+        self.device.leave("wifi")
+        self.phone.ask("down wifi", "moved cellular")
+
+    def wifi_returns(self) -> None:
+        self.device.join("wifi")
+        self.phone.ask("up wifi", "moved wifi")
+
+    def wifi_goes_silent(self) -> None:
+        since = len(self.phone.lines)
+        self.device.silence("wifi")
+        self.phone.expect("moved cellular", since)
 
     def backend_is_killed(self) -> None:
         """Another backend takes over, and this one stays dead."""

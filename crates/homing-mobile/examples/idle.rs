@@ -28,7 +28,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (token, folder) = (Arc::new(Token(next()?)), next()?);
     let networks = Arc::new(Networks::new(true));
-    arguments.try_for_each(|name| networks.interface_up(name, 0))?;
+    arguments.try_for_each(|name| networks.interface_up(name, 0, None))?;
 
     let courier = Courier::new(settings, folder, token, Some(networks), "ann".into())?;
     courier

@@ -11,7 +11,7 @@ use crate::link::Link;
 use crate::runtime::RUNTIME;
 use crate::{
     HomingError, Item, ItemId, ItemOutcome, ItemProgress, LinkEvent, Networks, PhotoRefusal,
-    Settings,
+    ServiceSocket, Settings,
 };
 
 /// The application's way to get the driver's token, usually from its login service.
@@ -112,7 +112,7 @@ impl Courier {
     }
 
     /// The next route update, which it gives again until `confirm_update`.
-    /// If the app ends before confirming, dispatch gets `unknown`, and no later run shows the update.
+    /// If the app ends before confirming, dispatch gets `unknown`, and only a kept update comes again.
     pub async fn peek_update(&self) -> Result<Vec<u8>, HomingError> {
         self.link
             .run(async {
@@ -227,6 +227,12 @@ impl Courier {
     /// The same as `confirm_photo_outcome`.
     pub fn confirm_item_outcome(&self) -> Result<(), HomingError> {
         self.confirm_photo_outcome()
+    }
+
+    /// A socket, not yet connected, to a service that the operator has named.
+    pub fn socket(&self, service: String) -> Result<ServiceSocket, HomingError> {
+        let service = service.parse().map_err(HomingError::invalid)?;
+        Ok(ServiceSocket::new(self.client.clone(), service))
     }
 
     pub fn link_state(&self) -> crate::LinkState {

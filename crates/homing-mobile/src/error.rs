@@ -33,6 +33,11 @@ pub enum HomingError {
     StreamAborted { code: u64 },
     #[error("the stream was already finished or aborted at this end")]
     StreamEnded,
+    /// The operator has named no such service, or the backend cannot connect to it.
+    #[error("{reason}")]
+    ServiceRefused { reason: String },
+    #[error("the call timed out")]
+    TimedOut,
     /// One of the application's callbacks threw.
     #[error("{reason}")]
     Callback { reason: String },

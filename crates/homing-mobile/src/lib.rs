@@ -11,6 +11,7 @@ mod link;
 mod networks;
 mod runtime;
 mod settings;
+mod socket;
 mod streams;
 
 pub use courier::{Courier, PhotoOutcome, PingOutcome, TokenProvider};
@@ -19,6 +20,7 @@ pub use item::{Item, ItemId, ItemOutcome, ItemPriority, ItemProgress};
 pub use link::{LinkEvent, LinkState};
 pub use networks::{NetworkAccess, Networks};
 pub use settings::Settings;
+pub use socket::ServiceSocket;
 pub use streams::{ByteStream, StreamClient};
 
 uniffi::setup_scaffolding!();

@@ -56,8 +56,8 @@ pub(crate) struct Reported {
 #[derive(Clone)]
 enum Access {
     Platform(Arc<dyn NetworkAccess>),
-    /// The one with the network's name, which may return under another index.
-    Interface,
+    /// The one with this name, which may return under another index.
+    Interface(String),
     DefaultRoute,
 }
 
@@ -79,11 +79,18 @@ impl Networks {
         self.report(name, preference, Access::Platform(access));
     }
 
-    /// Like `up`, for the network behind an interface with a name such as `en0`.
-    pub fn interface_up(&self, name: String, preference: i32) -> Result<(), HomingError> {
-        let missing = |_| HomingError::invalid(format!("there is no interface named {name:?}"));
-        Interface::named(&name).map_err(missing)?;
-        self.report(name, preference, Access::Interface);
+    /// Like `up`, for the network behind an interface such as `en0`. By default that is `name`.
+    #[uniffi::method(default(device = None))]
+    pub fn interface_up(
+        &self,
+        name: String,
+        preference: i32,
+        device: Option<String>,
+    ) -> Result<(), HomingError> {
+        let device = device.unwrap_or_else(|| name.clone());
+        let missing = |_| HomingError::invalid(format!("there is no interface named {device:?}"));
+        Interface::named(&device).map_err(missing)?;
+        self.report(name, preference, Access::Interface(device));
         Ok(())
     }
 
@@ -221,7 +228,7 @@ impl Reported {
         match &self.access {
             Access::Platform(access) => (DefaultRoute.socket(([0; 4], 0).into()))
                 .map_or(true, |socket| access.bind(socket.as_raw_fd()).is_ok()),
-            Access::Interface => Interface::named(&self.name).is_ok(),
+            Access::Interface(device) => Interface::named(device).is_ok(),
             Access::DefaultRoute => true,
         }
     }
@@ -241,8 +248,8 @@ impl Reported {
                 (bound.inspect_err(|_| self.rank_again())).map_err(io::Error::other)?;
                 Ok(socket)
             }
-            Access::Interface => {
-                make(&Interface::named(&self.name).inspect_err(|_| self.rank_again())?)
+            Access::Interface(device) => {
+                make(&Interface::named(device).inspect_err(|_| self.rank_again())?)
             }
             Access::DefaultRoute => make(&DefaultRoute),
         }
@@ -272,7 +279,7 @@ impl Network for Reported {
                 let found = access.resolve(host.into()).map_err(io::Error::other)?;
                 Ok(found.iter().filter_map(|ip| ip.parse().ok()).collect())
             }
-            Access::Interface => Interface::named(&self.name)?.resolve(host),
+            Access::Interface(device) => Interface::named(device)?.resolve(host),
             Access::DefaultRoute => DefaultRoute.resolve(host),
         }
     }

@@ -316,7 +316,7 @@ fn wrong_settings_are_refused_at_once() {
     assert!(is_refused(good, ""));
     assert!(
         Networks::new(true)
-            .interface_up("no such".into(), 0)
+            .interface_up("no such".into(), 0, None)
             .is_err()
     );
 }

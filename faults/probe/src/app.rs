@@ -71,7 +71,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                 devices.insert(device.name.clone(), device);
             }
             ["interface", name, preference] => {
-                networks.interface_up(name.into(), preference.parse()?)?
+                networks.interface_up(name.into(), preference.parse()?, None)?
             }
             ["down", name] => networks.down(name.into()),
             ["vpn"] => HAS_VPN.store(true, Ordering::Relaxed),

@@ -1,6 +1,9 @@
-// A driver's app that takes commands on its input and prints what happens. job.py drives it.
+// A driver's app that takes commands on its input and prints what happens. The scripts beside this folder drive it.
 
 import Foundation
+import HomingSample
+
+@testable import Homing
 
 func say(_ line: String) {
     FileHandle.standardOutput.write(Data("\(line)\n".utf8))
@@ -55,12 +58,18 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
     }
 }
 
-func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ courier: Courier) async throws {
+/// The links that are up, as iOS would order them.
+@MainActor var links: [(name: String, kind: String)] = []
+
+@MainActor func obey(_ words: [String], _ settings: Settings, _ monitor: NetworkMonitor, _ courier: Courier) async throws {
+    let networks = monitor.networks
     switch words[0] {
-    case "up": try networks.interfaceUp(name: words[1], preference: Int32(words[2])!)
-    case "down": networks.down(name: words[1])
+    case "up", "down":
+        links.removeAll { $0.name == words[1] }
+        if words[0] == "up" { links.insert((words[1], words[1]), at: words[1] == "wifi" ? 0 : links.count) }
+        monitor.report(links, proxy: nil)
     case "charging": networks.setCharging(charging: true)
-    case "proxy": try networks.setProxy(name: words[1], url: words.dropFirst(2).first)
+    case "proxy": monitor.report(links, proxy: words[2])
     case "state":
         let state = courier.linkState()
         say("on \(state.network ?? "") by \(state.byTcp ? "tcp" : "udp")")
@@ -77,6 +86,23 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
     case "withdraw": say("withdrawn \(try await courier.cancelItem(id: ItemId(path: words[1])))")
     case "heard": say("heard \(courier.linkState().heardAgo.map { Int($0 * 1000) } ?? -1)")
     case "list": say("waiting \(try courier.queuedItems().map(\.path).joined(separator: ","))")
+    case "offline": try await tryConnecting(courier.url(service: "raw"))
+    case "hold": Task.detached { try await say("held \(outcome(courier.url(service: "raw")))") }
+    case "shutdown": await courier.shutdown()
+    case "compare":
+        try await compareResponses(courier, direct: URL(string: "http://\(words[1]):\(words[2])/")!)
+        say("compared")
+    case "talk":
+        Task.detached { try! await talkHTTP(courier.url(service: "api")) }
+        Thread.detachNewThread { try! talkMQTT(courier.socket(service: "mqtt")) }
+    case "time":
+        try await timeRequests(words[1] == "homing" ? courier.url(service: "api") : URL(string: words[2])!)
+        say("timed")
+    case "sample":
+        Task.detached {
+            try! await workShift(
+                settings: settings, folder: URL(filePath: "sample"), networks: networks, driver: words[1], token: words[2], show: say)
+        }
     case "echo":
         var own = settings
         (own.roots, own.identity) = (try text(words[2]), try text(words[3]))
@@ -90,10 +116,10 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
 @main struct Phone {
     static func main() async throws {
         let arguments = CommandLine.arguments
-        let networks = Networks()
+        let monitor = NetworkMonitor()
         let settings = Settings(address: arguments[1], serverName: "localhost")
         let courier = try Courier(
-            settings: settings, folder: arguments[2], tokens: Login(file: arguments[3]), networks: networks,
+            settings: settings, folder: arguments[2], tokens: Login(file: arguments[3]), networks: monitor.networks,
             driver: arguments[4])
 
         let readers = [
@@ -123,7 +149,7 @@ func obey(_ words: [String], _ settings: Settings, _ networks: Networks, _ couri
 
         while let words = readLine()?.components(separatedBy: " ") {
             do {
-                try await obey(words, settings, networks, courier)
+                try await obey(words, settings, monitor, courier)
             } catch HomingError.InvalidInput {
                 say("invalid \(words[0])")
             }

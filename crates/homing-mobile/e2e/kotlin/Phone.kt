@@ -1,31 +1,18 @@
-// A driver's app that takes commands on its input and prints what happens. job.py drives it.
+// A driver's app that takes commands on its input and prints what happens. The scripts beside this folder drive it.
 
-import com.sun.jna.Library
-import com.sun.jna.Native
+import android.content.Context
+import android.content.Intent
+import android.net.ConnectivityManager
+import android.net.ProxyInfo
 import homing.*
+import homing.sample.workShift
 import java.io.File
-import java.net.InetAddress
+import java.net.URI
 import java.util.concurrent.CompletableFuture
 import java.util.concurrent.locks.LockSupport
 import kotlinx.coroutines.*
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.flow
-
-interface Libc : Library {
-    fun setsockopt(descriptor: Int, level: Int, option: Int, value: String, length: Int): Int
-}
-
-/** On Android, a `Network` does both of these jobs. */
-class Device(private val name: String) : NetworkAccess {
-    private val libc = Native.load("c", Libc::class.java)
-
-    override fun bind(descriptor: Int) {
-        val (socketLevel, bindToDevice) = 1 to 25
-        check(libc.setsockopt(descriptor, socketLevel, bindToDevice, name, name.length) == 0)
-    }
-
-    override fun resolve(host: String) = InetAddress.getAllByName(host).map { it.hostAddress }
-}
 
 class Login(private val file: File) : TokenProvider {
     override suspend fun token(): String = withContext(Dispatchers.IO) {
@@ -136,7 +123,8 @@ fun itemAt(path: String) = path.split("/").let { ItemId(it[0], it.getOrNull(1)) 
 
 fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
     val (address, folder, tokenFile, driver) = arguments
-    val networks = Networks()
+    val monitor = NetworkMonitor(Context)
+    val networks = monitor.networks
     val settings = Settings(address, serverName = "localhost")
     val courier = Courier(settings, folder, Login(File(tokenFile)), networks, driver)
 
@@ -167,12 +155,14 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
         val words = (withContext(Dispatchers.IO) { readlnOrNull() } ?: break).split(" ")
         try {
             when (words[0]) {
-                "up" -> networks.up(words[1], words[2].toInt(), Device(words[1]))
-                "down" -> networks.down(words[1])
-                "charging" -> networks.setCharging(true)
-                "proxy" -> networks.setProxy(words[1], words.getOrNull(2))
+                "up" -> ConnectivityManager.join(words[1])
+                "down" -> ConnectivityManager.leave(words[1])
+                "charging" -> Context.broadcast(Intent.ACTION_BATTERY_CHANGED)
+                // Android's settings have no place for a password.
+                "proxy" if "@" in words[2] -> networks.setProxy(words[1], words[2])
+                "proxy" -> ConnectivityManager.setProxy(words[1], URI(words[2]).run { ProxyInfo(host, port) })
                 "state" -> courier.linkState().run { println("on $network by ${if (byTcp) "tcp" else "udp"}") }
-                "wake" -> networks.wake()
+                "wake" -> Context.broadcast(Intent.ACTION_SCREEN_ON)
                 "ping" -> courier.ping(words[1].encodeToByteArray())
                 "photo" -> {
                     courier.queuePhoto(words[1], File(words[2]).readBytes())
@@ -193,6 +183,13 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                     println("cancelled ${words[1]}")
                     readThroughShutdowns { openOn(networks) }
                 }
+                "offline" -> tryConnecting(courier)
+                "hold" -> awaitFailure(courier)
+                "shutdown" -> courier.shutdown()
+                "compare" -> compareSockets(courier, words[1], words[2].toInt()).also { println("compared") }
+                "talk" -> startClients(courier, words.drop(1))
+                "time" -> timeRequests(courier, words[1], words[2]).also { println("timed") }
+                "sample" -> launch { workShift(settings, File("sample"), networks, words[1], words[2], ::println) }
                 "echo" -> {
                     val (data, roots, identity) = words.drop(1).map(::File)
                     val own = settings.copy(roots = roots.readText(), identity = identity.readText())
@@ -204,4 +201,5 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
         }
     }
     courier.shutdown()
+    monitor.close()
 }
