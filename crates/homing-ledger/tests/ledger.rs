@@ -324,3 +324,39 @@ async fn tables_restored_under_an_open_connection_are_noticed() {
         Claimed::Closed(State::Restored)
     );
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
+async fn a_backend_leaves_a_long_queue_to_join_and_keeps_its_connection() {
+    let url = support::new_database().await;
+    let ledger = opened(&Location::postgres(&url).unwrap()).await;
+    let renewal = |backend| Renew {
+        backend,
+        ..Renew::default()
+    };
+    insist(&ledger, renewal(1)).await;
+    let (other, connection) =
+        tokio_postgres::connect(url.split('?').next().unwrap(), tokio_postgres::NoTls)
+            .await
+            .unwrap();
+    tokio::spawn(connection);
+    let connections = async || -> Vec<i32> {
+        let query = "SELECT array_agg(pid ORDER BY pid) FROM pg_stat_activity
+            WHERE datname = current_database() AND application_name LIKE 'homing %'";
+        other.query_one(query, &[]).await.unwrap().get(0)
+    };
+    let before = connections().await;
+    other
+        .batch_execute("SELECT pg_advisory_lock(0)")
+        .await
+        .unwrap();
+    let error = ledger.run(&renewal(2)).await.unwrap_err().to_string();
+    assert!(error.contains("a long queue"), "{error}");
+    assert_eq!(ledger.run(&renewal(1)).await.unwrap().joined, Some(1));
+    assert!(connections().await.iter().all(|it| before.contains(it)));
+    other
+        .batch_execute("SELECT pg_advisory_unlock(0)")
+        .await
+        .unwrap();
+    assert_eq!(insist(&ledger, renewal(2)).await.joined, Some(2));
+}

@@ -6,11 +6,17 @@
 //! A commit counts only once its process has [withdrawn every offer](withdraw_offers), and then found its
 //! file still in place. So any copy that is ever put in place was begun after that commit, and has it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+
+use parking_lot::Mutex;
+
+/// The ledgers that could not be taken over, by inode. Closing one would drop the locks of this process's connections.
+static KEPT_OPEN: Mutex<BTreeMap<(u64, u64), File>> = Mutex::new(BTreeMap::new());
 
 const COPY: &str = "-copy-";
 const OFFER: &str = "-offer";
@@ -56,7 +62,9 @@ pub(super) fn take_over(path: &Path, stuck: &Version) -> io::Result<()> {
     let copy = with_suffix(path, &format!("{COPY}{name}"));
     let (offer, old) = (with_suffix(&copy, OFFER), &stuck.0.file);
     symlink(copy.file_name().unwrap_or_default(), &offer)?;
-    let database = File::open(old)?;
+    let mut kept = KEPT_OPEN.lock();
+    let mut database = (kept.remove(&stuck.0.inode)).map_or_else(|| File::open(old), Ok)?;
+    database.rewind()?;
     let replace = || {
         duplicate(&database, &copy)?;
         if let Some(log) = if_found(File::open(with_suffix(old, LOG)))? {
@@ -75,8 +83,7 @@ pub(super) fn take_over(path: &Path, stuck: &Version) -> io::Result<()> {
             if_found(fs::remove_file(with_suffix(path, suffix)))?;
         }
     } else if Current::at(path).is_ok_and(|it| it == stuck.0) {
-        // Closing it would drop the locks of this process's other connections.
-        std::mem::forget(database);
+        kept.insert(stuck.0.inode, database);
     }
     withdraw_offers(path).and(replaced)
 }
@@ -151,4 +158,18 @@ fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         outcome => outcome.map(Some),
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn takeovers_that_fail_keep_one_file_open_between_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().canonicalize().unwrap().join("ledger");
+    fs::write(&path, "before").unwrap();
+    let stuck = Version::at(&path).unwrap();
+    fs::write(&path, "and after").unwrap();
+    (0..3).for_each(|_| drop(take_over(&path, &stuck).unwrap_err()));
+    let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let open = open.filter(|it| it.path().read_link().is_ok_and(|it| it == path));
+    assert_eq!(open.count(), 1);
 }

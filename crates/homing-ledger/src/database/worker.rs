@@ -223,13 +223,10 @@ impl<D: Database> Worker<D> {
                 return Err(error);
             }
         }
-        self.witnessed(script).await.map_err(|error| {
-            self.database.disconnect();
-            match error {
-                // Some of it may have been committed. The next request is refused when it connects.
-                Error::Refused(refusal) => Error::Unknown(refusal.to_string()),
-                other => other,
-            }
+        self.witnessed(script).await.map_err(|error| match error {
+            // Some of it may have been committed. The next request is refused when it connects.
+            Error::Refused(refusal) => Error::Unknown(refusal.to_string()),
+            other => other,
         })
     }
 
@@ -245,6 +242,7 @@ impl<D: Database> Worker<D> {
         let [before, after] = witness.read(&mut Results::new(rows.split_off(asked)));
         // Tables can be restored under an open connection. The next connection then finds the loss.
         if memory.confirmed.is_lost_in(before) {
+            self.database.disconnect();
             self.remember(memory, memory.confirmed.and_one_more());
             return Err(Error::Unknown(format!(
                 "{} has lost commits",

@@ -11,6 +11,10 @@ use super::roll::{Lease, REMEMBERED_US, RollChanges};
 use crate::script::{Operation, Results, Script, sql, wide};
 use crate::{LedgerId, State};
 
+/// Those that join or leave wait in this queue before they write. If a whole fleet waits for the head
+/// with transactions open, each look at that row is slowed by all of them (`journal/ledger-at-scale.md`).
+const QUEUE: i64 = 0;
+
 /// Takes, keeps or regains a lease, and reads what has changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Renew {
@@ -68,6 +72,13 @@ impl Operation for Renew {
     type Output = Renewed;
 
     fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT :queue WHERE NOT EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 0 AND note = :note)",
+            queue = QUEUE,
+            backend = wide(self.backend),
+            note = i64::from(self.note),
+        );
         // Renewals are counted from the clock, so that a lease that was forgotten repeats no count.
         sql!(
             script,
@@ -107,7 +118,7 @@ impl Operation for Renew {
     }
 
     fn read(&self, results: &mut Results) -> Renewed {
-        results.skip(3);
+        results.skip(4);
         let mut row = results.one();
         Renewed {
             ledger: LedgerId(row.bytes().try_into().unwrap_or_default()),
@@ -138,6 +149,7 @@ impl Operation for Goodbye {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
+        sql!(script, "SELECT :queue", queue = QUEUE);
         sql!(
             script,
             "DELETE FROM leases WHERE state <> 0 AND owes_events = 0 AND at_us < :now - :remembered",
@@ -156,7 +168,7 @@ impl Operation for Goodbye {
     }
 
     fn read(&self, results: &mut Results) {
-        results.skip(4);
+        results.skip(5);
     }
 }
 
@@ -233,10 +245,8 @@ impl Operation for Lapse {
 fn number_change(script: &mut Script, backend: u64) {
     sql!(
         script,
-        "UPDATE head SET roll = roll + 1 WHERE EXISTS (
-             SELECT 1 FROM leases WHERE backend = :backend AND CASE changed WHEN 0 THEN :queue IS NOT NULL END)",
+        "UPDATE head SET roll = roll + 1 WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND changed = 0)",
         backend = wide(backend),
-        queue = 0i64,
     );
     sql!(
         script,

@@ -266,8 +266,17 @@ impl Database for Postgres {
 
     async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error> {
         let mut session = self.session.take().expect("connected first");
-        let rows = self.patiently(session.transact("", script)).await?;
+        let unless_crowded = async {
+            match session.transact("", script).await {
+                // A new connection would only add to the server's work.
+                Err(Failure::Client(it)) if it.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
+                    session.query("ROLLBACK").await.map(|_| None)
+                }
+                outcome => outcome.map(Some),
+            }
+        };
+        let rows = self.patiently(unless_crowded).await?;
         self.session = Some(session);
-        Ok(rows)
+        rows.ok_or_else(|| Error::Unknown(format!("{} has a long queue for a lock", self.place())))
     }
 }

@@ -33,6 +33,9 @@ const SETTINGS: &str = "
 
 const NOW: &str = "(extract(epoch FROM statement_timestamp()) * 1000000)::bigint";
 
+/// After a second in a queue, each session looks for a deadlock. In a long queue that stops the whole server.
+const LIMIT_WAIT: &str = "set_config('lock_timeout', '900ms', true)";
+
 /// A commit waits for the standby only if it wrote something. A reader must wait too, since it can
 /// see a commit that the standby lacks.
 const WRITE_SOMETHING: &str = "SELECT 1 FROM pg_logical_emit_message(true, 'homing', '')";
@@ -122,7 +125,7 @@ impl Session {
         Ok(statements)
     }
 
-    /// Runs `preface` and then the script. After an error, the session must be dropped.
+    /// Runs `preface` and then the script. After an error, the session must be dropped or rolled back.
     pub(super) async fn transact(
         &mut self,
         preface: &str,
@@ -200,7 +203,8 @@ impl Session {
             let mut value = format!("CAST(${} AS {kind})", index + 1);
             // All that wait for a row race for it anew at each commit, which takes quadratic time.
             if *name == ":queue" {
-                value = format!("pg_advisory_xact_lock({value})");
+                value =
+                    format!("pg_advisory_xact_lock(CASE WHEN {LIMIT_WAIT} <> '' THEN {value} END)");
             }
             sql = sql.replace(name, &value);
         }
