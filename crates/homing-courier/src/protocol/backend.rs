@@ -520,6 +520,8 @@ impl BackendSession {
         config: &Config,
         now_us: u64,
     ) {
+        // The control stream and the probes' stream.
+        session.allow_moving(2);
         while let Some(stream) = session.accept(Dir::Bidi) {
             if stream == PROBE_STREAM {
                 session.set_priority(stream, priority::PROBE);

@@ -1,0 +1,14 @@
+//! A fleet that grows.
+
+use homing_sim::deterministic::play;
+use homing_sim::scenario::Scenario;
+
+#[test]
+fn couriers_move_to_new_backends_with_no_broken_promise_and_no_restarted_photo() {
+    let text = include_str!("../../../scenarios/doubling.toml");
+    let mut scenario = Scenario::parse("doubling", text).unwrap();
+    scenario.groups[0].count = 400;
+    let report = play(&scenario).unwrap();
+    assert_eq!(report.exit_code(), 0, "{report}");
+    assert!((600..900).contains(&report.sessions.started), "{report}");
+}

@@ -1,0 +1,40 @@
+# Evening out the load
+
+**Problem.** Four new backends held no sessions after 30 s, since sessions last for hours and only new ones are placed. A rolling upgrade left 182, 136, 82 and 0.
+There was no way to state a slower machine, a canary or a zone.
+
+| Option | Verdict |
+|---|---|
+| A longest age for every session | Not built. Five minutes would cost 6,700 handshakes and arrivals a second at the target, all day. |
+| A balancer tells workers what to shed | Not built. Balancers would have to agree, or each would ask for the whole excess. |
+| A session is sent to a named worker | Not built. It needs a token in the first packet, and would save at most the moves over the least below. |
+| **Each worker compares itself with totals that every answer to a heartbeat carries** | Built, in about ten bytes a heartbeat. The request is the one that a drain makes, so phones of the last release obey it. |
+
+A guess here costs only a handshake, so no quorum is needed. The weight is a fact that the operator states.
+
+## Where the moved sessions land
+
+A moved session is placed like any other, so it can land on a full backend and be moved again. `scenarios/doubling.toml` with 400 phones needs 200 moves, and a share is 50.
+A worker's weight is multiplied by (share + slack) / (sessions + slack), to some power, and by four at most.
+
+| Slack | Power | Moves, in three seeds | The emptiest backend at the end |
+|--:|--:|---|---|
+| 200 | 1 | 371, in one seed | 41 |
+| 32 | 1 | 302 to 343 | 39 to 44 |
+| **32** | **2** | 263 to 284 | 45 to 47 |
+| 32 | 4 | 238 to 259 | 45 to 47 |
+
+The fourth power moves fewer, but it also starves the others when one backend of four restarts: on paper that one would get 81% of new sessions, and 51% even while it says that it is busy.
+
+Only an excess starts the moves, and never another worker's lack. One empty backend among 400 leaves the others 0.25% over. Filling it by moves would take over a million of them,
+since only 1% land there. It fills from new sessions, and harms nobody meanwhile.
+
+## What may be moved
+
+A move ends a session's streams, so the application says how many streams a session may have open and still count as idle. The courier says two and forwarding none.
+A server that says nothing is never disturbed, which keeps programs of the last release as they were. A session with a lasting stream to a service is therefore never moved.
+
+## Zones
+
+A balancer that preferred each near worker under its share would send a whole storm to the last such worker. So room is judged for the zone as a whole, and ends at 2% over,
+before any worker starts to shed at 5%. A phone that moves reaches any balancer that the router picks, so its bytes stay in the zone only if the router keeps it there.
