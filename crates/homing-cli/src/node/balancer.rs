@@ -58,35 +58,19 @@ impl Service for Balancer {
 
     fn metrics(&self, metrics: &mut Metrics) {
         let counters = self.counters();
-        let count = |name| counters.get(name).unwrap_or(0);
-        let packets = [
-            ("backend", count("to_backend_packets")),
-            ("phone", count("to_phone_packets")),
-        ];
-        let bytes = [
-            ("backend", count("to_backend_bytes")),
-            ("phone", count("to_phone_bytes")),
-        ];
-        metrics.counters("forwarded_packets", "Packets passed on", "to", packets);
-        metrics.counters("forwarded_bytes", "Bytes passed on", "to", bytes);
+        let count = |name: &str| counters.get(name).unwrap_or(0);
+        for (unit, help) in [
+            ("packets", "Packets passed on"),
+            ("bytes", "Bytes passed on"),
+        ] {
+            let counts = ["backend", "phone"].map(|to| (to, count(&format!("to_{to}_{unit}"))));
+            metrics.counters(&format!("forwarded_{unit}"), help, "to", counts);
+        }
         metrics.counter("resets", "Stateless resets sent", count("stand_in_resets"));
-        metrics.counter(
-            "doubts",
-            "Packets answered with a doubt of their backend",
-            count("doubts"),
-        );
-        let outcomes = [
-            ("to_backend", count("xdp_to_backend_packets")),
-            ("to_phone", count("xdp_to_phone_packets")),
-            ("passed", count("xdp_passed_packets")),
-            ("no_next_hop", count("xdp_no_next_hop_packets")),
-        ];
-        metrics.counters(
-            "xdp_packets",
-            "Packets that the kernel program saw",
-            "outcome",
-            outcomes,
-        );
+        metrics.counter("doubts", "Packets answered with a doubt", count("doubts"));
+        let outcomes = ["to_backend", "to_phone", "passed", "no_next_hop"];
+        let outcomes = outcomes.map(|it| (it, count(&format!("xdp_{it}_packets"))));
+        metrics.counters("xdp_packets", "Packets that XDP saw", "outcome", outcomes);
         metrics.dropped(counters.dropped);
         for (kind, share) in counters.shed {
             let help = "The share of senders that an overloaded balancer is turning away";

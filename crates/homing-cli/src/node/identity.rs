@@ -1,12 +1,12 @@
 //! The certificate chain and key that a node shows to phones.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use rustls::sign::CertifiedKey;
 
-use super::Metrics;
+use super::{Metrics, Role};
 use crate::config::Config;
 use crate::operator::NotYet;
 use crate::{host, pem};
@@ -20,30 +20,28 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn of_backend(config: &Config) -> Result<Self> {
-        Self::load(
-            config,
-            "backend",
-            &config.backend.certificate,
-            &config.backend.key,
-        )
+    /// The table that names a backend's or a bridge's chain and key, and their paths.
+    pub fn files(config: &Config, role: Role) -> Result<(&'static str, [PathBuf; 2])> {
+        let (backend, bridge) = (&config.backend, &config.bridge);
+        let (table, files) = match (role, &bridge.certificate, &bridge.key) {
+            (Role::Bridge, Some(chain), Some(key)) => ("bridge", [chain, key]),
+            (Role::Bridge, Some(_), _) | (Role::Bridge, _, Some(_)) => {
+                let at = config.origin.at("bridge.certificate");
+                bail!("{at} and `bridge.key` must be set together")
+            }
+            _ => ("backend", [&backend.certificate, &backend.key]),
+        };
+        Ok((table, files.map(|it| config.origin.path(it))))
     }
 
     /// `None` if it ends no TLS.
     pub fn of_bridge(config: &Config) -> Result<Option<Self>> {
-        let load = || match (&config.bridge.certificate, &config.bridge.key) {
-            (Some(chain), Some(key)) => Self::load(config, "bridge", chain, key),
-            (None, None) => Self::of_backend(config),
-            _ => Err(anyhow!(
-                "{} and `bridge.key` must be set together",
-                config.origin.at("bridge.certificate")
-            )),
-        };
+        let load = || Self::load(config, Role::Bridge);
         config.bridge.tls.then(load).transpose()
     }
 
-    fn load(config: &Config, table: &str, chain: &Path, key: &Path) -> Result<Self> {
-        let [chain_path, key_path] = [chain, key].map(|it| config.origin.path(it));
+    pub fn load(config: &Config, role: Role) -> Result<Self> {
+        let (table, [chain_path, key_path]) = Self::files(config, role)?;
         let [setting, key_setting] =
             ["certificate", "key"].map(|it| config.origin.at(&format!("{table}.{it}")));
         let chain = pem::certificates(&chain_path).context(setting.clone())?;

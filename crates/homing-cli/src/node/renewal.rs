@@ -1,10 +1,12 @@
 //! Notices a renewed certificate, so that its issuer need send no signal.
 
-use super::Role;
+use aws_lc_rs::digest::{SHA256, digest};
+
+use super::{Identity, Role};
 use crate::config::Config;
 
 /// The contents of the chain's file and the key's.
-type Digests = Vec<Option<Vec<u8>>>;
+type Digests = Option<[Option<Vec<u8>>; 2]>;
 
 pub struct CertificateFiles {
     loaded: Digests,
@@ -29,22 +31,10 @@ impl CertificateFiles {
 }
 
 fn read(config: &Config, role: Role) -> Digests {
-    let (backend, bridge) = (&config.backend, &config.bridge);
-    let paths = match role {
-        Role::Balancer => vec![],
-        Role::Backend => vec![&backend.certificate, &backend.key],
-        Role::Bridge => vec![
-            bridge.certificate.as_ref().unwrap_or(&backend.certificate),
-            bridge.key.as_ref().unwrap_or(&backend.key),
-        ],
-    };
-    let digest = |path| {
-        let file = zeroize::Zeroizing::new(std::fs::read(config.origin.path(path)).ok()?);
-        Some(
-            aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &file)
-                .as_ref()
-                .to_vec(),
-        )
-    };
-    paths.into_iter().map(digest).collect()
+    let files = Identity::files(config, role).ok();
+    let (_, paths) = files.filter(|_| role != Role::Balancer)?;
+    Some(paths.map(|path| {
+        let file = zeroize::Zeroizing::new(std::fs::read(path).ok()?);
+        Some(digest(&SHA256, &file).as_ref().to_vec())
+    }))
 }

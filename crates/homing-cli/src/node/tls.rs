@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::SingleCertAndKey;
 
-use super::{Identity, applications};
+use super::{Identity, Role, applications};
 use crate::config::Config;
 use crate::{files, pem};
 
@@ -24,7 +24,7 @@ pub struct Tls {
 impl Tls {
     pub fn load(config: &Config) -> Result<Self> {
         let origin = &config.origin;
-        let identity = Identity::of_backend(config)?;
+        let identity = Identity::load(config, Role::Backend)?;
         let protocols = applications::protocols(config);
 
         let (mut clients, mut client_roots) = (WebPkiClientVerifier::no_client_auth(), Vec::new());
