@@ -84,9 +84,9 @@ def work(fleet: Fleet, broker: Nats, prometheus: Prometheus) -> None:
     asyncio.run(push_update(broker.url))
     need(app.line(30), "the app got no update")
     app.do("switch_to cell", "ping")
-    moved = "homing_handover_seconds_count > 0"
-    expect_soon(lambda: prometheus.has_data(moved), "a scrape of her backend")
-    next(it for it in fleet.backends if it.metric("homing_sessions ")).kill()
+    both = "sum(homing_handover_seconds_count) * sum(homing_update_seconds_count) > 0"
+    expect_soon(lambda: prometheus.has_data(both), "a scrape of her backend")
+    next(it for it in fleet.backends if it.metric("homing_update_seconds_count")).kill()
     app.do("ping", "upload 2", seconds=60)
     fleet.balancers[-1].kill()
 

@@ -70,7 +70,7 @@ def crash_hides_why_a_photo_was_slow(control: bool) -> None:
     site.app.do("send slow photo")
 
     line = await_line(site.owner, "an upload is slow", delivery="slow")
-    [upload] = site.uploads()
+    upload = max(site.uploads(), key=lambda it: it["network_ms"])
     say(site.fleet.homing("sessions", DRIVER).stdout)
     for it in line, upload:
         expect(

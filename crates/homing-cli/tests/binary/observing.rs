@@ -337,10 +337,16 @@ async fn a_drivers_sessions_are_shown_and_a_backend_that_does_not_answer_is_name
         phones.last().unwrap().upload("1").await.unwrap();
     }
     for (driver, count) in [("ann", 7), ("bob", 1), ("nobody", 0)] {
-        let sessions = fleet.json(&["sessions", driver, "--json"]).await;
-        let sessions = sessions.as_array().unwrap();
-        assert_eq!(sessions.len(), count, "{sessions:?}");
-        assert!(sessions.iter().all(|it| it["paths"][0]["peer"].is_string()));
+        // A phone whose backend is late may have a second session for a while.
+        until(driver, async || {
+            let output = fleet.homing(&["sessions", driver, "--json"]).await;
+            output.status.success() && {
+                let sessions: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+                assert!(sessions.iter().all(|it| it["paths"][0]["peer"].is_string()));
+                sessions.len() == count
+            }
+        })
+        .await;
     }
     let too_long = fleet.homing(&["trace", "ann", "--for", "2h"]).await;
     assert_eq!(too_long.status.code(), Some(2));
