@@ -11,6 +11,12 @@ static ID_KEYS: LazyLock<KeyTable> =
     LazyLock::new(|| KeyTable::new(9, |_, epoch| Some([epoch as u8; 16])));
 
 libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
+    homing_udp::unbundle(datagram).fold(0, |end, part| {
+        assert!(end <= part.start && part.end <= datagram.len());
+        assert!(!part.is_empty() || datagram.is_empty());
+        part.end
+    });
+
     let keys = TunnelKeys {
         current: TunnelKey::new([1; 16]),
         other: Some(TunnelKey::new([2; 16])),

@@ -129,6 +129,7 @@ impl Balancer {
             rotate_every: Some(config.rotate_every),
             zone: config.zone,
             new_fleet: new_fleet_file.is_some() && stored.is_none(),
+            takes_bundles: config.xdp.is_none(),
             publics: public_addresses(sockets.public_addr())?,
             ..BalancerConfig::new(sockets.tunnel_addr(), config.range, config.seeds)
         };

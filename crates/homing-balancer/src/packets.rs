@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use homing_fleet::{Action, Forwarder, MAX_DATAGRAM, Notices, Time};
 use homing_route::tunnel::HEADER_LEN;
-use homing_udp::{Envelope, Framing, RecvBatch, Room, SendBatch, Sent, Shedding, Socket};
+use homing_udp::{Envelope, Framing, RecvBatch, Room, SendBatch, Sent, Shedding, Socket, unbundle};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
@@ -315,6 +315,9 @@ impl PacketThread {
                     datagram.ecn,
                     buffer,
                 ) {
+                    Action::ToFleet { to } if self.forwarder.view().may_bundle(to) => {
+                        self.tunnel.batch.commit_bundled(to, len)
+                    }
                     Action::ToFleet { to } => self.tunnel.batch.commit(Envelope::to(to), len),
                     Action::Doubted { to } => {
                         self.tunnel.batch.commit(Envelope::to(to), len);
@@ -440,7 +443,7 @@ impl PacketThread {
         let mut buffer = [0; MAX_DATAGRAM];
         let reports = std::iter::from_fn(|| {
             let (address, quote) = self.tunnel.socket.take_closed_port(&mut buffer)?;
-            self.forwarder.came_back(now, quote);
+            unbundle(quote).for_each(|it| self.forwarder.came_back(now, &quote[it]));
             Some(address)
         });
         let mut closed: Vec<_> = reports.take(MAX_BURST).collect();

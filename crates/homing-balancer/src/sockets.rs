@@ -16,12 +16,14 @@ const PUBLIC: Options = Options {
     buffer_bytes: BUFFER_BYTES,
     ecn: true,
     closed_ports: false,
+    unbundle: false,
 };
 const TUNNEL: Options = Options {
     reuse_port: true,
     buffer_bytes: BUFFER_BYTES,
     ecn: false,
     closed_ports: true,
+    unbundle: true,
 };
 
 pub(crate) struct Sockets {

@@ -91,6 +91,7 @@ pub(crate) struct WorkerNews {
     /// Whatever else its state has to say.
     pub is_impaired: bool,
     pub busy: bool,
+    pub takes_bundles: bool,
     pub weight: u16,
     pub sessions: u32,
     pub oldest_epoch: Option<u32>,
@@ -113,6 +114,7 @@ pub(crate) struct BalancerBeat {
     pub publics: Vec<SocketAddr>,
     /// Its machine has no route to phones, so replies should leave by another.
     pub lacks_route: bool,
+    pub takes_bundles: bool,
     /// Only to a backend.
     pub answer: Option<Answer>,
 }

@@ -5,6 +5,7 @@
 //! trip (GSO), and a [`RecvBatch`] takes such runs whole (GRO). Callers see single datagrams, and
 //! never an IPv4-mapped address.
 
+mod bundle;
 mod hogs;
 mod recv;
 mod routes;
@@ -14,6 +15,7 @@ mod sieve;
 mod socket;
 mod sys;
 
+pub use bundle::unbundle;
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use routes::lacks_route;
 pub use send::{Envelope, Room, SendBatch, Sent};

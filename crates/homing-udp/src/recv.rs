@@ -7,6 +7,7 @@ use std::{io, ptr};
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP};
 
 use crate::Socket;
+use crate::bundle::{is_bundle, unbundle};
 use crate::sys::{self, Control, Name, check};
 
 /// The longest run, and a little more so that slots do not compete for the same cache sets.
@@ -149,7 +150,7 @@ impl RecvBatch {
 
     /// How many bytes a slot of the last call got, on average.
     pub fn mean_run_len(&self) -> usize {
-        self.runs.iter().map(|run| run.len).sum::<usize>() / self.runs.len().max(1)
+        self.runs.iter().map(|run| run.len).sum::<usize>() / self.filled.max(1)
     }
 }
 
@@ -263,7 +264,21 @@ impl Socket {
         let runs = filled.enumerate().map(|(index, (message, slot))| {
             Run::read(message, slot, index * SLOT_LEN, self.local_addr())
         });
-        batch.runs.extend(runs.filter(|run| run.len > 0));
+        for run in runs.filter(|run| run.len > 0) {
+            let segments = batch.bytes[run.start..][..run.len].chunks(run.segment_len);
+            if !(self.unbundles && segments.clone().any(is_bundle)) {
+                batch.runs.push(run);
+                continue;
+            }
+            for (segment, at) in segments.zip((run.start..).step_by(run.segment_len)) {
+                batch.runs.extend(unbundle(segment).map(|part| Run {
+                    start: at + part.start,
+                    len: part.len(),
+                    segment_len: part.len(),
+                    ..run
+                }));
+            }
+        }
         Ok(batch.filled)
     }
 }

@@ -1,5 +1,7 @@
 //! Sending many datagrams at once, in as few runs as their sizes and destinations allow.
 
+mod piles;
+
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::{AddAssign, Range};
 use std::os::fd::AsRawFd;
@@ -7,6 +9,7 @@ use std::{io, ptr};
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, SOL_UDP, c_int};
 
+use self::piles::Piles;
 use crate::Socket;
 use crate::routes::is_no_route;
 use crate::sys::{self, Control, Name, check, in_addr};
@@ -44,7 +47,7 @@ impl Envelope {
     }
 }
 
-/// What became of a batch.
+/// What became of a batch. A bundle counts as the datagrams in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sent {
     pub datagrams: u64,
@@ -72,8 +75,9 @@ pub struct SendBatch {
     used: usize,
     datagrams: Vec<Queued>,
     runs: Vec<Run>,
-    /// By a hash of the destination, the last run begun. A collision only costs a shorter run.
-    open_runs: Box<[u32]>,
+    /// By a hash of the destination, the last run and pile begun. A collision only costs a shorter run.
+    open: Box<[Open]>,
+    piles: Piles,
     parts: Vec<libc::iovec>,
     headers: Vec<(Name, Control)>,
     messages: Vec<libc::mmsghdr>,
@@ -88,11 +92,19 @@ pub struct Room {
     pub runs: usize,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Open {
+    run: u32,
+    pile: u32,
+}
+
 #[derive(Clone)]
 struct Queued {
     bytes: Range<usize>,
+    /// How many datagrams it counts as.
+    holds: u32,
     /// The next datagram in the same run.
-    next: usize,
+    next: u32,
 }
 
 /// Datagrams of one length, but for a shorter last one.
@@ -121,7 +133,8 @@ impl Default for SendBatch {
             used: 0,
             datagrams: Vec::new(),
             runs: Vec::new(),
-            open_runs: vec![0; 1 << OPEN_RUN_BITS].into(),
+            open: vec![Open::default(); 1 << OPEN_RUN_BITS].into(),
+            piles: Piles::default(),
             parts: Vec::new(),
             headers: Vec::new(),
             messages: Vec::new(),
@@ -142,6 +155,7 @@ impl SendBatch {
             Name::EMPTY,
             Queued {
                 bytes: 0..1,
+                holds: 1,
                 next: 0,
             },
         );
@@ -150,6 +164,7 @@ impl SendBatch {
             bytes: vec![1; room.bytes + MAX_DATAGRAM],
             datagrams: resident(queued, room.datagrams),
             runs: resident(Run::single(nowhere, 0, 0), room.runs),
+            piles: Piles::with_room(room.datagrams, room.runs),
             parts: resident(NO_PART, room.datagrams),
             headers: vec![(Name::EMPTY, Control::EMPTY); room.runs],
             messages: resident(sys::message(&mut name, &mut [], &mut []), room.runs),
@@ -160,18 +175,19 @@ impl SendBatch {
     /// Whether one more datagram might not fit in its [`Room`].
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.used > self.room.bytes
-            || self.datagrams.len() >= self.room.datagrams
-            || self.runs.len() >= self.room.runs
+        let (bytes, datagrams, runs) = self.piles.needs();
+        self.used + bytes > self.room.bytes
+            || self.datagrams.len() + datagrams >= self.room.datagrams
+            || self.runs.len() + runs >= self.room.runs
     }
 
-    /// How many datagrams are waiting.
+    /// How many datagrams are waiting, but for those that may yet be bundled.
     pub fn len(&self) -> usize {
         self.datagrams.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.datagrams.is_empty()
+        self.datagrams.is_empty() && self.used == 0
     }
 
     /// Queues a datagram made of `parts`.
@@ -208,17 +224,22 @@ impl SendBatch {
             self.used + len <= self.bytes.len(),
             "committed more than the space asked for"
         );
-        let index = self.datagrams.len();
-        self.datagrams.push(Queued {
-            bytes: self.used..self.used + len,
-            next: index,
-        });
         self.used += len;
+        self.queue(envelope, self.used - len..self.used, 1);
+    }
 
-        let open = &mut self.open_runs[bucket(envelope.to)];
+    #[inline]
+    fn queue(&mut self, envelope: Envelope, bytes: Range<usize>, holds: usize) {
+        let (index, len) = (self.datagrams.len(), bytes.len());
+        self.datagrams.push(Queued {
+            bytes,
+            holds: holds as u32,
+            next: index as u32,
+        });
+        let open = &mut self.open[bucket(envelope.to)].run;
         match self.runs.get_mut(*open as usize) {
             Some(run) if run.envelope == envelope && run.has_room_for(len) => {
-                self.datagrams[run.last].next = index;
+                self.datagrams[run.last].next = index as u32;
                 run.last = index;
                 run.count += 1;
                 run.total_len += len;
@@ -277,7 +298,7 @@ impl SendBatch {
             {
                 Ok(count) => {
                     for run in &runs[done..done + count] {
-                        sent.datagrams += run.count as u64;
+                        sent.datagrams += run.holds(&self.datagrams);
                         sent.bytes += run.total_len as u64;
                     }
                     done += count;
@@ -292,7 +313,7 @@ impl SendBatch {
                             refused.push(run)
                         }
                         run => {
-                            sent.failed += run.count as u64;
+                            sent.failed += run.holds(&self.datagrams);
                             if is_no_route(&error) {
                                 sent.unrouted = Some(run.envelope.to.ip());
                             }
@@ -312,6 +333,7 @@ impl Socket {
     /// be anywhere on the path.
     pub fn send(&self, batch: &mut SendBatch) -> Sent {
         let mut sent = Sent::default();
+        batch.pack_all();
         let refused = batch.send_runs(self, 0, &mut sent);
         if !refused.is_empty() {
             // A size probe must not take the datagram after it down too, and some devices take no runs.
@@ -327,7 +349,7 @@ impl Socket {
         batch.used = 0;
         batch.datagrams.clear();
         for run in batch.runs.drain(..) {
-            batch.open_runs[bucket(run.envelope.to)] = 0;
+            batch.open[bucket(run.envelope.to)].run = 0;
         }
         sent
     }
@@ -356,9 +378,16 @@ impl Run {
         &self,
         datagrams: &'a [Queued],
     ) -> impl Iterator<Item = (usize, Range<usize>)> + use<'a> {
-        std::iter::successors(Some(self.first), |index| Some(datagrams[*index].next))
-            .take(self.count)
-            .map(|index| (index, datagrams[index].bytes.clone()))
+        std::iter::successors(Some(self.first), |index| {
+            Some(datagrams[*index].next as usize)
+        })
+        .take(self.count)
+        .map(|index| (index, datagrams[index].bytes.clone()))
+    }
+
+    fn holds(&self, datagrams: &[Queued]) -> u64 {
+        let each = self.members(datagrams).map(|(it, _)| datagrams[it].holds);
+        each.sum::<u32>().into()
     }
 
     fn write_control(&self, control: &mut Control) -> usize {

@@ -24,6 +24,8 @@ pub struct Options {
     /// Queue the destinations that refuse a datagram, for [`Socket::take_closed_port`]. The owner
     /// must drain that queue whenever the socket polls as in error.
     pub closed_ports: bool,
+    /// Take the tunnel's bundles apart.
+    pub unbundle: bool,
 }
 
 impl Default for Options {
@@ -33,6 +35,7 @@ impl Default for Options {
             buffer_bytes: 8 << 20,
             ecn: false,
             closed_ports: false,
+            unbundle: false,
         }
     }
 }
@@ -42,6 +45,7 @@ impl Default for Options {
 pub struct Socket {
     inner: socket2::Socket,
     local: SocketAddr,
+    pub(crate) unbundles: bool,
 }
 
 impl Socket {
@@ -105,7 +109,11 @@ impl Socket {
             .local_addr()?
             .as_socket()
             .expect("the socket is an IP socket");
-        Ok(Self { inner, local })
+        Ok(Self {
+            inner,
+            local,
+            unbundles: options.unbundle,
+        })
     }
 
     /// A socket that sends from a shared address, and takes none of its traffic.

@@ -2,7 +2,9 @@ use std::collections::HashSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use homing_udp::{Class, Envelope, Framing, Options, RecvBatch, SendBatch, Sieve, Socket};
+use homing_udp::{
+    Class, Envelope, Framing, Options, RecvBatch, SendBatch, Sieve, Socket, unbundle,
+};
 
 fn bind(address: &str, options: Options) -> Socket {
     Socket::bind(address.parse().unwrap(), options).unwrap()
@@ -61,6 +63,76 @@ fn mixed_sizes_and_destinations_arrive_whole_and_in_order() {
             assert_eq!(received, expected, "seed {seed}");
         }
     }
+}
+
+/// A tunnel datagram of the phone with this port.
+fn tunnelled(phone: u8, len: usize, rng: &mut fastrand::Rng) -> Vec<u8> {
+    let mut bytes = vec![1; len];
+    bytes[7] = phone;
+    rng.fill(&mut bytes[24..]);
+    bytes
+}
+
+fn unbundler() -> Socket {
+    let options = Options {
+        unbundle: true,
+        ..Options::default()
+    };
+    bind("127.0.0.1:0", options)
+}
+
+#[test]
+fn bundled_datagrams_arrive_whole_and_in_each_phones_order() {
+    let sender = bind("127.0.0.1:0", Options::default());
+    let (receivers, mut batch) = ([(); 3].map(|()| unbundler()), SendBatch::new());
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut expected = [const { Vec::new() }; 3];
+        let (lens, nodes) = ([50, 99, 622, 623, 1246, 1247, 1250, 1450], rng.usize(1..=3));
+        let lens = &lens[..rng.usize(1..=lens.len())];
+        for _ in 0..100 {
+            let (to, len) = (rng.usize(..nodes), *rng.choice(lens).unwrap());
+            let bytes = tunnelled(rng.u8(..20), len, &mut rng);
+            batch.space(len).copy_from_slice(&bytes);
+            batch.commit_bundled(receivers[to].local_addr(), len);
+            expected[to].push(bytes);
+        }
+        let sent = sender.send(&mut batch);
+        assert_eq!((sent.datagrams, sent.failed), (100, 0));
+        for (receiver, mut expected) in receivers.iter().zip(expected) {
+            let received = receive(receiver, expected.len()).into_iter();
+            let mut received: Vec<_> = received.map(|d| d.3).collect();
+            received.sort_by_key(|it| it[7]);
+            expected.sort_by_key(|it| it[7]);
+            assert_eq!(received, expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn unequal_datagrams_share_one_trip_in_bundles_no_longer_than_an_initial() {
+    let [sender, receiver] = [(); 2].map(|()| bind("127.0.0.1:0", Options::default()));
+    let (mut batch, mut rng) = (SendBatch::new(), fastrand::Rng::with_seed(0));
+    for phone in 0..40 {
+        let bytes = tunnelled(phone, rng.usize(71..1200), &mut rng);
+        batch.space(bytes.len()).copy_from_slice(&bytes);
+        batch.commit_bundled(receiver.local_addr(), bytes.len());
+    }
+    sender.send(&mut batch);
+    let mut received = RecvBatch::new(1);
+    soon(|| receiver.recv(&mut received).ok());
+    assert!(received.iter_mut().all(|it| it.bytes.len() <= 1250));
+    let counts = received.iter_mut().map(|it| unbundle(it.bytes).count());
+    assert_eq!(counts.sum::<usize>(), 40);
+}
+
+#[test]
+fn a_bundle_that_was_cut_short_gives_what_is_left() {
+    let bundle = [&[2, 0, 0, 60][..], &[1; 60], &[0, 70], &[1; 70], &[0; 9]].concat();
+    let parts = |len: usize| unbundle(&bundle[..len]).collect::<Vec<_>>();
+    assert_eq!(parts(bundle.len()), [4..64, 66..136]);
+    assert_eq!(parts(100), [4..64, 66..100]);
+    assert_eq!([66, 4, 1].map(|len| parts(len).len()), [1, 0, 0]);
 }
 
 #[test]

@@ -182,6 +182,8 @@ impl Balancer {
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
         member.zone = beat.zone;
+        self.changed |=
+            std::mem::replace(&mut member.takes_bundles, news.takes_bundles) != news.takes_bundles;
         let before = member.report.replace(report);
         let routing = |it: Report| {
             (
@@ -336,6 +338,7 @@ impl Balancer {
                 .copied()
                 .collect(),
             lacks_route: self.lacks_route,
+            takes_bundles: self.config.takes_bundles,
             answer,
         })
     }

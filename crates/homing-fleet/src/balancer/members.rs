@@ -76,6 +76,7 @@ pub(super) struct Member {
     pub run: Option<u64>,
     pub report: Option<Report>,
     pub is_impaired: bool,
+    pub takes_bundles: bool,
     pub zone: Option<Zone>,
     /// By that report, no other balancer answers it.
     pub has_no_other: bool,

@@ -61,6 +61,8 @@ pub struct BalancerConfig {
     /// Public addresses that it can send from. Other nodes are told the first eight. Workers learn
     /// of any other when a packet for it comes through this balancer.
     pub publics: Vec<SocketAddr>,
+    /// Workers may send it several replies in one datagram.
+    pub takes_bundles: bool,
     /// New sessions go to this zone's workers, while it holds no more than its share.
     pub zone: Option<crate::Zone>,
 }
@@ -76,6 +78,7 @@ impl BalancerConfig {
             phone_memory: PHONE_MEMORY,
             new_fleet: false,
             publics: Vec::new(),
+            takes_bundles: true,
             zone: None,
         }
     }

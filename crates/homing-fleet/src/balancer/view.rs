@@ -30,6 +30,8 @@ pub struct View {
     pub(super) shedding: Arc<SharedShed>,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
+    /// The workers that have said that they take bundles.
+    bundling: FxHashSet<SocketAddrV4>,
     /// The workers whose ports are reported closed, and that await a verdict.
     pub(super) closed: FxHashSet<SocketAddrV4>,
     /// The workers whose phones get doubts.
@@ -67,6 +69,7 @@ impl View {
             address: config.address,
             shedding: Arc::default(),
             reach: FxHashMap::default(),
+            bundling: FxHashSet::default(),
             closed: FxHashSet::default(),
             doubted: FxHashSet::default(),
             dead: FxHashSet::default(),
@@ -99,6 +102,8 @@ impl View {
                 .then_some(Reach::Direct)
                 .or(member.relay().map(Reach::Relay));
             view.reach.extend(reach.map(|it| (worker, it)));
+            let may_bundle = member.takes_bundles && member.is_direct();
+            view.bundling.extend(may_bundle.then_some(worker));
             if let Some(search) = &member.search {
                 view.closed.extend(search.port_closed.map(|_| worker));
                 view.doubted.extend(search.is_doubted.then_some(worker));
@@ -191,6 +196,12 @@ impl View {
             Reach::Relay(relay) => Some(*relay),
             Reach::Direct => None,
         }
+    }
+
+    /// Whether phones' packets for this node may share a datagram.
+    #[inline]
+    pub fn may_bundle(&self, to: SocketAddr) -> bool {
+        (self.range.compress(to)).is_some_and(|it| self.bundling.contains(&it))
     }
 
     pub fn id_keys(&self) -> &KeyTable {

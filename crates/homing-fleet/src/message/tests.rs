@@ -42,6 +42,7 @@ fn largest() -> Vec<Message> {
         progress: Progress::Running,
         state: State::Ready,
         is_impaired: true,
+        takes_bundles: true,
         busy: true,
         weight: u16::MAX,
         sessions: u32::MAX,
@@ -85,6 +86,7 @@ fn largest() -> Vec<Message> {
             }),
             publics: vec![address; MAX_PUBLICS],
             lacks_route: true,
+            takes_bundles: true,
             answer: Some(Answer {
                 can_route: true,
                 dead: vec![u32::MAX; PAGE],

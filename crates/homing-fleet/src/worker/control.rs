@@ -38,6 +38,7 @@ pub(super) struct Control {
     /// Something authentic has come to its port.
     is_reachable: bool,
     pub pass_question: Option<Box<dyn Fn(Question) + Send>>,
+    takes_bundles: bool,
 }
 
 impl Control {
@@ -48,6 +49,7 @@ impl Control {
             vouched: now,
             is_reachable: false,
             pass_question: None,
+            takes_bundles: true,
         }
     }
 }
@@ -105,6 +107,7 @@ impl Worker {
             incarnation: issuer.owner().incarnation,
             progress,
             state: self.state,
+            takes_bundles: self.control.takes_bundles,
             is_impaired: self.impairment.is_on(),
             busy: self.intake.is_busy(),
             weight: self.config.weight,
@@ -125,6 +128,18 @@ impl Worker {
     pub(super) fn secrets_of_ids(&self) -> impl Iterator<Item = Fingerprint> {
         let keys = (self.listener.issuer()).keys_in_use(self.listener.oldest_generation());
         keys.map(|(_, secret)| secret)
+    }
+
+    /// Whether replies through this balancer may share a datagram.
+    pub fn may_bundle(&self, to: SocketAddr) -> bool {
+        self.links.may_bundle(to)
+    }
+
+    /// Says whether balancers may send it several phones' packets in one datagram, as they may at first.
+    pub fn set_takes_bundles(&mut self, now: Time, takes: bool) {
+        if std::mem::replace(&mut self.control.takes_bundles, takes) != takes {
+            self.announce(now);
+        }
     }
 
     /// Tells the balancers of a change, ahead of the next heartbeat.

@@ -61,6 +61,7 @@ struct Post {
 pub(super) struct Known {
     pub standing: Standing,
     pub publics: Vec<SocketAddr>,
+    pub takes_bundles: bool,
     contact: Contact,
     /// Its state by its last answer, and whether it can route this backend's IDs.
     answer: Option<(State, bool)>,
@@ -118,6 +119,7 @@ impl Heartbeat {
     /// Gives a new worker its place.
     pub fn enrol(&mut self, now: Time, owner: Owner) -> usize {
         let news = WorkerNews {
+            takes_bundles: true,
             port: owner.worker.port(),
             incarnation: owner.incarnation,
             progress: Progress::Running,
@@ -271,7 +273,11 @@ impl Heartbeat {
             _ if beat.lacks_route => Standing::LacksRoute,
             _ => Standing::Usable,
         };
-        if known.standing != standing || known.publics != beat.publics {
+        if known.standing != standing
+            || known.publics != beat.publics
+            || known.takes_bundles != beat.takes_bundles
+        {
+            known.takes_bundles = beat.takes_bundles;
             (known.standing, known.publics) = (standing, beat.publics.clone());
             self.version += 1;
         }

@@ -186,6 +186,7 @@ impl Driver {
         while waiting && caught_up && hub.clock.now() - now < HANDSHAKES_TURN {
             waiting = engine.listener_mut().admit_waiting(now, true);
         }
+        engine.set_sieved(now, self.shedder.is_sieving());
         engine.review_routes(now, &mut self.sockets);
         let more = (0..SEND_BATCH).all(|_| engine.transmit(now, &mut self.sockets)) || waiting;
         (self.shedder).review(now, &self.sockets.main(), engine.listener_mut());

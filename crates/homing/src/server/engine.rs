@@ -64,14 +64,28 @@ impl Engine {
             Self::Alone(alone) => return alone.transmit(now, sockets),
             Self::Member(worker) => worker,
         };
+        if let Some(transmit) = worker.poll_fleet_transmit(sockets.space()) {
+            sockets.commit(Envelope::to(transmit.to), transmit.len);
+            return true;
+        }
         let Some(transmit) = worker.poll_transmit(now, sockets.space()) else {
             return false;
         };
         match transmit.source {
+            None if worker.may_bundle(transmit.to) => {
+                sockets.commit_bundled(transmit.to, transmit.len)
+            }
             None => sockets.commit(Envelope::to(transmit.to), transmit.len),
             Some(source) => sockets.commit_direct(source, transmit.to, transmit.len),
         }
         true
+    }
+
+    /// A sieve could not tell the phones in a bundle apart.
+    pub fn set_sieved(&mut self, now: Time, is_sieved: bool) {
+        if let Self::Member(worker) = self {
+            worker.set_takes_bundles(now, !is_sieved);
+        }
     }
 
     pub fn review_routes(&mut self, now: Time, sockets: &mut Sockets) {

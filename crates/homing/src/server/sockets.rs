@@ -43,11 +43,12 @@ impl Sockets {
 
     fn bind(
         address: SocketAddr,
-        ecn: bool,
+        is_public: bool,
         direct_return: &[SocketAddr],
     ) -> Result<Self, StartError> {
         let options = Options {
-            ecn,
+            ecn: is_public,
+            unbundle: !is_public,
             ..Options::default()
         };
         let main = Socket::bind(address, options);
@@ -88,6 +89,11 @@ impl Sockets {
     /// Queues what was written to `space`.
     pub fn commit(&mut self, envelope: Envelope, len: usize) {
         self.batch.commit(envelope, len);
+    }
+
+    /// The same, for a balancer that takes bundles.
+    pub fn commit_bundled(&mut self, to: SocketAddr, len: usize) {
+        self.batch.commit_bundled(to, len);
     }
 
     /// Queues what was written to `space`, to leave from a public address.

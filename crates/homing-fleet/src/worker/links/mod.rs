@@ -28,6 +28,7 @@ struct Link {
     /// That of the process that has the address.
     run: u64,
     standing: Standing,
+    takes_bundles: bool,
     /// The public addresses that it calls its own. One that names none is taken to have all.
     declared: Vec<u16>,
     /// Those, and the others that it has delivered packets for.
@@ -54,6 +55,7 @@ impl Links {
             address,
             run: 0,
             standing: Standing::Absent,
+            takes_bundles: false,
             declared: Vec::new(),
             publics: PublicSet::EMPTY,
             is_stranger: true,
@@ -93,6 +95,11 @@ impl Links {
         self.links[usize::from(index)].address
     }
 
+    pub fn may_bundle(&self, to: SocketAddr) -> bool {
+        let link = self.find(to).map(|it| &self.links[usize::from(it)]);
+        link.is_some_and(|it| it.takes_bundles && it.standing != Standing::Absent)
+    }
+
     /// The usable link whose `turn` it is.
     pub fn in_turn(&self, turn: usize) -> Option<u16> {
         Some(self.usable[turn.checked_rem(self.usable.len())?])
@@ -121,6 +128,7 @@ impl Links {
                 risen.push(index);
             }
             (link.declared, link.standing) = (declared, known.standing);
+            link.takes_bundles = known.takes_bundles;
             listed.push(index);
         }
         listed.sort_unstable();
