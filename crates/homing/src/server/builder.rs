@@ -103,7 +103,8 @@ impl ServerBuilder {
 
     /// A worker that hears from more than one session in each such span lets datagrams gather for
     /// up to this long, which saves much of its CPU. The default is 3 ms. A worker that gets over
-    /// 21,000 datagrams a second waits less, down to 1 ms.
+    /// 21,000 datagrams a second waits less, down to 1 ms. A server with no fleet waits only while it would
+    /// otherwise take over 60% of a core.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
         self

@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use homing_fleet::State;
 use homing_quic::{Event, PathEvent, Time};
+use homing_udp::Framing;
 
 use super::backend::Backend;
 use super::engine::Engine;
@@ -63,9 +64,9 @@ impl Driver {
     ) -> io::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let hub = workers.hubs[index].clone();
-        let nap = Nap::install(&mut runtime, hub.clock, beat);
-        let runtime = runtime.enable_io().enable_time().build()?;
         let framing = hub.state.lock().core.engine.framing();
+        let nap = Nap::install(&mut runtime, hub.clock, beat, framing == Framing::Bare);
+        let runtime = runtime.enable_io().enable_time().build()?;
         let entered = runtime.enter();
         let driver = Self {
             workers: workers.clone(),

@@ -4,12 +4,16 @@
 //! serves what came meanwhile as one batch. The beat is as long as a batch takes to gather, within
 //! limits. Work that fills the beat leaves no nap, and a worker with few active sessions takes
 //! none: it would save little, and slow their round trips.
+//!
+//! A fleet is paid for by the core, so its workers nap under any crowd. A lone server has its core
+//! anyway, and naps only once it is busy.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use homing_quic::Time;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::Clock;
 
@@ -21,6 +25,11 @@ const BATCH: u32 = 64;
 const SHORTEST_BEAT: Duration = Duration::from_millis(1);
 /// A shorter nap is not worth its system call.
 const SHORTEST: Duration = Duration::from_micros(100);
+/// The share of a core that makes a lone server busy, and for how long.
+const BUSY: f64 = 0.6;
+const BUSY_FOR: Duration = Duration::from_millis(500);
+/// How often it looks.
+const LOOK: Duration = Duration::from_millis(25);
 
 pub(super) struct Nap {
     /// A bit for each session heard in this period, by a hash of its key.
@@ -28,7 +37,32 @@ pub(super) struct Nap {
     datagrams: u32,
     longest_beat: Duration,
     period_ends: Time,
+    crowded_until: Time,
     beat: Arc<Mutex<Beat>>,
+    lone: Option<Lone>,
+}
+
+/// Tells whether a lone server is busy. Naps hide that, so now and then it goes without.
+#[derive(Default)]
+struct Lone {
+    looked: Time,
+    /// The thread's CPU time then.
+    used: Duration,
+    busy_until: Time,
+}
+
+impl Lone {
+    /// Gives the time until which it counts as busy.
+    fn look(&mut self, now: Time, used: impl FnOnce() -> Duration) -> Time {
+        if now - self.looked >= LOOK {
+            let used = used();
+            if used - self.used >= (now - self.looked).mul_f64(BUSY) {
+                self.busy_until = now + BUSY_FOR;
+            }
+            (self.looked, self.used) = (now, used);
+        }
+        self.busy_until
+    }
 }
 
 #[derive(Default)]
@@ -45,6 +79,7 @@ impl Nap {
         runtime: &mut tokio::runtime::Builder,
         clock: Clock,
         longest_beat: Duration,
+        is_alone: bool,
     ) -> Self {
         let shared = Arc::<Mutex<Beat>>::default();
         let state = shared.clone();
@@ -62,7 +97,9 @@ impl Nap {
             datagrams: 0,
             longest_beat,
             period_ends: Time::ZERO,
+            crowded_until: Time::ZERO,
             beat: shared,
+            lone: is_alone.then(Lone::default),
         }
     }
 
@@ -73,17 +110,25 @@ impl Nap {
             let period = self.longest_beat * BEATS_A_PERIOD;
             let batch_takes = period * BATCH / std::mem::take(&mut self.datagrams).max(1);
             if std::mem::take(&mut self.heard).count_ones() >= CROWD {
-                let mut beat = self.beat.lock();
-                beat.busy_until = self.period_ends + 2 * period;
-                beat.length = batch_takes.max(SHORTEST_BEAT).min(self.longest_beat);
+                self.crowded_until = self.period_ends + 2 * period;
+                self.beat.lock().length = batch_takes.max(SHORTEST_BEAT).min(self.longest_beat);
             }
             self.period_ends = now + period;
         }
+        let lone = self.lone.as_mut();
+        let busy_until = lone.map_or(Time::NEVER, |it| it.look(now, thread_cpu_time));
+        self.beat.lock().busy_until = busy_until.min(self.crowded_until);
         for key in keys {
             let mixed = key.wrapping_mul(0x9e37_79b9);
             self.heard |= 1 << ((mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b) >> 26);
         }
     }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -93,7 +138,12 @@ mod tests {
     /// A packet comes every `gap` microseconds.
     fn beat_with(beat_ms: u64, gap: u64, sessions: u32) -> Option<Duration> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let mut nap = Nap::install(&mut runtime, Clock::start(), Duration::from_millis(beat_ms));
+        let mut nap = Nap::install(
+            &mut runtime,
+            Clock::start(),
+            Duration::from_millis(beat_ms),
+            false,
+        );
         let mut now = Time::ZERO;
         for key in 0..100_000 {
             now += Duration::from_micros(gap);
@@ -111,6 +161,23 @@ mod tests {
     fn the_busier_the_worker_the_shorter_the_beat() {
         let beats = [200, 40, 10].map(|gap| beat_with(4, gap, 5000).unwrap().as_micros());
         assert_eq!(beats, [4000, 2560, 1000]);
+    }
+
+    #[test]
+    fn a_lone_server_naps_only_while_it_would_be_busy_without() {
+        let (mut lone, mut now, mut used) = (Lone::default(), Time::ZERO, Duration::ZERO);
+        // The percentage of five seconds with naps, which save two thirds of the work.
+        let napping = [0.4, 0.7, 0.4].map(|eager_share| {
+            let naps = (0..5000).filter(|_| {
+                now += Duration::from_millis(1);
+                let naps = now < lone.look(now, || used);
+                let share = if naps { eager_share / 3.0 } else { eager_share };
+                used += Duration::from_millis(1).mul_f64(share);
+                naps
+            });
+            naps.count() / 50
+        });
+        assert!(matches!(napping, [0, 90.., ..=10]), "{napping:?}");
     }
 
     #[test]
