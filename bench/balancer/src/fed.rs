@@ -53,7 +53,7 @@ impl<'a> Fed<'a> {
         let all = cores::allowed()?;
         ensure!(all.len() >= 3, "the rig needs three cores");
         let generators: Vec<_> = all[2..].iter().copied().take(MAX_GENERATORS).collect();
-        let mut rig = Rig::start(subject, load, &all[..1], 1, generators.len())?;
+        let mut rig = Rig::start(subject, load, &all[..1], 1, generators.len(), true)?;
         match ring {
             Ring::Veth => {
                 let every = match subject.uses_sockets() {

@@ -2,7 +2,8 @@
 //!
 //! Each core has its own queue at both ends of the wire. A frame that comes out is checked, made
 //! into another client's packet and sent in again, all on that core. So the rig shares nothing
-//! between cores, needs no others, and counts its own cost against the balancer.
+//! between cores, needs no others, and counts its own cost against the balancer. One frame can go in
+//! again only as one packet, so its workers take no bundles.
 
 use std::ops::Range;
 use std::thread::sleep;
@@ -37,7 +38,7 @@ impl<'a> Looped<'a> {
         threads: usize,
     ) -> Result<Self> {
         let start = |cores| {
-            let rig = Rig::start(subject, load, cores, cores::possible()?, threads)?;
+            let rig = Rig::start(subject, load, cores, cores::possible()?, threads, false)?;
             if subject.uses_sockets() {
                 rig.wire.coalesce(COALESCE_FOR_SOCKETS, 2);
             }

@@ -10,6 +10,8 @@
 #define DELAY_BUCKETS 2000
 #define VARIES_AT 24
 #define PART_WORDS 7
+#define BUNDLE_MARK 2
+#define MOST_IN_A_BUNDLE 10
 
 struct headers {
     __u8 mac[12];
@@ -171,6 +173,37 @@ static __always_inline void count_delay(struct tally *count, __u64 sent_ns)
         count->delays[bucket]++;
 }
 
+// `len` is how much of its packet the stamp begins.
+static __always_inline int check(struct tally *count, struct headers *headers, struct stamp *stamp, long len)
+{
+    int misrouted = stamp->to && (stamp->to != headers->to || stamp->to_port != headers->to_port);
+    if (stamp->magic != MAGIC || misrouted || len != stamp->len) {
+        count->wrong++;
+        return 0;
+    }
+    count->right++;
+    if (stamp->sent_ns)
+        count_delay(count, stamp->sent_ns);
+    return 1;
+}
+
+static __always_inline void check_bundle(struct xdp_md *context, struct tally *count, struct headers *headers,
+                                         __u32 stamp_at)
+{
+    __u32 at = sizeof *headers + 2;
+    for (int packet = 0; packet < MOST_IN_A_BUNDLE; packet++) {
+        struct stamp stamp;
+        __u16 len;
+        if (bpf_xdp_load_bytes(context, at, &len, sizeof len) || !len)
+            return;
+        len = __builtin_bswap16(len);
+        if (bpf_xdp_load_bytes(context, at + sizeof len + stamp_at, &stamp, sizeof stamp))
+            stamp.magic = 0;
+        check(count, headers, &stamp, len - stamp_at);
+        at += sizeof len + len;
+    }
+}
+
 // Checks and counts the load. Heartbeats and ARP go on up.
 SEC("xdp") int sink(struct xdp_md *context)
 {
@@ -182,17 +215,18 @@ SEC("xdp") int sink(struct xdp_md *context)
         return XDP_PASS;
     struct headers *headers = start;
     struct stamp *stamp = start + (set->stamp_out & 0xff);
-    if ((void *)(headers + 1) > end || (void *)(stamp + 1) > end || stamp->magic != MAGIC)
+    __u8 *payload = (void *)(headers + 1);
+    if ((void *)(payload + 1) > end || (void *)(stamp + 1) > end)
         return XDP_PASS;
-
-    int misrouted = stamp->to && (stamp->to != headers->to || stamp->to_port != headers->to_port);
-    if (misrouted || end - (void *)stamp != stamp->len) {
-        count->wrong++;
+    if (*payload == BUNDLE_MARK) {
+        check_bundle(context, count, headers, set->stamp_out - sizeof *headers);
         return XDP_DROP;
     }
-    count->right++;
-    if (stamp->sent_ns)
-        count_delay(count, stamp->sent_ns);
+    if (stamp->magic != MAGIC)
+        return XDP_PASS;
+
+    if (!check(count, headers, stamp, end - (void *)stamp))
+        return XDP_DROP;
     if (!set->circulate || bpf_xdp_adjust_head(context, set->stamp_out - set->stamp_in))
         return XDP_DROP;
     return dress(context, set, 0) ? XDP_TX : XDP_DROP;

@@ -46,6 +46,7 @@ impl Rig {
         cores: &[usize],
         queues: usize,
         generators: usize,
+        with_bundles: bool,
     ) -> Result<Self> {
         let (inside, outside) = (Namespace::new(), Namespace::new());
         let tag = format!("{:x}{:x}", process::id() & 0xfff, fastrand::u16(..));
@@ -106,7 +107,7 @@ impl Rig {
             rig.arm.send_by_core(queues);
             rig.wire.send_by_core(queues);
         }
-        rig.running = subject.start(&mut rig)?;
+        rig.running = subject.start(&mut rig, with_bundles)?;
         Ok(rig)
     }
 }

@@ -62,7 +62,7 @@ impl Subject {
         })
     }
 
-    pub fn start(self, rig: &mut Rig) -> Result<Running> {
+    pub fn start(self, rig: &mut Rig, with_bundles: bool) -> Result<Running> {
         let mut running = Running::default();
         let dir = running.dir.insert(TempDir::new()?).path().to_owned();
         let workers = (0..WORKERS).map(load::worker);
@@ -132,7 +132,7 @@ impl Subject {
                 let stop = Arc::new(AtomicBool::new(false));
                 running.heartbeats = Some((
                     stop.clone(),
-                    thread::spawn(move || be_workers(&socket, &stop)),
+                    thread::spawn(move || be_workers(&socket, &stop, with_bundles)),
                 ));
                 support::soon("the workers", || {
                     (balancer.is_ready() && matches!(balancer.report().role, Role::Balancer { workers, .. } if workers == WORKERS)).then_some(())
@@ -157,7 +157,7 @@ impl Drop for Running {
 }
 
 /// Runs every worker's real heartbeats, so that the balancer has the whole fleet to look after.
-fn be_workers(socket: &Socket, stop: &AtomicBool) {
+fn be_workers(socket: &Socket, stop: &AtomicBool, with_bundles: bool) {
     let core =
         |index| support::workers::core(load::worker(index).into(), load::range(), &[TUNNEL.into()]);
     let mut workers: Vec<_> = (0..WORKERS).map(core).collect();
@@ -175,6 +175,7 @@ fn be_workers(socket: &Socket, stop: &AtomicBool) {
             }
         }
         for (index, worker) in (0..).zip(&mut workers) {
+            worker.set_takes_bundles(now, with_bundles);
             worker.handle_timeout(now);
             while let Some(transmit) = worker.poll_transmit(now, outgoing.space(MAX_DATAGRAM)) {
                 let from = Some(IpAddr::V4(*load::worker(index).ip()));
