@@ -177,7 +177,7 @@ mod tests {
             });
             naps.count() / 50
         });
-        assert!(matches!(napping, [0, 90.., ..=10]), "{napping:?}");
+        assert!(matches!(napping, [0, 90..=100, 0..=10]), "{napping:?}");
     }
 
     #[test]
