@@ -12,9 +12,11 @@ use ring::aead::quic::{AES_128, HeaderProtectionKey};
 use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
+use rustls::crypto::tls13::HkdfUsingHmac;
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::{Error, SupportedCipherSuite, Tls13CipherSuite, quic};
 
+use crate::hashes::Sha256;
 use crate::key_cache::{Cache, Expanded, KEY_LEN, RawKey};
 use crate::wire::header::{LONG_FORM, TAG_LEN};
 
@@ -24,7 +26,11 @@ pub(crate) static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13();
     let stock = stock.expect("it is a TLS 1.3 suite");
     Tls13CipherSuite {
-        common: CipherSuiteCommon { ..stock.common },
+        common: CipherSuiteCommon {
+            hash_provider: &Sha256,
+            ..stock.common
+        },
+        hkdf_provider: &HkdfUsingHmac(&Sha256),
         quic: Some(&Compact),
         ..*stock
     }

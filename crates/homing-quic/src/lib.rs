@@ -13,6 +13,7 @@ mod error;
 mod event;
 mod event_queue;
 mod handshake;
+mod hashes;
 mod heap;
 mod id;
 mod ids;

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use rustls::Side;
-use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{
     DirectionalKeys, HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Version,
 };
@@ -14,9 +13,7 @@ use crate::{Direction, ErrorCode, Time, TransportError};
 const SAMPLE_LEN: usize = 16;
 
 pub(crate) fn initial_keys(client_chosen_id: &[u8], side: Side) -> Keys {
-    TLS13_AES_128_GCM_SHA256
-        .tls13()
-        .and_then(|suite| suite.quic_suite())
+    (crate::compact_keys::SUITE.quic_suite())
         .expect("the provider supports QUIC with AES-128-GCM")
         .keys(client_chosen_id, side, Version::V1)
 }
