@@ -1,7 +1,7 @@
 //! What the settings stand for: files read, names looked up, ranges checked.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -68,13 +68,20 @@ impl Config {
         self.backend.threads.unwrap_or_else(host::cores)
     }
 
+    /// Only the courier's sessions are known to be light. This many take about a quarter of a core.
+    pub fn sessions_a_worker(&self) -> Option<NonZeroUsize> {
+        let is_light = !self.serves_others() && self.services.is_empty();
+        NonZeroUsize::new(25_000).filter(|_| self.backend.threads.is_none() && is_light)
+    }
+
+    fn serves_others(&self) -> bool {
+        self.forward.is_some() || self.http3.is_some() || Program::running().protocols().count() > 0
+    }
+
     /// The courier application is served when it is asked for, or when nothing else is.
     pub fn served_courier(&self) -> Option<Courier> {
-        let program = Program::running();
-        let others =
-            self.forward.is_some() || self.http3.is_some() || program.protocols().count() > 0;
         let is_needed = self.dispatch.is_some() || !self.services.is_empty();
-        let by_default = !others || is_needed || program.courier.is_some();
+        let by_default = !self.serves_others() || is_needed || Program::running().courier.is_some();
         self.courier
             .clone()
             .or_else(|| by_default.then(Courier::default))

@@ -106,6 +106,7 @@ impl Service for Backend {
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
             weight: config.backend.weight,
+            sessions_a_worker: config.sessions_a_worker(),
             zone: config.node.zone(),
             ..WorkerConfig::new(config.tunnel(Self::ROLE)?, config.range()?, seeds)
         };

@@ -64,6 +64,7 @@ impl Worker {
             if self.listener.issuer().is_nearly_spent() {
                 self.reincarnate(now);
             }
+            self.review_packing(now);
             self.sound_in_turn(now);
             for stranger in Vec::from_iter(self.links.strangers()) {
                 self.heartbeat().hear_of_stranger(now, stranger);
@@ -110,7 +111,7 @@ impl Worker {
             takes_bundles: self.control.takes_bundles,
             is_impaired: self.impairment.is_on(),
             busy: self.intake.is_busy(),
-            weight: self.config.weight,
+            weight: self.weight(),
             sessions: self.sessions(),
             oldest_epoch: keys.next().map(|(epoch, _)| epoch),
         }

@@ -42,9 +42,9 @@ impl Worker {
         let (Some(pool), State::Ready | State::Full) = (pool, self.state) else {
             return;
         };
-        let (sessions, share) = (self.sessions(), pool.share(self.config.weight));
+        let (sessions, share) = (self.sessions(), pool.share(self.weight()));
         let mut excess = u64::from(sessions).saturating_sub(share);
-        let tolerated = match (self.config.weight, evening.next_turn) {
+        let tolerated = match (self.weight(), evening.next_turn) {
             (0, _) => 0,
             // Once it has begun it goes on to its share, which was rounded down.
             (_, Some(turn)) if turn <= now + LONGEST_GAP => 1,

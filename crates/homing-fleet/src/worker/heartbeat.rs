@@ -38,6 +38,7 @@ pub(super) struct Heartbeat {
     /// When the last heartbeat left that a balancer with a quorum has answered.
     pub vouched: Time,
     pub zone: Option<Zone>,
+    pub packing: super::packing::Packing,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
     /// The balancers that wait for a heartbeat before the next is due.
@@ -106,6 +107,7 @@ impl Heartbeat {
             balancers: BTreeMap::new(),
             awaited: Vec::new(),
             named: Ipv4Addr::UNSPECIFIED,
+            packing: Default::default(),
             posts: Vec::new(),
             dead: Vec::new(),
             counted: None,
@@ -155,6 +157,14 @@ impl Heartbeat {
 
     pub fn worker_count(&self) -> u16 {
         self.posts.len() as u16
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.posts.iter().map(|it| it.news.sessions as usize).sum()
+    }
+
+    pub fn are_all_running(&self, now: Time) -> bool {
+        (self.posts.iter()).all(|it| now - it.at < STUCK && it.news.progress == Progress::Running)
     }
 
     pub fn balancers(&self) -> impl Iterator<Item = (SocketAddr, &Known)> {

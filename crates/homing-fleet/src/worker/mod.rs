@@ -9,12 +9,14 @@ mod intake;
 mod issuer;
 
 mod links;
+mod packing;
 
 mod operator;
 mod queues;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -57,6 +59,10 @@ pub struct WorkerConfig {
     pub ticket_context: Vec<u8>,
     /// See [`Worker::set_weight`].
     pub weight: u16,
+    /// Uses only as many of a backend's workers as hold this many sessions each, or more when they are
+    /// short of CPU. That can halve a backend's CPU. It is off unless set, because a session that is in
+    /// use cannot move to a free core. Set it if sessions are many and light. See `journal/fewer-workers.md`.
+    pub sessions_a_worker: Option<NonZeroUsize>,
     /// Balancers prefer the workers of their own zone.
     pub zone: Option<Zone>,
 }
@@ -72,6 +78,7 @@ impl WorkerConfig {
             direct_return: Vec::new(),
             ticket_context: Vec::new(),
             weight: DEFAULT_WEIGHT,
+            sessions_a_worker: None,
             zone: None,
         }
     }
@@ -119,6 +126,7 @@ pub struct Worker {
     impairment: Impairment,
     evening: evening::Evening,
     intake: Intake,
+    part: packing::Part,
     queues: queues::Queues,
     drain: Option<Drain>,
     resets: VecDeque<Reset>,
@@ -197,6 +205,7 @@ impl Worker {
             impairment: Impairment::default(),
             evening: Default::default(),
             intake: Intake::default(),
+            part: Default::default(),
             queues: Default::default(),
             drain: None,
             resets: VecDeque::new(),

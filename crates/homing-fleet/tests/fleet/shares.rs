@@ -75,6 +75,29 @@ fn weights_give_unequal_shares_a_canary_and_a_cordon() {
 }
 
 #[test]
+fn a_backend_spreads_few_sessions_and_packs_many_under_the_same_weight() {
+    let mut rig = Rig::new(1, 1);
+    rig.workers[0].life = Life::Killed;
+    rig.run(secs(1));
+    rig.start_packed_siblings(4, 800);
+    rig.run(secs(2));
+    let mut add = |seconds| {
+        for _ in 0..seconds {
+            rig.connect(200);
+            rig.phones.iter_mut().for_each(|it| it.every = None);
+            rig.run(secs(1));
+        }
+        let weights = rig.workers.iter().map(|it| it.core.report().weight);
+        (Vec::from_iter(weights), loads(&rig))
+    };
+    assert_eq!(add(4).0, [100; 4]);
+    let (weights, before) = add(1);
+    assert_eq!(weights, [200, 200, 0, 0]);
+    assert_eq!(add(2).1[2..], before[2..]);
+    assert_eq!(add(2).0, [133, 133, 133, 0]);
+}
+
+#[test]
 fn a_fleet_that_is_all_cordoned_keeps_its_phones_and_takes_more() {
     let mut rig = Rig::busy(1, 2, 20);
     weigh(&mut rig, &[0, 0]);

@@ -139,11 +139,19 @@ impl Rig {
 
     /// Adds a backend of `count` workers. They must be the first in the fleet.
     pub fn start_siblings(&mut self, count: u16) {
+        self.start_packed_siblings(count, 0);
+    }
+
+    pub fn start_packed_siblings(&mut self, count: u16, sessions_a_worker: usize) {
         let first = worker(1000);
         self.siblings = (0..count)
             .map(|nth| (first.ip(), first.port() + nth).into())
             .collect();
-        self.start_worker_with(0, Disk::Empty, WorkerConfig::new(first, range(), seeds()));
+        let config = WorkerConfig {
+            sessions_a_worker: sessions_a_worker.try_into().ok(),
+            ..WorkerConfig::new(first, range(), seeds())
+        };
+        self.start_worker_with(0, Disk::Empty, config);
         for (index, address) in self.siblings.clone().into_iter().enumerate().skip(1) {
             let core = self.workers[0]
                 .core
