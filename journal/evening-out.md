@@ -26,6 +26,10 @@ A worker's weight is multiplied by (share + slack) / (sessions + slack), to some
 
 The fourth power moves fewer, but it also starves the others when one backend of four restarts: on paper that one would get 81% of new sessions, and 51% even while it says that it is busy.
 
+With real processes and 4,000 phones, one backend of eight still ended at 416 of 500. The likely cause is the ring: a point that lies close behind another meets few probes, whatever its weight.
+The unluckiest of 400 workers got 0.91 of an even share even while it lacked a fifth of its sessions. Each probe now weighs three points, which lifts that over 1. By itself it took the emptiest
+backend from 176 to 180 of 200 when 40 became 80, and saved 2 to 6% of the moves.
+
 Only an excess starts the moves, and never another worker's lack. One empty backend among 400 leaves the others 0.25% over. Filling it by moves would take over a million of them,
 since only 1% land there. It fills from new sessions, and harms nobody meanwhile.
 

@@ -15,6 +15,8 @@ use crate::share::Pool;
 
 const POINTS_PER_WORKER: u64 = 4;
 const PROBES: u64 = 16;
+/// So many points compete for each probe. With one, no weight could help a point that lies close behind another.
+const RIVALS: usize = 3;
 
 /// What the weight of a worker that holds its share is multiplied by. An empty one gets at most four times its share.
 const USUAL_FACTOR: u64 = 16;
@@ -83,9 +85,12 @@ impl Placement {
             let after = self
                 .points
                 .partition_point(|point| point.position < position);
-            let point = self.points.get(after).or(self.points.first())?;
-            let distance = u64::from(point.position.wrapping_sub(position)) << 24;
-            Some((distance / u64::from(point.weight), point.worker))
+            let next = self.points[after..].iter().chain(&self.points);
+            let rivals = next.take(RIVALS).map(|point| {
+                let distance = u64::from(point.position.wrapping_sub(position)) << 24;
+                (distance / u64::from(point.weight), point.worker)
+            });
+            rivals.min()
         };
         (0..PROBES)
             .filter_map(nearest)
@@ -100,4 +105,32 @@ fn draw(seed: u64, index: u64) -> u32 {
     mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     (mixed >> 32) as u32
+}
+
+#[test]
+fn the_unluckiest_worker_gets_more_than_an_even_share_while_it_lacks_a_fifth() {
+    let keys = crate::keys::Keys::new(crate::Secrets::new([1; 32]), 0);
+    let report = Report {
+        sessions: 5000,
+        weight: 100,
+        ..Report::new(
+            &keys,
+            crate::Role::Bridge { balancers: 0 },
+            crate::State::Ready,
+        )
+    };
+    let mut workers =
+        Vec::from_iter((0..400).map(|it| (SocketAddrV4::new(it.into(), 5000), report)));
+    let counts = |workers: &[_]| {
+        let (placement, mut counts) = (Placement::new([0; 16], workers), [0; 400]);
+        for id in 0..100_000u32 {
+            counts[placement.place(&id.to_be_bytes()).unwrap().ip().to_bits() as usize] += 1;
+        }
+        counts
+    };
+    let before = counts(&workers);
+    let unluckiest = (0..400).min_by_key(|it| before[*it]).unwrap();
+    workers[unluckiest].1.sessions = 4000;
+    let after = counts(&workers)[unluckiest];
+    assert!(after > 250, "{} and then {after}", before[unluckiest]);
 }
