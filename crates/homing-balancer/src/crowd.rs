@@ -8,16 +8,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use homing_fleet::Time;
+use homing_udp::{Beat, STEP};
 
 const PERIOD: Duration = Duration::from_millis(16);
 
-/// About how many phones in one period make a crowd.
-const CROWD: u32 = 16;
-
-/// A thread waits for about this many runs of datagrams, which share the cost of waking it, but no
-/// longer than this.
-const GATHER_RUNS: u32 = 64;
-const LONGEST_GATHER: Duration = Duration::from_micros(1200);
+/// How many of the 64 bits make a crowd, how many runs of datagrams a thread then waits for, and for how
+/// long at most. The first takes some 150 phones in a period, and the second 18.
+const LARGE_CROWD: (u32, u32, Duration) = (58, 512, STEP);
+const CROWD: (u32, u32, Duration) = (16, 90, STEP.checked_div(2).unwrap());
 
 #[derive(Default)]
 pub(crate) struct Crowd {
@@ -27,7 +25,7 @@ pub(crate) struct Crowd {
     runs: u32,
     last: u32,
     period_ends: Time,
-    gather: Duration,
+    gather: Beat,
 }
 
 impl Crowd {
@@ -42,13 +40,18 @@ impl Crowd {
     }
 
     /// How long to let datagrams gather, going by the period before this one. It is zero without a crowd.
-    pub fn gather(&mut self, now: Time) -> Duration {
+    /// A small socket buffer could not hold what gathers for a large one.
+    pub fn gather(&mut self, now: Time, has_large_buffers: bool) -> Beat {
         if now >= self.period_ends {
             let phones = std::mem::take(&mut self.seen).count_ones();
             let runs = std::mem::take(&mut self.runs);
-            self.gather = match phones >= CROWD && now < self.period_ends + PERIOD {
-                true => LONGEST_GATHER.min(PERIOD * GATHER_RUNS / runs.max(1)),
-                false => Duration::ZERO,
+            let (least, wanted, longest) = match has_large_buffers && phones >= LARGE_CROWD.0 {
+                true => LARGE_CROWD,
+                false => CROWD,
+            };
+            self.gather = match phones >= least && now < self.period_ends + PERIOD {
+                true => Beat::within(longest.min(PERIOD * wanted / runs.max(1)), Duration::ZERO),
+                false => Beat::default(),
             };
             self.period_ends = now + PERIOD;
         }
@@ -62,9 +65,9 @@ mod tests {
 
     fn gather_after(packets: u16, phone: impl Fn(u16) -> u16, silence: Duration) -> Duration {
         let mut crowd = Crowd::default();
-        crowd.gather(Time::ZERO);
+        crowd.gather(Time::ZERO, true);
         (0..packets).for_each(|packet| crowd.note(([192, 0, 2, 1], phone(packet)).into()));
-        crowd.gather(Time::ZERO + silence)
+        crowd.gather(Time::ZERO + silence, true).length
     }
 
     #[test]
@@ -76,9 +79,10 @@ mod tests {
 
     #[test]
     fn the_busier_the_crowd_the_shorter_the_wait() {
-        assert_eq!(gather_after(100, |packet| packet, PERIOD), LONGEST_GATHER);
-        assert_eq!(gather_after(2000, |packet| packet, PERIOD).as_micros(), 512);
-        let uploads = gather_after(2000, |packet| packet / 20, PERIOD);
-        assert_eq!(uploads, LONGEST_GATHER);
+        let micros = |packets, phones| gather_after(packets, |it| it % phones, PERIOD).as_micros();
+        assert_eq!([micros(100, 50), micros(2000, 50)], [1200, 600]);
+        assert_eq!([micros(2000, 2000), micros(5000, 5000)], [2400, 1200]);
+        let uploads = gather_after(2000, |packet| packet / 40, PERIOD);
+        assert_eq!(uploads.as_micros(), 1200);
     }
 }

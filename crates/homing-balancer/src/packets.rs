@@ -166,7 +166,8 @@ impl PacketThread {
                     let _ = self.control.try_send(Input::Sightings(sightings.into()));
                 }
             }
-            let rest = now + self.crowd.gather(now) - shared.now();
+            let beat = self.crowd.gather(now, shared.narrowing.is_some());
+            let rest = beat.rest(shared.now() - now);
             sleeps = if (1..gather_below).contains(&bytes) && !rest.is_zero() {
                 std::thread::sleep(rest);
                 (sleeps + 1) % TURNS_A_POLL

@@ -5,6 +5,7 @@
 //! trip (GSO), and a [`RecvBatch`] takes such runs whole (GRO). Callers see single datagrams, and
 //! never an IPv4-mapped address.
 
+mod beat;
 mod bundle;
 mod hogs;
 mod recv;
@@ -15,6 +16,7 @@ mod sieve;
 mod socket;
 mod sys;
 
+pub use beat::{Beat, STEP};
 pub use bundle::unbundle;
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use routes::lacks_route;

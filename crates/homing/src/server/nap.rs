@@ -12,17 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use homing_quic::Time;
+use homing_udp::{Beat, STEP};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, random_seed};
 
 const BEATS_A_PERIOD: u32 = 64;
 /// How many of the 64 bits make a period busy. About 64 sessions set this many.
 const CROWD: u32 = 40;
 /// This many datagrams share a wake-up nearly as well as more would, and fit in any socket.
-const BATCH: u32 = 64;
-const SHORTEST_BEAT: Duration = Duration::from_millis(1);
+const BATCH: u32 = 90;
+const SHORTEST_BEAT: Duration = STEP.checked_div(2).unwrap();
+/// A worker wakes this long before the balancers, so that its answers are ready for them.
+const LEAD: Duration = Duration::from_micros(800);
 /// A shorter nap is not worth its system call.
 const SHORTEST: Duration = Duration::from_micros(100);
 /// The share of a core that makes a lone server busy, and for how long.
@@ -36,9 +39,10 @@ pub(super) struct Nap {
     heard: u64,
     datagrams: u32,
     longest_beat: Duration,
+    lead: Duration,
     period_ends: Time,
     crowded_until: Time,
-    beat: Arc<Mutex<Beat>>,
+    plan: Arc<Mutex<Plan>>,
     lone: Option<Lone>,
 }
 
@@ -66,10 +70,10 @@ impl Lone {
 }
 
 #[derive(Default)]
-struct Beat {
+struct Plan {
     /// Naps are taken until then.
     busy_until: Time,
-    length: Duration,
+    beat: Beat,
     woke: Time,
 }
 
@@ -81,11 +85,11 @@ impl Nap {
         longest_beat: Duration,
         is_alone: bool,
     ) -> Self {
-        let shared = Arc::<Mutex<Beat>>::default();
+        let shared = Arc::<Mutex<Plan>>::default();
         let state = shared.clone();
         runtime.on_thread_park(move || {
             let (mut state, now) = (state.lock(), clock.now());
-            let rest = (state.woke + state.length) - now;
+            let rest = state.beat.rest(now - state.woke);
             state.woke = now;
             if now < state.busy_until && rest >= SHORTEST {
                 std::thread::sleep(rest);
@@ -96,9 +100,11 @@ impl Nap {
             heard: 0,
             datagrams: 0,
             longest_beat,
+            // Workers whose beat spans several steps take different ones.
+            lead: LEAD + STEP * random_seed()[0].into(),
             period_ends: Time::ZERO,
             crowded_until: Time::ZERO,
-            beat: shared,
+            plan: shared,
             lone: is_alone.then(Lone::default),
         }
     }
@@ -111,13 +117,14 @@ impl Nap {
             let batch_takes = period * BATCH / std::mem::take(&mut self.datagrams).max(1);
             if std::mem::take(&mut self.heard).count_ones() >= CROWD {
                 self.crowded_until = self.period_ends + 2 * period;
-                self.beat.lock().length = batch_takes.max(SHORTEST_BEAT).min(self.longest_beat);
+                let most = batch_takes.max(SHORTEST_BEAT).min(self.longest_beat);
+                self.plan.lock().beat = Beat::within(most, self.lead);
             }
             self.period_ends = now + period;
         }
         let lone = self.lone.as_mut();
         let busy_until = lone.map_or(Time::NEVER, |it| it.look(now, thread_cpu_time));
-        self.beat.lock().busy_until = busy_until.min(self.crowded_until);
+        self.plan.lock().busy_until = busy_until.min(self.crowded_until);
         for key in keys {
             let mixed = key.wrapping_mul(0x9e37_79b9);
             self.heard |= 1 << ((mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b) >> 26);
@@ -149,8 +156,8 @@ mod tests {
             now += Duration::from_micros(gap);
             nap.note(now, 1, std::iter::once(key % sessions));
         }
-        let beat = nap.beat.lock();
-        (now < beat.busy_until).then_some(beat.length)
+        let plan = nap.plan.lock();
+        (now < plan.busy_until).then_some(plan.beat.length)
     }
 
     fn naps_with(beat_ms: u64, gap: u64, sessions: u32) -> bool {
@@ -159,8 +166,8 @@ mod tests {
 
     #[test]
     fn the_busier_the_worker_the_shorter_the_beat() {
-        let beats = [200, 40, 10].map(|gap| beat_with(4, gap, 5000).unwrap().as_micros());
-        assert_eq!(beats, [4000, 2560, 1000]);
+        let beats = [200, 40, 10].map(|gap| beat_with(5, gap, 5000).unwrap().as_micros());
+        assert_eq!(beats, [4800, 2400, 1200]);
     }
 
     #[test]
