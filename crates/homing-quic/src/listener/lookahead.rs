@@ -8,28 +8,23 @@ use crate::{IdIssuer, Time};
 
 /// How many sessions the CPU's second cache holds with room to spare.
 const MOST: usize = 64;
-/// A datagram this long belongs to an upload.
-const LARGE: usize = 1000;
-/// A turn of more datagrams is a busy worker's, whose uploads are in the cache already.
-const FEW: usize = 48;
 
 pub(super) type Keys = SmallVec<[u32; MOST]>;
 
 impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Makes receiving these datagrams cheaper, and changes nothing.
     pub fn look_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
-        let mut cold: SmallVec<[_; MOST]> = datagrams.take(MOST).collect();
-        if cold.len() > FEW {
-            cold.retain(|it| it.len() < LARGE);
-        }
         let mut last = None;
-        let ids = cold.iter().copied().filter_map(short_id);
+        let ids = datagrams.take(MOST).filter_map(short_id);
         let ids = ids.filter(|&id| last.replace(id) != Some(id));
         let serials = ids.filter_map(|id| self.directory.issuer.recognise(id));
         // Each step is a short loop of its own, so that its waits for memory overlap.
         let serials: SmallVec<[_; MOST]> = serials.collect();
         let owners = serials.iter().filter_map(|&it| self.directory.owner(it));
-        self.load_sessions(&owners.collect::<Keys>());
+        let mut keys: Keys = owners.collect();
+        keys.sort_unstable();
+        keys.dedup();
+        self.load_sessions(&keys);
     }
 
     /// The sessions that have events to report, for a driver that loads its own part of each.
