@@ -2,13 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use homing::fleet::{BackendRange, WorkerConfig};
 use homing::{FleetConfig, ServerBuilder, Session, TransportConfig};
 
-use super::Stack;
 use crate::identity::Identity;
 use crate::work;
 
@@ -16,12 +14,7 @@ pub fn range() -> BackendRange {
     BackendRange::new([127, 0, 0, 1].into(), 32, 1..=u16::MAX).expect("the range is valid")
 }
 
-pub async fn serve(
-    stack: Stack,
-    identity: &Identity,
-    workers: u16,
-    balancer: Option<SocketAddr>,
-) -> Result<()> {
+pub async fn serve(identity: &Identity, workers: u16, balancer: Option<SocketAddr>) -> Result<()> {
     let mut config = identity.server_config()?;
     config.transport = Arc::new(TransportConfig {
         idle_timeout: work::IDLE_TIMEOUT,
@@ -33,10 +26,7 @@ pub async fn serve(
         ..TransportConfig::default()
     });
     let address = ([127, 0, 0, 1], 0).into();
-    let mut builder = ServerBuilder::new(config, serve_session);
-    if stack == Stack::HomingEager {
-        builder = builder.gather(Duration::ZERO);
-    }
+    let builder = ServerBuilder::new(config, serve_session);
     let server = match balancer {
         None => builder.bind(address)?,
         Some(balancer) => {

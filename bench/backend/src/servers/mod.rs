@@ -20,8 +20,6 @@ use crate::identity::Identity;
 pub enum Stack {
     /// Reached directly, as the peers are.
     Homing,
-    /// The same, but it never lets datagrams gather.
-    HomingEager,
     /// A fleet's backend. The balancer's CPU is not counted.
     HomingFleet,
     Quinn,
@@ -32,7 +30,7 @@ pub enum Stack {
 
 impl Stack {
     pub fn is_peer(self) -> bool {
-        !matches!(self, Self::Homing | Self::HomingEager | Self::HomingFleet)
+        !matches!(self, Self::Homing | Self::HomingFleet)
     }
 }
 
@@ -60,8 +58,8 @@ pub fn serve(
         .enable_all()
         .build()?;
     match stack {
-        Stack::Homing | Stack::HomingEager | Stack::HomingFleet => {
-            runtime.block_on(homing::serve(stack, identity, workers, balancer))
+        Stack::Homing | Stack::HomingFleet => {
+            runtime.block_on(homing::serve(identity, workers, balancer))
         }
         Stack::Quinn => runtime.block_on(quinn::serve(identity)),
         Stack::S2nQuic => runtime.block_on(s2n::serve(identity)),
