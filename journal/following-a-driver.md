@@ -49,6 +49,7 @@ Backends skip kinds that they do not know, and one of c18dcb62 took four photos 
 
 Hooks in loss recovery would cost every session a test each. Instead an observer is shown a few figures after each packet, and finds the events by comparing them:
 a packet that leaves the flight unacknowledged is lost. With 5% of packets dropped, a trace showed 102 lost of 1,983. The cost is that a loss has no `trigger`, and that packets given up in a move count too.
+In another run it showed 37 where the transport had counted 36 just before, and Cloudflare's `qlog` crate 0.15 reads every record.
 A thread writes the files, and a trace ends rather than wait for it. The upload's congestion controller runs on the phone, so a backend's trace cannot show it.
 
 ## Alerts

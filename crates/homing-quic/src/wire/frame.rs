@@ -197,6 +197,10 @@ impl<'a> Frames<'a> {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.0.0.len()
+    }
 }
 
 impl<'a> Iterator for Frames<'a> {

@@ -14,7 +14,11 @@ pub(super) fn event(direction: Direction, route: Route, packet: Plaintext<'_>) -
         Space::Handshake => "handshake",
         Space::Data => "1RTT",
     };
-    let frames = Frames::new(packet.payload).flatten().map(describe);
+    let mut rest = Frames::new(packet.payload);
+    let frames = std::iter::from_fn(|| {
+        let (before, frame) = (rest.unread_bytes(), rest.next()?.ok()?);
+        Some(describe(frame, before - rest.unread_bytes()))
+    });
     let data = json!({
         "header": {"packet_type": packet_type, "packet_number": packet.number},
         "raw": {"payload_length": packet.payload.len()},
@@ -24,13 +28,13 @@ pub(super) fn event(direction: Direction, route: Route, packet: Plaintext<'_>) -
     (name, data)
 }
 
-fn describe(frame: Frame<'_>) -> Value {
+fn describe(frame: Frame<'_>, length: usize) -> Value {
     let kind = |dir| match dir {
         Dir::Bidi => "bidirectional",
         Dir::Uni => "unidirectional",
     };
     let (frame_type, mut fields) = match frame {
-        Frame::Padding => ("padding", json!({})),
+        Frame::Padding => ("padding", json!({"payload_length": length})),
         Frame::Ping => ("ping", json!({})),
         Frame::Ack(ack) => {
             let ranges: Vec<_> = ack.ranges().map(|it| [*it.start(), *it.end()]).collect();
