@@ -134,6 +134,8 @@ impl NodeStatus {
             sum.state = report.state;
         }
         sum.sessions = sum.sessions.saturating_add(report.sessions);
+        // A resting worker has no weight, and a backend is cordoned only if none has any.
+        sum.weight = sum.weight.max(report.weight);
         sum.oldest_epoch = sum
             .oldest_epoch
             .into_iter()
