@@ -10,7 +10,7 @@ use crate::recovery::{Delivery, Fate, Networks, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::header::MIN_DATAGRAM;
 use crate::wire::varint::Writer;
-use crate::{Load, MAX_DATAGRAM, Route, Space, Time, Transmit};
+use crate::{Load, MAX_DATAGRAM, Path, Route, Space, Time, Transmit, path_of};
 
 /// Bulk bytes risked on a path that has not answered. More would queue ahead of the response that
 /// the server is waiting for.
@@ -364,6 +364,13 @@ impl Connection {
         self.transmit_probe(now, buffer, to, &copy, None)
     }
 
+    /// On a network that stalls, a further port's copies would wait beside their originals.
+    fn would_only_queue(&self, to: Outlet, probe: &PathFrames) -> bool {
+        let is_same_path = |(path, _): (Path, u32)| path.name == path_of(to.route.local);
+        (self.recovery.is_prone_to_stall() && probe.responses.is_empty())
+            && self.active_port().is_some_and(is_same_path)
+    }
+
     /// A packet for a path that the session is not on. It stays out of loss recovery.
     fn transmit_probe(
         &mut self,
@@ -388,7 +395,7 @@ impl Connection {
                 None if probe.with_ids && probe.with_copies => session.peer_ids.write_copies(out),
                 None => {}
             }
-            if probe.with_copies {
+            if probe.with_copies && !session.would_only_queue(to, probe) {
                 let frames = match probe.late_bytes.clone() {
                     late if late.is_empty() => session.streams.write_copies(out),
                     late => session.streams.write_late(out, late),
