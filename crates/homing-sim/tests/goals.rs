@@ -48,7 +48,7 @@ scenarios! {
     failures: [depot_fade, silent_wifi, slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
-    fades: [far_standby, worse_standby],
+    fades: [far_standby, lossy_downlink, worse_standby],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
     tcp: [no_stampede, policed, udp_returns]
 }

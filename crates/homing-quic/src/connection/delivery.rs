@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::paths::{Awaited, COPY_BYTES};
-use crate::recovery::{Fate, SentFrame, Settled};
+use crate::recovery::{Fate, SentFrame};
 use crate::{Load, Route, Time};
 
 impl Connection {
@@ -27,25 +27,18 @@ impl Connection {
         }
     }
 
-    /// Whether data that a standby path would copy has arrived. Comes before the frames are settled.
-    pub(super) fn ends_lateness(&self, settled: &Settled) -> bool {
-        (settled.iter()).any(|(frame, fate)| *fate == Fate::Acked && self.streams.is_awaited(frame))
-    }
-
-    /// Comes after they are. A transfer may wait in its own queue, so it is late only if none of it arrives.
-    pub(super) fn follow_delivery(&mut self, now: Time, has_arrived: bool) {
-        match self.streams.awaited_bytes() {
-            0 => self.recovery.oldest.restart(Time::NEVER),
-            _ if !has_arrived => {}
-            1..=COPY_BYTES => {
-                let mut flight = self.data.sent.packets.iter();
-                let is_awaited = |frame| self.streams.is_awaited(frame);
-                let first = flight.find(|it| it.frames.iter().any(is_awaited));
-                self.recovery
-                    .oldest
-                    .advance(first.map_or(now, |it| it.time));
-            }
-            _ => self.recovery.oldest.restart(now),
+    /// An acknowledgement's frames have been settled, and so many bytes were awaited `before`.
+    /// A transfer may wait in its own queue, so it is late only if it does not advance.
+    pub(super) fn follow_delivery(&mut self, now: Time, before: u64) {
+        let left = self.streams.awaited_bytes();
+        if left == 0 {
+            self.recovery.oldest.clear();
+        } else if left < before {
+            let is_awaited = |frame| self.streams.is_awaited(frame);
+            let mut flight = (self.data.sent.packets.iter()).take_while(|_| left <= COPY_BYTES);
+            let first = flight.find(|it| it.frames.iter().any(is_awaited));
+            let since = first.map_or(now, |it| it.time);
+            self.recovery.oldest.advance(before - left, since);
         }
         self.follow_upload(now);
     }

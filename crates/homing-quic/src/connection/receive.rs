@@ -11,8 +11,8 @@ use crate::recovery::{Fate, Novelty, SentFrame, Settled};
 use crate::time::micros;
 use crate::wire::header::{Header, MIN_DATAGRAM};
 use crate::{
-    CloseReason, Direction, DropReason, Ecn, ErrorCode, Plaintext, ResetToken, Route, Space, Time,
-    TransportError,
+    CloseReason, Direction, DropReason, Ecn, ErrorCode, Path, Plaintext, ResetToken, Route, Space,
+    Time, TransportError, path_of,
 };
 
 /// RFC 9000 §10.3.
@@ -344,7 +344,9 @@ impl Connection {
             Frame::Ack(ack) => {
                 let sent = &self.data.sent;
                 let (delivered_below, largest_acked) = (sent.loss_horizon, sent.largest_acked);
-                self.recovery.on_ack_carrier(envelope.len);
+                let is_other = |(path, _): (Path, u32)| path.name != path_of(envelope.route.local);
+                let is_by_other_path = self.active_port().is_some_and(is_other);
+                self.recovery.on_ack_carrier(envelope.len, is_by_other_path);
                 self.on_ack(now, space, &ack)?;
                 if self.data.sent.largest_acked > largest_acked {
                     self.with_client_paths(now, ClientPaths::on_answer);
@@ -430,12 +432,12 @@ impl Connection {
             let needless = self.data.sent.strays.on_ack(now, ack, &mut settled);
             self.recovery.on_needless_repeats(needless);
         }
-        let ends_wait = self.ends_lateness(&settled);
+        let awaited = self.streams.awaited_bytes();
         settled
             .into_iter()
             .for_each(|(frame, fate)| self.settle(space, frame, fate));
         if space == Space::Data {
-            self.follow_delivery(now, ends_wait);
+            self.follow_delivery(now, awaited);
         }
         Ok(())
     }

@@ -47,19 +47,21 @@ impl Copier {
         } else {
             COPY_BYTES
         });
-        let has_news = self.lateness.copies == 1 && !is_overdue && bytes > self.bytes.into();
-        if self.lateness.due > now && !has_news && !self.is_owed {
+        let is_due = self.is_owed || self.lateness.due <= now;
+        // What has been written since the last copy does not wait for the next.
+        let start = u64::from(if is_due { self.sent } else { self.bytes });
+        if !is_due && (self.lateness.copies == 0 || start >= bytes) {
             return None;
         }
-        let start = u64::from(self.sent);
         let end = start + BYTES_IN_A_PACKET;
         let is_last = end >= bytes;
-        self.sent = if is_last { 0 } else { end as u16 };
-        if is_last {
-            (self.bytes, self.is_owed) = (bytes as u16, false);
+        self.bytes = end.min(bytes) as u16;
+        self.sent = if is_due && !is_last { self.bytes } else { 0 };
+        if is_due && is_last {
+            self.is_owed = false;
             self.lateness.on_copy(now, rtt);
         }
-        if is_long {
+        if is_long && is_due {
             self.long_copy = (bytes as u16, now);
         }
         Some(PathFrames {

@@ -193,8 +193,10 @@ impl ServerPaths {
         }
         let best_rtt = Duration::from_millis(self.best_rtt_ms.into());
         for candidate in &mut self.candidates {
+            let is_other_network =
+                candidate.is_kept || candidate.route.remote.ip() != self.route.remote.ip();
             let is_standby =
-                (candidate.is_kept && candidate.only_probes) || candidate.copier.is_owed;
+                (is_other_network && candidate.only_probes) || candidate.copier.is_owed;
             let proof = candidate.live_proof(now).filter(|_| is_standby);
             let late = proof.and(awaited).map_or(0, |_| late_bytes());
             let Some((proof, mut awaited)) = proof.zip(awaited).filter(|_| late > 0) else {
@@ -498,7 +500,7 @@ impl ServerPaths {
         let candidate = self.candidates.swap_remove(index);
         self.candidates.shrink_to_fit();
         let (claim, proof) = candidate.standing(now).expect("a winner has standing");
-        if self.route.remote.ip() != candidate.route.remote.ip() {
+        if candidate.is_kept && self.route.remote.ip() != candidate.route.remote.ip() {
             self.best_rtt_ms = u16::MAX;
         }
         self.route = candidate.route;

@@ -109,6 +109,8 @@ pub(crate) struct Recovery {
     /// A small message has been sent, and no copy of it.
     pub owes_message_copy: bool,
     pub oldest: Oldest,
+    /// The acknowledgement that is being read took another network, so its delay shows no queue.
+    is_acked_by_other_path: bool,
     backoff: u8,
     /// Probe timeouts since the last acknowledgement.
     timeouts: u8,
@@ -139,6 +141,7 @@ impl Recovery {
             trickle_clock: Time::ZERO,
             owes_message_copy: false,
             oldest: Oldest::NONE,
+            is_acked_by_other_path: false,
             backoff: 0,
             timeouts: 0,
             stalls: 0,
@@ -326,7 +329,8 @@ impl Recovery {
     }
 
     /// Comes before `on_ack`, with the length of the datagram that holds the frame.
-    pub fn on_ack_carrier(&mut self, len: usize) {
+    pub fn on_ack_carrier(&mut self, len: usize, is_by_other_path: bool) {
+        self.is_acked_by_other_path = is_by_other_path;
         self.congestion.signs.is_answered_in_full = len >= MIN_DATAGRAM;
     }
 
@@ -439,7 +443,7 @@ impl Recovery {
                     .first()
                     .is_some_and(|it| it.number < ack.largest);
                 match space {
-                    Space::Data if sent < self.answered_again => {}
+                    Space::Data if sent < self.answered_again || self.is_acked_by_other_path => {}
                     Space::Data => self.congestion.on_rtt(
                         now,
                         Sample {

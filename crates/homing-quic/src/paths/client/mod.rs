@@ -356,7 +356,7 @@ impl ClientPaths {
         {
             active.width.signs = 0;
         }
-        (self.reserve.download).on_arrival(context.now, arrival, context.least_rtt);
+        self.reserve.on_arrival(arrival, context);
         self.read_sign_of_loss(context.now, arrival.number);
         // A balancer that sheds load drops whole ports, so a further one that is answered must win.
         let is_by_trial = self.trials.iter().any(|it| it.local == arrival.route.local);

@@ -5,12 +5,14 @@
 //! `docs/paths.md` gives the rules, and `journal/leaving-a-poor-path.md` the reasons.
 
 mod download;
+mod gaps;
 mod probation;
 mod train;
 
 use std::time::Duration;
 
 use self::download::Download;
+use self::gaps::Gaps;
 use self::probation::{FAR_QUICKER, Probation};
 use self::train::Train;
 use super::leg::Leg;
@@ -20,7 +22,7 @@ use crate::Time;
 use crate::frame::Ack;
 use crate::paths::challenge::{PRECISION, Purpose};
 use crate::paths::lateness::{Awaited, Lateness, SHORTEST_WAIT, wait_for};
-use crate::paths::{Context, PathFrames};
+use crate::paths::{Arrival, Context, PathFrames};
 
 /// Beside a cold standby, the active path is never quiet for longer than this.
 const QUICK_KEEP_ALIVE: Duration = Duration::from_millis(1850);
@@ -54,6 +56,7 @@ pub(super) struct Reserve {
     rtts: [Option<Duration>; 2],
     gauge: Gauge,
     pub download: Download,
+    gaps: Gaps,
     late_messages: Lateness,
 }
 
@@ -77,8 +80,14 @@ impl Reserve {
             rtts: [None; 2],
             gauge: Gauge::default(),
             download: Download::default(),
+            gaps: Gaps::default(),
             late_messages: Lateness::NONE,
         }
+    }
+
+    pub fn on_arrival(&mut self, arrival: &Arrival, context: &Context<'_>) {
+        (self.download).on_arrival(context.now, arrival, context.least_rtt);
+        self.gaps.on_arrival(arrival);
     }
 
     pub fn is_away(&self) -> bool {
@@ -382,7 +391,8 @@ impl ClientPaths {
         };
         let is_slow = |rate| self.is_worth_moving(rate, u64::MAX);
         let may_cool = now >= self.reserve.warm_until && self.is_answered() && !self.silent;
-        if now >= self.reserve.wake_at || self.transfer().rate().is_some_and(is_slow) {
+        let is_lossy = self.reserve.gaps.are_many() && !context.busy;
+        if now >= self.reserve.wake_at || is_lossy || self.transfer().rate().is_some_and(is_slow) {
             self.reserve.warm_until = now + WARM_SPELL;
             let leg = self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
             if self.may_move {
