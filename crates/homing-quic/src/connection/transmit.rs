@@ -359,7 +359,8 @@ impl Connection {
         let Paths::Server(paths) = &mut self.paths else {
             return None;
         };
-        let late = || self.streams.awaited_bytes();
+        // A client retires the ID of each port that it gives up.
+        let late = |id| u64::from(self.issued_ids.is_held(id)) * self.streams.awaited_bytes();
         let (to, copy) = paths.take_copy(now, &mut self.peer_ids, awaited, late)?;
         self.transmit_probe(now, buffer, to, &copy, None)
     }

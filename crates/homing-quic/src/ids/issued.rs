@@ -280,6 +280,12 @@ impl IssuedIds {
         Ok(())
     }
 
+    /// Whether the peer has yet to retire this one.
+    #[cfg(feature = "server")]
+    pub fn is_held(&self, sequence: u64) -> bool {
+        (self.blocks.iter()).any(|block| block.held & block.bit(sequence) != 0)
+    }
+
     pub fn on_lost(&mut self, sequence: u64) {
         self.blocks
             .iter_mut()

@@ -186,7 +186,7 @@ impl ServerPaths {
         now: Time,
         ids: &mut PeerIds,
         awaited: Option<Awaited>,
-        late_bytes: impl Fn() -> u64,
+        late_bytes_for_id: impl Fn(u64) -> u64,
     ) -> Option<(Outlet, PathFrames)> {
         if let Some(awaited) = awaited {
             self.best_rtt_ms = awaited.least_rtt.as_millis().min(self.best_rtt_ms.into()) as u16;
@@ -198,7 +198,7 @@ impl ServerPaths {
             let is_standby =
                 (is_other_network && candidate.only_probes) || candidate.copier.is_owed;
             let proof = candidate.live_proof(now).filter(|_| is_standby);
-            let late = proof.and(awaited).map_or(0, |_| late_bytes());
+            let late = awaited.and(proof).map_or(0, |it| late_bytes_for_id(it.id));
             let Some((proof, mut awaited)) = proof.zip(awaited).filter(|_| late > 0) else {
                 candidate.copier.stop();
                 continue;

@@ -127,6 +127,17 @@ fn an_upload_slows_to_the_rate_of_a_narrow_policer() {
 }
 
 #[test]
+fn a_policer_that_has_gone_does_not_slow_a_return_to_its_network() {
+    let mut world = connect(1, 140, 5000, 0.0);
+    move_to(&mut world, 7, 140, 32);
+    world.link().policed = Some(3000);
+    upload(&mut world, PHOTO / 2);
+    move_to(&mut world, 7, 140, 5000);
+    let took = upload(&mut world, PHOTO);
+    assert!(took < 1000, "{took} ms");
+}
+
+#[test]
 fn the_next_photo_starts_at_the_links_rate() {
     let mut world = connect(1, 350, 5000, 0.0);
     let (first, second) = (upload(&mut world, PHOTO), upload(&mut world, PHOTO));

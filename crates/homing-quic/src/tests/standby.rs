@@ -107,6 +107,27 @@ fn a_standby_gets_a_few_copies_and_none_once_its_answer_is_old() {
     }
 }
 
+#[test]
+fn a_standby_that_has_been_given_up_gets_no_copy() {
+    let (mut world, first) = with_standby(25, 60);
+    let second = world.network.add_link(60);
+    world.phone.session.set_standby(world.now, second);
+    world.run(3000);
+    world.link().loss = 1.0;
+    assert!(update(&mut world, 1000) <= 120);
+    assert_eq!(world.server.sent_to(world.address(first), is_stream), []);
+}
+
+#[test]
+#[should_panic = "P12"]
+fn an_update_is_copied_in_time_though_every_round_trip_so_far_has_stalled() {
+    let (mut world, _) = with_standby(1500, 60);
+    world.link().rtt_ms = 25;
+    world.run(3000);
+    world.link().loss = 1.0;
+    assert!(update(&mut world, 1000) <= 380, "P12 is broken");
+}
+
 /// The milliseconds until the server has acknowledged this many bytes on a new stream.
 fn upload(world: &mut World, len: usize) -> u64 {
     let (id, mut left) = (world.phone.session.open(Dir::Bidi).unwrap(), len);

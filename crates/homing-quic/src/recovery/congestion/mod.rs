@@ -38,6 +38,8 @@ const MAX_WINDOW: u64 = 1 << 26;
 const SECOND: u64 = 1_000_000;
 /// A rate that has not been used for this long is forgotten.
 const MEMORY: u64 = 1800 * SECOND;
+/// A narrow link's rate takes long to outgrow, so it outlasts only a change of port.
+const NARROW_MEMORY: u64 = 3 * SECOND;
 
 /// The round trip of one packet.
 pub(super) struct Sample {
@@ -236,8 +238,9 @@ impl Congestion {
         let (base, then) = (self.signs.delay.base(), &lesson.delay);
         let is_alike = then.base() / 4 <= base && base <= 3 * then.unqueued();
         let is_cold = self.is_cold();
-        // So low a rate is from a bad spell, unless the link has shown itself to be that narrow.
-        let is_the_links = lesson.search.rate() >= narrow::NARROW || lesson.narrow.is_some();
+        // So low a rate is from a bad spell, unless the link has just shown itself to be that narrow.
+        let is_narrow = lesson.narrow.is_some() && now < lesson.learned_at.after(NARROW_MEMORY);
+        let is_the_links = lesson.search.rate() >= narrow::NARROW || is_narrow;
         if is_cold && is_alike && is_the_links && lesson.is_fresh(now) && !self.signs.is_pressed {
             (self.signs.loss, self.signs.narrow) = (lesson.loss, lesson.narrow);
             self.signs.delay.recall(then);
