@@ -1,6 +1,6 @@
 //! What all nodes have in common: keys, the epoch, and replay-proof messages.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ pub(crate) struct Node {
     pub rng: ChaCha12Rng,
     /// The latest time that any balancer or backend has echoed.
     pub reached: Option<Time>,
+    /// The balancers that lack the new secret. Messages to them are sealed with the old, so that they learn of it.
+    pub lagging: BTreeSet<SocketAddr>,
     is_balancer: bool,
     run: u64,
     serial: u64,
@@ -92,6 +94,7 @@ impl Node {
             keys: Arc::new(Keys::new(secrets, stored.epoch)),
             epoch: Epoch::new(now, stored.epoch, stored.epoch_age_secs),
             secret_holds: SecretHolds::default(),
+            lagging: BTreeSet::new(),
             is_balancer,
             run: rng.next_u64() | 1,
             rng,
@@ -116,6 +119,7 @@ impl Node {
     pub fn set_secrets(&mut self, secrets: Secrets) {
         if secrets != self.keys.secrets {
             self.on_disk = None;
+            self.lagging.clear();
             self.derive_keys(secrets);
         }
     }
@@ -213,11 +217,11 @@ impl Node {
     }
 
     pub fn send(&mut self, now: Time, to: SocketAddr, echo: Stamp, body: Body) {
-        let datagram = self.seal(now, echo, body);
+        let datagram = self.seal(now, to, echo, body);
         self.queue(to, datagram);
     }
 
-    pub fn seal(&mut self, now: Time, echo: Stamp, body: Body) -> Vec<u8> {
+    pub fn seal(&mut self, now: Time, to: SocketAddr, echo: Stamp, body: Body) -> Vec<u8> {
         self.serial += 1;
         let message = Message {
             from: Some(self.address),
@@ -226,7 +230,9 @@ impl Node {
             echo,
             body,
         };
-        message.seal(&self.keys.tunnel.current, self.epoch.number())
+        let keys = &self.keys.tunnel;
+        let old = keys.other.as_ref().filter(|_| self.lagging.contains(&to));
+        message.seal(old.unwrap_or(&keys.current), self.epoch.number())
     }
 
     pub fn queue(&mut self, to: SocketAddr, datagram: Vec<u8>) {

@@ -136,7 +136,8 @@ impl Balancer {
             State::Stopped
         } else if self.stop_at != Time::NEVER {
             State::Draining
-        } else if self.state == State::Starting && !self.has_caught_up(now) {
+        } else if self.state == State::Starting && (!self.has_caught_up(now) || self.lacks_secret())
+        {
             State::Starting
         } else if self.state != State::Starting
             && now - self.woke < CATCH_UP
@@ -147,7 +148,7 @@ impl Balancer {
         } else if !self.reaches_a_backend(now)
             || self.lacks_route
             || has_outsider
-            || !self.state.is_fit() && self.lacks_secret()
+            || self.lacks_secret()
         {
             State::Unfit
         } else if self.has_quorum() || self.state == State::Ready && self.had_quorum(now) {
@@ -157,10 +158,12 @@ impl Balancer {
         }
     }
 
-    /// A fit balancer holds a new secret that this one lacks. While this one was away, the operator may
-    /// have been told that every node holds it, so workers may use it at any moment.
+    /// A fit balancer uses a new secret that this one lacks. If this one has been away, it is enough that
+    /// the other holds it: the operator may have been told that every node does, and may go on at any moment.
     fn lacks_secret(&self) -> bool {
-        let mut new = self.peers.fit_reports().filter_map(|it| it.secrets.new);
+        let secrets = self.peers.fit_reports().map(|it| it.secrets);
+        let mut new =
+            secrets.filter_map(|it| it.new.filter(|_| it.uses_new || !self.state.is_fit()));
         new.any(|it| self.node.keys.secrets.find(it).is_none())
     }
 

@@ -263,6 +263,15 @@ impl Balancer {
             .peers
             .get(sender)
             .map_or_else(Contact::default, |it| it.contact);
+        // One that cannot read us has nothing fresh to echo. A replay must not cut off one that can.
+        if let Body::Balancer(beat) = &message.body {
+            let secrets = &self.node.keys.secrets;
+            if beat.report.secrets.holds(secrets.in_use().fingerprint) {
+                self.node.lagging.remove(&sender);
+            } else if secrets.uses_new && contact.heard.is_none_or(|at| now - at >= NEXT_BEAT) {
+                self.node.lagging.insert(sender);
+            }
+        }
         if !self.node.admit(now, sender, message, &mut contact) {
             return;
         }

@@ -37,7 +37,7 @@ impl Worker {
                 count,
                 bytes,
             };
-            (heartbeat.node).seal(now, question.stamp, Body::Response(part))
+            (heartbeat.node).seal(now, question.from, question.stamp, Body::Response(part))
         }));
         drop(heartbeat);
         (datagrams.into_iter()).for_each(|it| self.queue(question.from, it));

@@ -443,3 +443,21 @@ fn nodes_that_restart_beyond_a_cut_keep_to_the_new_secret() {
         assert_eq!(workers_use_new(&rig), [true; 3]);
     }
 }
+
+#[test]
+fn a_balancer_that_missed_the_new_secret_hears_of_it_from_one_that_uses_it() {
+    let mut rig = Rig::busy(2, 2, 4);
+    set_secrets_everywhere(&mut rig, &both());
+    rig.balancers[0].core.set_secrets(rig.now, promoted());
+    rig.balancers[1].life = Life::Killed;
+    rig.run(ms(100));
+    rig.secrets = secrets();
+    rig.start_balancer(1, Disk::Kept);
+    for _ in 0..50 {
+        rig.run(ms(100));
+        let state = rig.states()[1];
+        assert!(matches!(state, State::Starting | State::Unfit), "{state}");
+    }
+    rig.balancers[1].core.set_secrets(rig.now, promoted());
+    rig.until(secs(1), "it serves", |rig| rig.balancers[1].core.is_ready());
+}
