@@ -49,6 +49,8 @@ pub(super) struct Session {
     pub flow: Option<Box<Flow>>,
     /// One more than the highest number of the owner's packets that left the fleet.
     pub next_packet: u64,
+    /// The highest number of the phone's packets that reached the fleet.
+    pub newest_arrived: Option<u32>,
     /// The balancer that its last packet was given to.
     pub balancer: Option<u32>,
     /// How long its last packets took, up and down.
@@ -130,6 +132,7 @@ impl Session {
             backlog: Backlog::default(),
             flow: None,
             next_packet: 0,
+            newest_arrived: None,
             balancer: None,
             transit: (Duration::ZERO, Duration::ZERO),
             last_heard: at,

@@ -220,7 +220,10 @@ impl Judge {
         if balancer.is_none_or(|number| self.faults.hit(Node::Balancer(number), at, at)) {
             session.last_failed_balancer = Some(at);
         }
-        if note.elicits {
+        // A backend may have forgotten the numbers of packets that later ones have overtaken.
+        let is_overtaken = note.number.is_some() && note.number < session.newest_arrived;
+        session.newest_arrived = session.newest_arrived.max(note.number);
+        if note.elicits && !is_overtaken {
             session.question_arrived(at, &self.faults, &mut self.results);
         }
     }
