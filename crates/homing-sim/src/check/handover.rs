@@ -228,13 +228,17 @@ impl Handover {
         on_new_path && !self.balancers.is_empty()
     }
 
-    pub fn lost(&mut self, why: Loss, has_probe: bool) {
+    pub fn lost(&mut self, why: Loss, note: &Note) {
+        let is_by_standby = self.kind == MoveKind::Rebind
+            && note.to.is_none()
+            && path_of(note.path) != self.path.path;
         match why {
             Loss::Random | Loss::QueueFull | Loss::Held | Loss::Rewritten => self.losses += 1,
             Loss::Blackout => self.blackout = true,
+            Loss::Firewall if note.has_probe && is_by_standby => self.losses += 1,
             Loss::Firewall => self.needs_tcp = true,
             // Most are tests of the path's size, which must cost a handover nothing.
-            Loss::TooBig => self.losses += u32::from(has_probe),
+            Loss::TooBig => self.losses += u32::from(note.has_probe),
             // That is the move itself.
             Loss::PathGone => {}
         }

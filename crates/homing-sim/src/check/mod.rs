@@ -289,7 +289,7 @@ impl Judge {
         }
         // A rebinding's clock starts at its first packet, which is reported before the probe.
         if let Some((_, why)) = session.last_loss.filter(|last| last.0 == at) {
-            handover.lost(why, false);
+            handover.lost(why, &Note::default());
         }
     }
 

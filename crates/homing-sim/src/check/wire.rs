@@ -113,6 +113,8 @@ impl Judge {
                         let bytes = offset..offset + data.len() as u64;
                         let flow = session.flow.get_or_insert_default();
                         flow.on_sent((number, &note), (id, bytes, fin));
+                    } else if let Some(flow) = &mut session.flow {
+                        flow.on_pings_sent(number, data.len());
                     }
                 }
                 Frame::ResetStream { id, .. } => {
@@ -417,7 +419,7 @@ impl Judge {
             session.on_loss(at, why);
         }
         if let Some(handover) = handover {
-            handover.lost(why, note.has_probe);
+            handover.lost(why, &note);
         }
     }
 }
