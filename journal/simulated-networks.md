@@ -56,15 +56,4 @@ That excuses too much while any of them is down, so `bridge-faults.toml` bounds 
 The first 2,000 seeds with TCP gave 23 false violations of P6 and P7. The checkers assumed that handshakes first send in the order of their numbers, and a
 race on several paths begins some together.
 
-## Seeds that fail
-
-These fail at c3d53a2b, and are not traced. Each is given as its distance from 2600000000, or from 2610000000 if it is dense. Five of the six batches were stopped after 55 s.
-
-| Promise | Plain | Dense |
-|---|---|---|
-| P2 | 50416 | 28838, 58164 |
-| P3 | 36004 | |
-| P4 | 49560 | |
-| P8 | 908, 7648, 8138, 9108, 24908, 29448, 33182, 35135, 53955, 54045, 55586 | 1132, 4384, 9383, 14410, 14935, 16807, 33284, 45878 |
-| P9 | 6023, 29120, 33238, 43906, 44261, 46314 | 6715, 32725 |
-| P12 | 2708, 10044, 10118, 38204, 44792, 46846, 53016 | 18694 |
+The seeds that failed after this work have [their own entry](failing-seeds.md).

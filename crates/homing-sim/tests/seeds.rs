@@ -92,6 +92,19 @@ fn seeds_that_once_found_faults_pass() {
     }
 }
 
+/// Random scenarios that once failed, kept as files since a seed's meaning changes.
+#[test]
+fn scenarios_that_once_found_faults_pass() {
+    let folder = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../scenarios/deterministic/drawn"
+    );
+    for file in std::fs::read_dir(folder).unwrap() {
+        let report = play(&Scenario::load(&file.unwrap().path()).unwrap()).unwrap();
+        assert_eq!(report.exit_code(), 0, "{report}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     // Stored results hold a fingerprint of every ID, and every delay to three figures.

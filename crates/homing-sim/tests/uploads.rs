@@ -21,16 +21,3 @@ fn a_lossy_radio_is_not_taken_for_a_policer() {
         assert!(report.photo_ms.max < 2000.0, "{report}");
     }
 }
-
-/// Random scenarios that once broke P8, kept as files since a seed's meaning changes.
-#[test]
-fn a_photo_goes_on_promptly_after_moves_to_long_paths() {
-    let folder = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/../../scenarios/deterministic/drawn"
-    );
-    for file in std::fs::read_dir(folder).unwrap() {
-        let report = play(&Scenario::load(&file.unwrap().path()).unwrap()).unwrap();
-        assert_eq!(report.exit_code(), 0, "{report}");
-    }
-}

@@ -38,6 +38,7 @@ impl Envelope {
             number,
             id: self.id,
             fresh,
+            is_id_held: false,
             is_newest: false,
             non_probing: false,
             has_ping: false,
@@ -178,6 +179,7 @@ impl Connection {
         let novelty = self.data.received.novelty(number);
         let mut arrival = envelope.arrival(number, novelty == Novelty::Fresh);
         arrival.is_newest = number >= self.data.received.expected();
+        arrival.is_id_held = !arrival.is_newest && self.issued_ids.is_held(envelope.id);
         match novelty {
             Novelty::Fresh => {
                 if !self.confirmed && !self.may_take_early(now, &packet[opened.payload.clone()]) {

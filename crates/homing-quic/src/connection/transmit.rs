@@ -228,14 +228,17 @@ impl Connection {
         Plan {
             // A move's few packets are not held back by a window that the old address filled.
             small: small && !gathers && (moving || self.recovery.may_send_small(now)),
-            bulk: backlog.bulk && !repeating && self.may_send_bulk(now),
+            bulk: backlog.bulk
+                && !repeating
+                && (self.data.sent.strays.take_prompt_repair() || self.may_send_bulk(now)),
             ping: self.ping_owed,
         }
     }
 
     fn may_send_bulk(&mut self, now: Time) -> bool {
         if !self.paths.is_answered() {
-            if self.recovery.in_flight() >= UNANSWERED_WINDOW {
+            let has_responded = self.paths.as_client().is_some_and(|it| it.is_challenged());
+            if self.recovery.in_flight() >= UNANSWERED_WINDOW && !has_responded {
                 return false;
             }
         } else if !self.paths.is_reliable() {

@@ -360,3 +360,20 @@ fn a_handshake_that_has_taken_a_streams_bytes_becomes_a_session() {
     }
     assert!(sent > 0);
 }
+
+#[test]
+fn a_session_has_its_ids_from_its_first_moment_whichever_packet_is_lost() {
+    for lose_after in 0..10 {
+        let mut world = World::new(0);
+        world.lose_after = Some(lose_after);
+        while world.accepted.is_empty() {
+            world.step();
+        }
+        let far = world.listener.session_mut(world.accepted[0]).unwrap();
+        let stream = far.open(Dir::Uni).unwrap();
+        far.write(stream, &[7; 5000]).unwrap();
+        let number = world.connected(Duration::from_secs(2));
+        let spare_ids = world.dialer.session(number).unwrap().stats().spare_ids;
+        assert!(spare_ids > 16, "{spare_ids} without datagram {lose_after}");
+    }
+}

@@ -158,6 +158,10 @@ impl IssuedIds {
         self.held_from(self.retire_prior_to).saturating_sub(1)
     }
 
+    pub fn is_held(&self, sequence: u64) -> bool {
+        (self.blocks.iter()).any(|block| block.held & block.bit(sequence) != 0)
+    }
+
     pub fn sequence_of(&self, serial: Serial) -> Option<u64> {
         let offset = serial.counter % ID_BLOCK;
         let base = Serial {

@@ -72,6 +72,8 @@ pub(crate) struct Arrival {
     pub number: u64,
     /// The sequence number of our ID that it came under.
     pub id: u64,
+    /// It is not the newest, but the client has not retired that ID, and so keeps its path.
+    pub is_id_held: bool,
     /// False for a duplicate of a packet that was first seen moments ago.
     pub fresh: bool,
     /// No packet with a higher number has come.

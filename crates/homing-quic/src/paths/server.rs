@@ -270,11 +270,12 @@ impl ServerPaths {
             }
         } else if is_highest
             || !arrival.fresh
+            || (arrival.is_id_held && arrival.id != self.reply_ids.active().0)
             || !arrival.non_probing
             || !arrival.challenges.is_empty()
             || !arrival.responses.is_empty()
         {
-            // What is left out is data that was overtaken on a path that has been left.
+            // What is left out is data that was overtaken on a path that has been left for good.
             let index = self.candidate_for(now, arrival);
             let candidate = &mut self.candidates[index];
             // A NAT that rebinds loses the answer to a test, and a second test would make the move

@@ -52,6 +52,8 @@ pub(super) struct Tests {
     last: Time,
     count: u8,
     is_last_lost: bool,
+    /// A small challenge has been answered, so the path leads to a working balancer.
+    pub passes_small: bool,
 }
 
 impl Tests {
@@ -69,6 +71,7 @@ impl Tests {
 
     pub fn on_small_answer(&mut self, asked: Time) {
         self.is_last_lost |= asked > self.last;
+        self.passes_small = true;
     }
 
     pub fn keep_failing(&self) -> bool {

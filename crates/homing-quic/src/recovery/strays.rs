@@ -12,6 +12,8 @@ use crate::frame::Ack;
 
 /// A packet is forgotten once an acknowledgement lacks it this long after it was given up.
 const LIFETIME: u64 = 2_000_000;
+/// So many of the packets that repair what a switch has lost wait for neither window nor pacer.
+const PROMPT_REPAIRS: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Strays(Option<Box<Lists>>);
@@ -24,6 +26,7 @@ struct Lists {
     rtt: u64,
     /// The bytes of these go by the active path as well. By number.
     doubled: Vec<SentPacket>,
+    prompt_repairs: u8,
 }
 
 impl Strays {
@@ -87,9 +90,17 @@ impl Strays {
             |it: &SentPacket| Some(it.number) < largest_acked || it.time.after(rtt) <= now;
         while let Some(packet) = lists.undecided.pop_front_if(is_lost) {
             lists.give_up(now, packet.number, packet.frames, lost);
+            lists.prompt_repairs = PROMPT_REPAIRS.min(lists.prompt_repairs + 1);
         }
         lists.doubled.retain(|it| now < it.time.after(LIFETIME));
         self.tidy();
+    }
+
+    /// Whether the next packet of a transfer is such a repair. New bytes may have filled the window,
+    /// and none of them can be read before it.
+    pub fn take_prompt_repair(&mut self) -> bool {
+        let lists = self.0.as_mut().filter(|it| it.prompt_repairs > 0);
+        lists.map(|it| it.prompt_repairs -= 1).is_some()
     }
 
     #[cfg(feature = "server")]

@@ -63,6 +63,8 @@ pub(super) struct Leg {
     pub tried_at: Time,
     /// Challenges sent since the last answer.
     tries: u8,
+    /// A small challenge has just left, and the padded one follows it.
+    pub owes_test: bool,
     reported_unresponsive: bool,
 }
 
@@ -99,6 +101,7 @@ impl Leg {
             is_bare: false,
             tried_at: now,
             tries: 0,
+            owes_test: false,
             reported_unresponsive: false,
         }
     }
@@ -322,6 +325,20 @@ impl Leg {
         probe
     }
 
+    /// The same for a path that the session is moving to. The first challenge is repeated, so that one is
+    /// small, and the padded one follows it. Messages then find little padding ahead of them on a slow link.
+    pub fn take_probe_for_move(&mut self, context: &mut Context<'_>) -> PathFrames {
+        if std::mem::take(&mut self.owes_test) {
+            let mut probe = PathFrames::default();
+            self.ask(Purpose::Move, &mut probe, context);
+            return probe;
+        }
+        let is_first = self.tries == 0 && self.challenge_at <= context.now;
+        self.owes_test =
+            is_first && context.homing && !context.wants_ids() && self.is_test_due(context);
+        self.take_probe(false, context)
+    }
+
     /// A single challenge, which asks the server for a single answer.
     pub fn take_check(&mut self, context: &Context<'_>) -> PathFrames {
         self.challenge_at = Time::NEVER;
@@ -346,8 +363,7 @@ impl Leg {
         self.open_challenge = Some(context.now);
         // A full fleet would shed a padded check, whose silence would then be taken for death.
         probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
-        let tests_width =
-            self.width.needs_proof(context.crowded) && self.width.tests.is_due(context.now);
+        let tests_width = self.is_test_due(context) && !self.owes_test;
         if tests_width {
             self.width.tests.on_sent(context.now);
         }
@@ -355,6 +371,10 @@ impl Leg {
         let data = (context.key).challenge(context.now, purpose, (self.local, probe.padded));
         let is_test = probe.padded && !probe.with_ids;
         probe.challenge = Some(if is_test { data | WANTS_NO_IDS } else { data });
+    }
+
+    fn is_test_due(&self, context: &Context<'_>) -> bool {
+        self.width.needs_proof(context.crowded) && self.width.tests.is_due(context.now)
     }
 
     fn retry_wait(&self, is_active: bool, crowded: bool) -> Duration {

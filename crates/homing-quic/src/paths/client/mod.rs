@@ -477,15 +477,14 @@ impl ClientPaths {
         let is_cut_off =
             (self.silent || !self.is_answered()) && now >= self.last_answer + ANY_PATH_AFTER;
         let is_overdue = self.is_overdue(now);
+        let next = self
+            .next
+            .as_mut()
+            .filter(|it| it.is_due(now) || it.owes_test);
         let mut trials = self.trials.iter_mut();
-        let (local, id, probe) = if let Some(leg) = self.next.as_mut().filter(|it| it.is_due(now)) {
-            let mut probe = leg.take_probe(false, context);
+        let (local, id, probe) = if let Some(leg) = next {
+            let probe = leg.take_probe_for_move(context);
             leg.await_answer(self.caution, context);
-            // If an earlier test was lost, the server must not wait a round trip more for this one (P8).
-            probe.with_ping = context.homing
-                && probe.padded
-                && probe.with_copies
-                && !leg.width.tests.keep_failing();
             let with_copies = with_copies && (is_overdue || leg.may_copy(&probe));
             (leg.local, leg.id, probe.with_copies(with_copies))
         } else if let Some(leg) = trials.find(|trial| trial.deadline() <= now) {
@@ -657,7 +656,7 @@ impl ClientPaths {
         {
             leg.width = old.width;
         }
-        (leg.width.is_on_trial, leg.is_offered) = (false, false);
+        (leg.width.is_on_trial, leg.is_offered, leg.owes_test) = (false, false, false);
         // A standby path may have died since it answered, so it is challenged as it is taken.
         let just_answered = rtt.is_some() && leg.since < now && !leg.width.may_be_narrow();
         leg.rest(if just_answered { Time::NEVER } else { now });

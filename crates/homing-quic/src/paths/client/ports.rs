@@ -191,7 +191,7 @@ impl ClientPaths {
             };
             (trial.since, trial.width, trial.is_bare) = (since, width, is_spent);
             // One port's padded challenge goes at once, so that a dead balancer costs a single wait.
-            if (search.rounds, count) == (1, 0) && !width.tests.keep_failing() {
+            if (search.rounds, count) == (1, 0) && !width.tests.passes_small {
                 trial.width.tests = Tests::default();
             }
         }

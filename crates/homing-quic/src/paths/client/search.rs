@@ -200,6 +200,15 @@ impl ClientPaths {
         search.is_some_and(|it| now >= it.since + it.wait)
     }
 
+    /// Whether the server has asked to validate the active port.
+    pub fn is_challenged(&self) -> bool {
+        !self.superseded
+            && self
+                .active
+                .as_ref()
+                .is_some_and(|leg| leg.challenged.is_some())
+    }
+
     /// Nothing has answered by any port or path, for about a second or since a balancer's doubt.
     pub fn is_silent(&self) -> bool {
         self.silent

@@ -1,0 +1,74 @@
+# Why one random scenario in 2,500 broke a promise
+
+## The problem
+
+After fades, TCP and the early hello had landed, these seeds failed at c3d53a2b. Each is given as its distance from 2600000000, or from 2610000000 if it is dense (d).
+
+| Promise | Plain | Dense |
+|---|---|---|
+| P2 | 50416 | 28838, 58164 |
+| P3 | 36004 | |
+| P4 | 49560 | |
+| P8 | 908, 7648, 8138, 9108, 24908, 29448, 33182, 35135, 53955, 54045, 55586 | 1132, 4384, 9383, 14410, 14935, 16807, 33284, 45878 |
+| P9 | 6023, 29120, 33238, 43906, 44261, 46314 | 6715, 32725 |
+| P12 | 2708, 10044, 10118, 38204, 44792, 46846, 53016 | 18694 |
+
+A seed that passes after a change proves little, since any change shifts its luck. So each was traced first, and the rate on fresh seeds is the evidence.
+`scenarios/deterministic/drawn/` keeps most causes, each cut down for as long as the code of the time still failed it. Those of P12 were copies by the standby, and are not described here.
+
+## Faults of the product
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| All of P9; d14935 | The packet with HANDSHAKE_DONE and the IDs was lost. The answer to the early hello confirmed the handshake too, so the session began with no spare ID. | Only that packet confirms. A client that misses it pings, and the server sends it again at once. |
+| 908, 8138, 29448, and by their figures 9108 and 24908 | A phone left a rebound path for its standby just before that path was validated, so no data went there. | An address that is validated too late to win gets a copy of the data in flight. |
+| The case `fallback-dies-during-rebinds` | Data that a quicker path had overtaken drew no challenge. | It does, unless its ID is retired. |
+| 55586 | A racer's copies were acknowledged by the dead path, and the originals were duplicates. | A switch repeats the last acknowledgement. |
+| 54045 | The test of a new path's width was lost, and the phone waited for another on a dead path. | Only a working path is worth that wait. |
+| d4384, dense 2710009371 | An old challenge's answer let new bytes fill the window before the move's losses were known. | The first two repairs wait for neither window nor pacer. |
+| 2850007518 | A NAT lost the first answer, and the upload kept to 2,400 bytes although the backend had been heard. | That limit ends when the phone has answered a challenge, which is what it protects. |
+| d33284, 2700009836 | The pacer charged a burst that had already arrived to a rate that jitter had cut. | A burst that has arrived holds nothing back. |
+| 2700000705 (P4) | A balancer restarted without the new secret. The only other one sealed its heartbeats with that, so the first never heard of it. | Messages to such a balancer are sealed with the old secret. |
+
+My first guess for P9 was that the early hello left room for fewer IDs. It left none.
+
+### Running out of IDs
+
+Two special cases went. The last ID was kept only after 2 s of silence, and is now always kept. A move with no ID ended its session after 10 s unless a standby had one,
+and now only 10 s after a newer session has connected. A full fleet may answer handshakes and drop sessions' packets, so that each port which a handshake finds costs an ID.
+Those ports now stop at half of the reserve, until a newer session works. No test shows that this is what ended the session at ten times capacity.
+
+No finite pool can do better in every case: each path needs an ID that no other has seen, and only the owner can give more.
+
+### Padding on slow links
+
+A soft move sent three padded challenges, and drew four padded answers. An earlier try made the copy small, and missed the bound for a dead balancer.
+The order was wrong. With the small one first, its answer comes before the search begins, and tells a slow link from a dead balancer.
+That also made the PING in a second padded challenge needless: 400,000 lossless handovers with rebindings were in time with it and without.
+The server's repeat of a test's answer after a rebinding changed nothing there either, but a unit test's bound needs it, so it stays.
+
+## Faults of the checkers and the simulated world
+
+| Seeds | What was wrong |
+|---|---|
+| 36004 (P3) | The backend had been killed. A slow balancer let its first packet out afterwards, and the session was dated from that. |
+| 50416, d58164 (P2) | The last balancer had restarted and heard no backend. The checker held it to goodbyes that it could not remember. |
+| d28838 (P2) | The packet waited in TCP behind an earlier loss, and no loss was recorded in its own second. |
+| 49560 (P4) | Packets on a connection that the bridge had closed counted as reaching the fleet. This is from reading the model. |
+| 2850011749 (P4) | The packets had been overtaken by seconds, and a backend forgets such numbers. |
+| 33182 | A bridge's death counted only if a balancer had failed too. |
+| 7648 | The backend's clock began when the phone's TCP opened, and not when the backend heard from it. |
+| 35135, d9383, d16807 | The owner was still in doubt, within the heartbeat that P4 allows. |
+| Dense 2730004017 | The session was on its standby, whose firewall dropped the probe, and that did not count as a loss. |
+| 53955 | The move sought a port with handshakes while every balancer was down, and only the session's own packets were watched. |
+| d1132, d14410, d45878 | An idle UDP port's timeout counted as a move, though the session was on TCP. |
+| 2720015633, dense 3800025091 and 3800031395 | The link was full of old pings, which go before a photo. Their progress now counts, as another photo's does. |
+
+## Every range that was run
+
+| Code | Plain | Dense | Failures |
+|---|---|---|---|
+| Just before bc280bdd | 10,000 from 2700000000 | 10,000 from 2710000000 | P4 2700000705; P8 2700009836, 2710009371; P12 2700001743 |
+| bc280bdd | 36,000 from 2850000000 | 48,000 from 3800000000 | P4 2850011749; P8 2850007518, 3800025091, 3800031395; P12 2850033302, 3800044260 |
+| bc280bdd | 20,000 from 2720000000 | | P8 2720015633 |
+| Most of the rules above | | 20,000 from 2730000000 | P8 2730004017; P12 2730016799 |
