@@ -10,7 +10,7 @@ android {
         minSdk = 26
         targetSdk = 35
         // JNA comes for more than the library does.
-        ndk { abiFilters += listOf("arm64-v8a", "armeabi-v7a", "x86_64") }
+        ndk { abiFilters += listOf("arm64-v8a", "x86_64") }
     }
     buildTypes.getByName("release") {
         isMinifyEnabled = true
