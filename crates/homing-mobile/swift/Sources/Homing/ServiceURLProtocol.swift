@@ -50,7 +50,8 @@ public final class ServiceURLProtocol: URLProtocol {
     public override func startLoading() {
         socket = Routes.shared.socket(for: request.url)
         nonisolated(unsafe) let loader = self
-        Thread.detachNewThread { loader.load() }
+        // A queue of its own reuses threads, and takes none of the few that the global queues share.
+        DispatchQueue(label: "homing.request").async { loader.load() }
     }
 
     public override func stopLoading() { socket?.abort() }
