@@ -9,6 +9,7 @@ import io.grpc.stub.ClientCalls
 import io.grpc.stub.StreamObserver
 import java.io.File
 import java.io.InputStream
+import java.net.InetAddress
 import java.security.KeyStore
 import java.security.cert.CertificateFactory
 import java.util.concurrent.LinkedBlockingQueue
@@ -101,9 +102,18 @@ fun startClients(courier: Courier, services: List<String>) = services.forEach { 
     }
 }
 
+/** With Nagle's algorithm, a request waits 40 ms behind the end of its TLS handshake. */
+private object PromptSockets : SocketFactory() {
+    override fun createSocket() = java.net.Socket().apply { tcpNoDelay = true }
+    override fun createSocket(host: String?, port: Int) = null
+    override fun createSocket(host: InetAddress?, port: Int) = null
+    override fun createSocket(host: String?, port: Int, local: InetAddress?, localPort: Int) = null
+    override fun createSocket(host: InetAddress?, port: Int, local: InetAddress?, localPort: Int) = null
+}
+
 /** Prints the median time of each kind of request, in microseconds. */
 fun timeRequests(courier: Courier, way: String, root: String) {
-    val sockets = if (way == "homing") ServiceSocketFactory(courier, "api") else SocketFactory.getDefault()
+    val sockets = if (way == "homing") ServiceSocketFactory(courier, "api") else PromptSockets
     val client = httpClient(sockets).newBuilder().dns { Dns.SYSTEM.lookup("fleet.test") }.protocols(listOf(Protocol.HTTP_1_1)).build()
     val large = ByteArray(20_000_000)
     fun median(count: Int, call: () -> Unit) = List(count) { kotlin.system.measureNanoTime(call) / 1000 }.drop(count / 2).sorted()[count / 4]
