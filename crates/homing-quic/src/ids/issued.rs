@@ -158,10 +158,6 @@ impl IssuedIds {
         self.held_from(self.retire_prior_to).saturating_sub(1)
     }
 
-    pub fn is_held(&self, sequence: u64) -> bool {
-        (self.blocks.iter()).any(|block| block.held & block.bit(sequence) != 0)
-    }
-
     pub fn sequence_of(&self, serial: Serial) -> Option<u64> {
         let offset = serial.counter % ID_BLOCK;
         let base = Serial {
@@ -285,7 +281,6 @@ impl IssuedIds {
     }
 
     /// Whether the peer has yet to retire this one.
-    #[cfg(feature = "server")]
     pub fn is_held(&self, sequence: u64) -> bool {
         (self.blocks.iter()).any(|block| block.held & block.bit(sequence) != 0)
     }
