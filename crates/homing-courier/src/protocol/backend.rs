@@ -530,7 +530,6 @@ impl BackendSession {
             }
             session.set_priority(stream, priority::MESSAGE);
             if stream != CONTROL_STREAM {
-                session.mark_upload(stream);
                 self.uploads.reserve_exact(1);
                 self.uploads.push(Upload::new(stream));
                 self.read_item(session, desk, config, stream, now_us);

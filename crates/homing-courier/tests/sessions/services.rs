@@ -7,6 +7,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::depot::{Depot, config, soon, token};
 
 fn echo(mut stream: ServiceStream) {
+    let uploaded = (stream.send.session()).with_connection(|it| it.uploaded_bytes());
+    // No photo comes before a session's first stream to a service.
+    assert!(
+        stream.send.id().0 > 8 || uploaded.is_none(),
+        "it takes turns"
+    );
     tokio::spawn(async move {
         _ = tokio::io::copy(&mut stream.recv, &mut stream.send).await;
         stream.send.finish()
