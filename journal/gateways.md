@@ -1,5 +1,22 @@
 # The gateways
 
+## One task for each HTTP/3 request
+
+Small requests had become a third slower than in release 0.2. The profile was flat, with 18% in the allocator and copies. Each fix since then had added a shim, to learn from hyper's client or `h3`'s streams something that they do not say:
+whether the service had read the body, had half-closed, or had made a buffer grow. A request crossed three tasks, and its head was unpacked twice.
+
+Now `h3` and `httparse` only read and write heads. The request's own task reads its frames, and writes to the service through forwarding's socket code, which already knew how to count memory and to see a service off.
+The two changes were made together, so their gains are not known apart. The first section below is the design that this replaced.
+
+| Backend's µs for a small request | Release 0.2 | Before | After |
+|---|--:|--:|--:|
+| 1,000 sessions, one run on a busy machine | 92 | 154 | 65 |
+| 5,000 sessions, three runs on a quiet one | 70 to 79 | not run | 55 to 60 |
+
+The first version kept a response's reserve of memory while its real buffers were counted too. Twice as many requests now fitted, and a burst of them had sessions closed. The reserve now ends with the body's first byte.
+
+Downloads are the worst gap that is left: 1.3 times Caddy's rate, and 6 to 15% below release 0.2's. Their profile is mostly copies, the kernel and the transport's packets.
+
 ## `h3` behind a frame gate
 
 A cut-off upload must never look complete, and no peer may grow a buffer. Reading `h3` 0.0.8's source showed that it
@@ -50,8 +67,7 @@ The gain was more than the profile's share suggested, and the noise may account 
 mimalloc was not adopted for the gateway's sake. It did nothing for small requests through TCP forwarding, and raised peak
 memory at 5,000 sessions by 7 to 17 MB, or 30 MB with uploads. Bytes per session is one of the project's two costs.
 
-This row is still the furthest from the service among small requests. Next to try: drive hyper's connection inside the
-request's task, which would save two task switches.
+This row is still the furthest from the service among small requests.
 
 ## Stalled readers
 

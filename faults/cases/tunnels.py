@@ -99,6 +99,43 @@ def revoked_driver_keeps_a_tunnel(control: bool) -> None:
     asyncio.run(story())
 
 
+def connect_to_service(fleet: Fleet, port: int, driver: str) -> int:
+    token = Path(f"{port}.token").absolute()
+    token.write_text(fleet.token(driver))
+    login = "--ca", fleet.ca, "--service", "echo", "--token-file", token
+    place = "--name", "localhost", "--listen", f"127.0.0.1:{port}"
+    process = Process("connect", HOMING, "connect", PUBLIC, *place, *login)
+    need(process.line(60), "homing connect did not start")
+    return port
+
+
+@case()
+def revoked_driver_keeps_a_named_service(control: bool) -> None:
+    """Ann is revoked while streams are open, and then every backend is replaced. In the control they are Cy's."""
+    server = Nats().start()
+    service = f'services.echo="tcp://{gateway.serve(gateway.Echo)}"'
+    settings = service, f'dispatch.nats="{server.url}"'
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING, settings)
+    ann = connect_to_service(fleet, 8001, "cy" if control else "ann")
+    bob = connect_to_service(fleet, 8002, "bob")
+    anns, bobs = dial(ann), dial(bob)
+    need(echoes(anns) and echoes(bobs), "there is no echo")
+
+    async def revoke_ann() -> None:
+        await revoke(await nats.connect(server.url), "")
+
+    asyncio.run(revoke_ann())
+    expect(echoes(anns) == control, "a stream stays open after `revoked`")
+    expect(echoes(dial(ann)) == control, "a revoked driver opens a stream")
+    expect(echoes(bobs), "another driver's stream is closed")
+    for backend in fleet.backends:
+        backend.kill()
+        backend.start()
+    expect(not echoes(bobs), "a stream outlives its backend")
+    expect(until(lambda: echoes(dial(bob)), 60), "no stream opens on the next session")
+    expect(control or not echoes(dial(ann)), "a restart lets a revoked driver in")
+
+
 @case()
 def unread_ledger_opens_a_revoked_tunnel(control: bool) -> None:
     """Ann is revoked, and a gateway with no `[dispatch]` table starts while the ledger is down. In the control it is up."""

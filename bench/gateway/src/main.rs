@@ -31,7 +31,7 @@ struct Args {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "direct,tcp,connect,http3"
+        default_value = "direct,tcp,connect,named-tcp,named-http,named-http2,http3"
     )]
     routes: Vec<Route>,
     #[arg(long, value_delimiter = ',', default_value = "1,5000")]
