@@ -1,17 +1,20 @@
-"""Holds a process to a part of one core, by taking the rest of that core away in short slices.
+"""Holds a process to a part of one core: as a slow processor would, or as a container's quota does.
 
-A control group's quota is no model of a slow processor. The kernel enforces it at its ticks, so a
-tenth of a core comes as 4 ms of running and up to 45 ms of standing still.
+A quota is no model of a slow processor. It lets the process run at full speed, and then stands it
+still for the rest of each 100 ms.
 """
 
-import multiprocessing
 import os
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 SLICE_S = 0.002
+PERIOD_US = 100_000
+GROUPS = Path("/sys/fs/cgroup")
 
 
 def threads(pid: int) -> list[Path]:
@@ -23,7 +26,45 @@ def cpu_seconds(pid: int) -> float:
     return sum(int(stat.split()[0]) for stat in stats) / 1e9
 
 
-def occupy(core: int, share_left: float, parent: int) -> None:
+def pin(pid: int, core: int) -> None:
+    for thread in threads(pid):
+        os.sched_setaffinity(int(thread.name), [core])
+
+
+@contextmanager
+def slow(_pid: int, core: int, share: float) -> Iterator[None]:
+    """Takes the rest of the core away, in short slices."""
+    command = [sys.executable, __file__, str(core), str(share)]
+    with subprocess.Popen(command) as occupier:
+        try:
+            yield
+        finally:
+            occupier.kill()
+
+
+@contextmanager
+def quota(pid: int, _core: int, share: float) -> Iterator[None]:
+    is_version_1 = (GROUPS / "cpu").exists()
+    parent = GROUPS / "cpu" if is_version_1 else GROUPS
+    group = parent / f"homing-overload-{os.getpid()}-{pid}"
+    group.mkdir()
+    try:
+        limit = "cpu.cfs_quota_us" if is_version_1 else "cpu.max"
+        (group / limit).write_text(str(round(share * PERIOD_US)))
+        (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        with suppress(ProcessLookupError):
+            (parent / "cgroup.procs").write_text(str(pid))
+        with suppress(OSError):
+            group.rmdir()
+
+
+HOLDS = {"slow": slow, "quota": quota}
+
+
+def occupy(core: int, share_left: float) -> None:
+    parent = os.getppid()
     os.sched_setaffinity(0, [core])
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     while os.getppid() == parent:
@@ -33,17 +74,5 @@ def occupy(core: int, share_left: float, parent: int) -> None:
         time.sleep(SLICE_S * share_left)
 
 
-@contextmanager
-def held(pid: int, core: int, share: float) -> Iterator[None]:
-    for thread in threads(pid):
-        os.sched_setaffinity(int(thread.name), [core])
-    if share >= 1:
-        yield
-        return
-    occupier = multiprocessing.Process(target=occupy, args=(core, share, os.getpid()))
-    occupier.start()
-    try:
-        yield
-    finally:
-        occupier.kill()
-        occupier.join()
+if __name__ == "__main__":
+    occupy(int(sys.argv[1]), float(sys.argv[2]))
