@@ -46,6 +46,6 @@ pub use id::*;
 pub use listener::*;
 pub use paths::{Kind, Path, path_of};
 pub use recovery::figures::RecoveryFigures;
-pub use streams::{Dir, Inflow, Owed, StreamId};
+pub use streams::{BACKLOG_PART, Dir, Inflow, Owed, StreamId};
 pub use time::Time;
 pub use wire::{frame, header, notice, parameters};

@@ -24,12 +24,8 @@ const CALM_PERIODS: u32 = 8;
 const MEMORY: Duration = Duration::from_millis(200);
 /// How long a sender that is let in stays in, before others have their turn.
 const TURN: Duration = Duration::from_secs(2);
-/// Workers stop uploads within this time. Large datagrams that still come then are mostly messages
-/// that have piled up and padded challenges, whose senders' small packets are no use without them.
-const UPLOADS_STOP: Duration = Duration::from_millis(500);
-/// From then on they have the same arc as small ones, within this part of the room. They
-/// take room only as far as small ones are being turned away already, and never from handshakes.
-const MOST_FOR_BULK: f32 = 0.5;
+/// Workers let in bulk work by credit, which is wasted if it is shed. So handshakes leave it this part of the room.
+const KEPT_FOR_BULK: f32 = 0.2;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
 /// Stalls in a row make a queue grow too, which then clears at once. So in a period that took twice
@@ -81,8 +77,6 @@ pub struct Shedding {
     measured: Duration,
     period: Period,
     growth: u8,
-    /// When it last had room for all.
-    last_open: Duration,
     /// What the thread takes while it has a queue.
     capacity: Rate,
     /// By rank, what would arrive if all were let in.
@@ -143,7 +137,6 @@ impl Shedding {
             measured: Duration::ZERO,
             period: Period::default(),
             growth: 0,
-            last_open: Duration::ZERO,
             capacity: Rate::default(),
             demand: Default::default(),
             hogs: Hogs::default(),
@@ -273,7 +266,7 @@ impl Shedding {
         }
         let backlog = self.measure_demand(&period);
         let before = (self.shares, self.told);
-        self.share_out(now, backlog);
+        self.share_out(backlog);
         if now - self.changed < WORTH_A_CHANGE.0 && self.is_close_to(before.0) {
             (self.shares, self.told) = before;
             return false;
@@ -301,9 +294,6 @@ impl Shedding {
     /// The thread cannot even drop its queue as fast as it fills, and measures nothing meanwhile.
     /// The first call shuts out all but small packets, and each later one most of those.
     pub fn clamp_down(&mut self, now: Duration) {
-        if self.shares == OPEN {
-            self.last_open = now;
-        }
         let [small, rest @ ..] = &mut self.shares;
         if std::mem::replace(rest, [LEAST_SHARE; RANKS - 1]) == *rest {
             *small = (*small / MOST_GROWTH).max(LEAST_SHARE);
@@ -371,16 +361,13 @@ impl Shedding {
     }
 
     /// Sets the shares so that the queue comes to its target, with the most urgent let in first.
-    fn share_out(&mut self, now: Duration, backlog: Duration) {
+    fn share_out(&mut self, backlog: Duration) {
         let [small, handshake, newcomer, bulk, hog] = self.demand.map(|it| it.get().max(1.0));
         let most = self.room(backlog, self.target.max(WAIT_FOR_SMALL));
         let mut room = self.room(backlog, self.target).max(most.min(small));
         // If small packets alone leave the thread some time, the backlog will go without cutting them.
         if small < BEARABLE * self.capacity.get() {
             room = room.max(small);
-        }
-        if self.shares == OPEN {
-            self.last_open = now;
         }
         // A phone that is told to wait stops repeating itself, so notices come before its kind's work.
         for (kind, (demand, above)) in [(small, 0.0), (newcomer, small + handshake)]
@@ -393,13 +380,7 @@ impl Shedding {
             self.told[kind] = (most / NOTICE_COST / unserved.max(1.0)).min(1.0);
             room -= most.min(unserved * NOTICE_COST);
         }
-        let kept_for_bulk = match now - self.last_open > UPLOADS_STOP {
-            true => (room * bulk / (small + bulk))
-                .min(bulk)
-                .min(room * MOST_FOR_BULK)
-                .min((small - room).max(0.0)),
-            false => 0.0,
-        };
+        let kept_for_bulk = (bulk.min(KEPT_FOR_BULK * room)).min((room - small).max(0.0));
         let mut left = room - kept_for_bulk;
         let total = small + handshake + newcomer + bulk + hog;
         let idle = f32::from(total > room.min(BEARABLE * self.capacity.get())) * KEPT_FROM_HOGS;
@@ -498,8 +479,7 @@ mod tests {
             let case = format!("{offered:?} gave {outcome:?}");
             assert!(outcome.longest_wait <= 3 * TARGET, "{case}");
             let [small, handshakes, bulk] = offered;
-            let kept = (CAPACITY * bulk / (small + bulk).max(CAPACITY)).min(CAPACITY / 2);
-            let kept = kept.min(small.saturating_sub(CAPACITY));
+            let kept = bulk.min(CAPACITY / 5).min(CAPACITY.saturating_sub(small));
             let small = small.min(CAPACITY - kept);
             let handshakes = handshakes.min(CAPACITY - kept - small);
             let dues = [small, handshakes, CAPACITY - small - handshakes];

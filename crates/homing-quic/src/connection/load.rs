@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Connection;
-use crate::paths::ClientPaths;
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
 use crate::{Time, notice};
@@ -11,13 +10,6 @@ use crate::{Time, notice};
 /// A client believes a LOAD frame for this long, which outlasts its keep-alive interval. So a
 /// server goes on sending the frame for as long after the load has passed.
 const LASTS: Duration = Duration::from_secs(30);
-
-/// While the fleet is full, a client sends its small messages at once this many times in a row. After
-/// that it gathers them, and sends them together at this interval.
-const GATHERING: (u32, Duration) = (2, Duration::from_secs(1));
-
-/// A message that is written this soon after a move is what the move waits on (P8), and is never held.
-const MOMENT: Duration = Duration::from_millis(2);
 
 /// The unit of a queue's length in a LOAD frame. A shorter queue counts as none, so that phones
 /// still get round a failed node quickly.
@@ -58,9 +50,6 @@ pub(super) struct LoadNews {
     until: Time,
     /// Server: what the last LOAD frame said.
     told: Load,
-    /// Client: how long its recent sending would take at one go in each interval, in milliseconds
-    /// from the clock's origin. It wraps, and counts only while it lies just ahead.
-    paid_until_ms: u32,
     /// The time that the fleet's queues add to a round trip, in `QUEUE_STEP`s.
     pub queue_steps: u8,
     /// Both ends know the LOAD frame.
@@ -80,12 +69,6 @@ impl LoadNews {
         self.load = self.load.min(Load::Busy);
     }
 
-    /// What is left of the intervals that recent sending has taken.
-    fn debt(&self, now: Time) -> Duration {
-        let debt = Duration::from_millis(self.paid_until_ms.wrapping_sub(millis(now)).into());
-        debt * u32::from(debt <= GATHERING.1 * GATHERING.0)
-    }
-
     /// The frame rides on packets that leave anyway. The next one makes good its loss.
     pub fn write_frame(&mut self, now: Time, out: &mut Writer<'_>) {
         if self.is_understood && now < self.until {
@@ -97,46 +80,14 @@ impl LoadNews {
     }
 }
 
-fn millis(time: Time) -> u32 {
-    (time - Time::ZERO).as_millis() as u32
-}
-
 impl Connection {
-    /// Whether small messages must wait for more to join them. A packet costs a full fleet several
-    /// times what a message does. A client that says little is never held.
-    pub(super) fn gathers_messages(&mut self, now: Time) -> bool {
-        let is_exempt = |paths: &ClientPaths| now <= paths.may_have_moved + MOMENT;
-        if !self.is_crowded(now) || self.paths.as_client().is_none_or(is_exempt) {
-            return false;
-        }
-        let wait = (self.load.debt(now)).saturating_sub(GATHERING.1 * (GATHERING.0 - 1));
-        if !wait.is_zero() {
-            self.recovery.paced_until = self.recovery.paced_until.min(now + wait);
-        }
-        !wait.is_zero()
-    }
-
     /// The size that a client's datagram must keep to, so that its messages are the last to be shed.
     /// Otherwise a phone that has fallen behind is never heard, and its search for another way
-    /// keeps the node full.
+    /// keeps the node full. A pile goes in full packets while it is let in by credit.
     pub(super) fn message_size_limit(&self, now: Time) -> Option<usize> {
-        let is_ranked = self.fleet_load(now) > Load::Normal && !self.paths.is_server();
-        (is_ranked && self.streams.has_messages()).then_some(SMALL_DATAGRAM)
-    }
-
-    /// Client: the phone has sent a datagram, of any session. It may be the first from a new address.
-    pub(crate) fn on_phone_sent(&mut self, now: Time) {
-        if let Some(paths) = self.paths.client() {
-            paths.may_have_moved = now;
-        }
-    }
-
-    /// Small messages have been written to a packet.
-    pub(super) fn note_messages_sent(&mut self, now: Time) {
-        if self.is_crowded(now) && !self.streams.backlog().small {
-            let debt = (self.load.debt(now) + GATHERING.1).min(GATHERING.1 * GATHERING.0);
-            self.load.paid_until_ms = millis(now + debt);
-        }
+        let load = self.fleet_load(now);
+        let is_ranked = load > Load::Normal && !self.paths.is_server();
+        (is_ranked && self.streams.has_messages(load == Load::Full)).then_some(SMALL_DATAGRAM)
     }
 
     /// The server's load. A client knows what the server last told it.
@@ -178,6 +129,12 @@ impl Connection {
     /// ends must call it, as soon as they have opened or accepted the stream.
     pub fn mark_upload(&mut self, id: crate::StreamId) {
         self.streams.mark_upload(id);
+    }
+
+    /// Client: whether [a part](crate::BACKLOG_PART) of a backlog of messages may be written now. A busy
+    /// server is asked for credit first, and `Event::Writable` tells when to call again.
+    pub fn take_backlog_credit(&mut self, id: crate::StreamId, bytes: u64) -> bool {
+        self.streams.take_backlog_credit(id, bytes)
     }
 
     /// The load may have passed, with no packet since to say so.

@@ -393,6 +393,7 @@ impl Connection {
             Frame::Load(load, queue_steps) => {
                 self.load.set(now, load);
                 self.load.queue_steps = queue_steps;
+                self.streams.set_busy(load > crate::Load::Normal);
             }
             Frame::Drain => self.on_asked_to_move(),
             Frame::DrainNotice { millis } => self.drain.on_notice(now, millis),

@@ -61,7 +61,7 @@ impl Timer {
 
 impl Connection {
     /// Raises one `Event::Alarm` at this time, in place of any that was set before. `Time::NEVER`
-    /// sets none. An overloaded server may raise it late, when the session may next send.
+    /// sets none. A busy server may raise it late, for a session that is back from an outage.
     pub fn set_alarm(&mut self, at: Time) {
         self.alarm = at;
     }

@@ -224,10 +224,9 @@ impl Connection {
             && (probe.repeated
                 || self.gate.has_copy_for(route)
                 || (small && self.gate.in_first_flight(now)));
-        let gathers = small && !moving && !self.has_control_frames() && self.gathers_messages(now);
         Plan {
             // A move's few packets are not held back by a window that the old address filled.
-            small: small && !gathers && (moving || self.recovery.may_send_small(now)),
+            small: small && (moving || self.recovery.may_send_small(now)),
             bulk: backlog.bulk
                 && !repeating
                 && (self.data.sent.strays.take_prompt_repair() || self.may_send_bulk(now)),
@@ -325,7 +324,6 @@ impl Connection {
         }
         if plan.small && has_stream_data(&frames) {
             self.recovery.owes_message_copy = !self.paths.is_reliable();
-            self.note_messages_sent(now);
             if let Some(paths) = self.paths.client().filter(|_| self.homing) {
                 paths.on_small_sent(now);
             }

@@ -318,7 +318,6 @@ impl Dialer {
         match transmit {
             Some(_) => {
                 self.backoff.on_sent(now);
-                (self.slots.iter_mut()).for_each(|slot| slot.connection.on_phone_sent(now));
             }
             None => {
                 self.drop_drained();

@@ -15,13 +15,13 @@ use crate::protection::{initial_keys, open};
 use crate::wire::header::{LongHeader, MIN_DATAGRAM};
 use crate::wire::retry::RETRY_REQUEST;
 use crate::{
-    Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Load, Route, Serial,
-    Time,
+    Connection, ConnectionId, DropReason, Ecn, ErrorCode, ID_BLOCK, IdIssuer, Route, Serial, Time,
 };
 
 /// Replies that wait to be sent. Past this, a flood gets none.
 const MAX_REPLIES: usize = 1024;
-/// While sessions wait, new clients are put off for this long at least.
+/// Behind such a queue, or while returning sessions wait, new clients are put off for this long at least.
+const LONG_QUEUE: Duration = Duration::from_millis(100);
 const AFTER_SESSIONS: Duration = Duration::from_secs(1);
 /// This many handshakes from unproven addresses at once are taken for a flood.
 const FLOOD: usize = 128;
@@ -83,8 +83,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let unproven = self.unproven + self.lobby.as_ref().map_or(0, Lobby::len);
         let lobby = self.lobby.as_ref();
         let is_long = lobby.is_some_and(|it| it.is_long(now));
-        let do_sessions_wait =
-            lobby.is_some() && (self.governor.load() == Load::Full || self.deferred.has_returns());
+        let do_sessions_wait = lobby.is_some()
+            && ((self.gauge.is_full() && self.gauge.queue() > LONG_QUEUE)
+                || self.deferred.has_returns());
         let refused = match token {
             Token::Absent if self.ignores_newcomers => return Err(DropReason::NotAccepting),
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
@@ -101,7 +102,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             {
                 let is_flooded =
                     self.unproven >= FLOOD.min(self.affordable_handshakes().div_ceil(4));
-                if is_flooded && self.governor.bulk.is_limited() && !self.knocks.is_repeat(&name) {
+                if is_flooded && self.credit.is_limited() && !self.knocks.is_repeat(&name) {
                     return Err(DropReason::Overloaded);
                 }
                 let lobby = self.lobby.as_mut().filter(|_| is_long);

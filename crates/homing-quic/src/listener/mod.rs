@@ -1,12 +1,12 @@
 //! All the sessions of one worker.
 
 mod admission;
-mod allowance;
 mod appointments;
+mod credit;
 mod deferral;
 mod directory;
 mod doubt;
-mod governor;
+mod gauge;
 mod knocks;
 mod lobby;
 mod local_issuer;
@@ -28,9 +28,10 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 pub use self::appointments::Appointments;
+use self::credit::Credit;
 use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
-use self::governor::Governor;
+use self::gauge::Gauge;
 use self::knocks::Knocks;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
@@ -160,7 +161,8 @@ pub struct Listener<I: ?Sized> {
     ledger: Ledger,
     turns: Turns,
     deferred: Deferred,
-    governor: Governor,
+    gauge: Gauge,
+    credit: Credit<turns::Request>,
     to_send: VecDeque<u32>,
     timeouts_before_datagram: u8,
     to_report: VecDeque<u32>,
@@ -197,7 +199,8 @@ impl<I: IdIssuer> Listener<I> {
             knocks: Knocks::new(rng.next_u64()),
             ledger: Ledger::default(),
             turns: Turns::default(),
-            governor: Governor::new(),
+            gauge: Gauge::default(),
+            credit: Credit::default(),
             deferred: Deferred::default(),
             to_send: VecDeque::new(),
             timeouts_before_datagram: 0,
@@ -219,7 +222,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Takes one datagram. [`receive_run`](Self::receive_run) is cheaper for several.
     pub fn receive(&mut self, now: Time, route: Route, ecn: Ecn, datagram: &mut [u8]) -> Received {
         self.stats.datagrams_received += 1;
-        self.governor.on_arrival(datagram);
+        self.gauge.on_arrival(datagram);
         let Err(reason) = self.deliver(now, route, ecn, datagram) else {
             return Received::Handled;
         };
@@ -244,6 +247,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             })
         })?;
         self.stats.datagrams_sent += 1;
+        self.gauge.on_sent(transmit.len);
         Some(transmit)
     }
 
@@ -417,12 +421,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             handshakes_in_progress: self.handshakes.len() as u64,
             overload: OverloadStats {
                 load: self.reported_load(),
-                queue_delay: Duration::from_secs_f64(self.governor.whole_delay()),
+                queue_delay: self.gauge.whole_queue(),
                 buffered_bytes: self.ledger.buffers as u64,
                 memory_budget: self.config.memory as u64,
                 evictions: self.ledger.evictions,
                 uploads_waiting: self.turns.uploads_waiting() as u64,
-                sessions_deferred: self.deferred.total,
+                sessions_deferred: self.deferred.total_waits,
                 uploads_delayed: self.turns.uploads_delayed,
             },
             ..self.stats
@@ -507,7 +511,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 slot.session
                     .set_fleet_load(now, slot.standing.load(now, load));
                 if load > Load::Normal {
-                    slot.session.set_fleet_queue(self.governor.queue());
+                    slot.session.set_fleet_queue(self.gauge.queue());
                 }
                 let mut source = self.directory.for_session(key, slot.first_block);
                 let timeouts = slot.session.timeouts_before_owed_probe();
@@ -550,7 +554,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.charge(key);
         let slot = &mut self.slots[key as usize];
         let timeout = slot.session.next_timeout();
-        (self.timers).set(key, timeout.filter(|_| !slot.standing.is_waiting));
+        (self.timers).set(key, timeout.filter(|_| !slot.standing.is_waiting()));
         if !slot.session.is_drained() {
             return;
         }

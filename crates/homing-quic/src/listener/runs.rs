@@ -109,7 +109,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         self.ration_intake(key);
         let slot = &mut self.slots[key as usize];
         self.stats.datagrams_received += run.len() as u64;
-        run.iter().for_each(|it| self.governor.on_arrival(it));
+        run.iter().for_each(|it| self.gauge.on_arrival(it));
         let dropped = |reason: DropReason| self.stats.dropped[reason as usize] += 1;
         let asked = slot.session.unanswered_since();
         slot.session.receive_run(now, route, ecn, id, run, dropped);

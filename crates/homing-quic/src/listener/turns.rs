@@ -1,56 +1,74 @@
-//! The uploads and downloads that wait for a turn, and the order in which they get one.
+//! The work that waits for credit, and the order in which it gets it.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use super::Listener;
+use super::credit::UPLOAD_BYTES;
+use super::table::Table;
+use super::{Listener, Slot};
+use crate::streams::Want;
 use crate::{Account, IdIssuer, Load, StreamId, Time};
 
 /// How often waiting work is looked at.
 const STEP: Duration = Duration::from_millis(5);
-/// The packets that an upload's turn is taken to cost. The allowance adapts to any error.
-const UPLOAD_PACKETS: u32 = 200;
-/// What one turn lets an upload send while others may be waiting: most photos whole.
+/// What an upload may send before it goes to the back of the queue: most photos whole.
 const TURN_BYTES: u32 = 512 << 10;
+/// The bytes of an upload that would cost as many packets as asking for credit and granting it.
+const ASKING_BYTES: u32 = 4000;
 /// No upload's window is a larger part of the memory budget, so that it fits in an account's part.
 const WINDOWS_IN_BUDGET: usize = 64;
 /// One account's uploads stand this far apart in the queue, however fast they come.
 const SPACING: Duration = Duration::from_secs(2);
-/// An upload that comes this soon after its account's last turn is taken to have waited behind that
-/// one, on the phone. It gets the place that it would have had if it had asked at once.
-const FOLLOWS: Duration = Duration::from_secs(2);
-/// An upload on a jammed lane lets those behind it pass, from among this many.
-const PASSING: usize = 32;
-/// Uploads that have ended are swept out when the queue has doubled, from this length up.
+/// An upload on a jammed lane lets so many behind it pass. If none can, it waits for so long.
+const PASSING: (usize, Duration) = (32, Duration::from_secs(2));
+/// All workers see the same queues. Each time that its oldest upload has waited this long more, one
+/// puts up with as much queue again, and so gains on the others until the waits are even.
+const TOLERANCE_GROWS: Duration = Duration::from_secs(16);
+const MOST_TOLERANCE: f64 = 2.2;
+/// Requests that have ended are swept out when the queue has doubled, from this length up.
 const SHORTEST_SWEEP: usize = 1024;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Upload {
+/// A client's stream that wants credit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Request {
     key: u32,
     stream: StreamId,
     /// With the key, it names the session even after its place has been reused.
     session_started: Time,
 }
 
+impl Request {
+    /// How much has come, if more is to.
+    fn arriving(self, slots: &Table<Slot>) -> Option<u64> {
+        let slot = slots.get(self.key as usize)?;
+        let is_open = slot.started == self.session_started && slot.session.is_established();
+        slot.session
+            .streams
+            .arriving(self.stream)
+            .filter(|_| is_open)
+    }
+}
+
 /// An account, or the key of a session that answers for itself.
 type Claimant = (Account, u32);
 
-#[derive(Clone, Copy)]
-struct Claim {
-    last_place: Time,
-    /// Until then the account's next upload goes by `last_place`, and not by the clock.
-    lapses: Time,
+/// Work that is lent a few packets at a time.
+enum SmallJob {
+    /// The key of a session that has bulk data to send.
+    Download(u32),
+    /// So many bytes of a client's messages.
+    Backlog(Request, u32),
 }
 
 #[derive(Default)]
 pub(super) struct Turns {
     /// By place in the queue, which is the time of asking unless the account has others waiting.
-    uploads: BTreeSet<(Time, Upload)>,
-    /// The accounts that have uploads waiting, or have had a turn lately.
-    claims: HashMap<Claimant, Claim>,
+    uploads: BTreeSet<(Time, Request)>,
+    /// The place of each account's latest upload.
+    last_places: HashMap<Claimant, Time>,
     swept_len: usize,
-    /// The keys of sessions that have bulk data to send.
-    downloads: VecDeque<u32>,
+    /// They go before uploads.
+    small_jobs: VecDeque<SmallJob>,
     next_step: Time,
     pub uploads_delayed: u64,
 }
@@ -60,19 +78,28 @@ impl Turns {
         self.uploads.len()
     }
 
-    fn enqueue(&mut self, now: Time, claimant: Claimant, upload: Upload) {
-        let place = match self.claims.get(&claimant) {
-            Some(claim) if now < claim.lapses => claim.last_place + SPACING,
-            Some(claim) => now.max(claim.last_place + SPACING),
-            None => now,
-        };
-        let claim = Claim {
-            last_place: place,
-            lapses: Time::ZERO,
-        };
-        self.claims.insert(claimant, claim);
-        self.uploads.insert((place, upload));
+    fn enqueue(&mut self, now: Time, claimant: Claimant, upload: Request) {
+        let last = self.last_places.entry(claimant);
+        let place = last
+            .and_modify(|it| *it = now.max(*it + SPACING))
+            .or_insert(now);
+        self.uploads.insert((*place, upload));
         self.uploads_delayed += 1;
+    }
+
+    fn len(&self) -> usize {
+        self.uploads.len().max(self.last_places.len()) + self.small_jobs.len()
+    }
+
+    /// Bounds the queues by the streams that are open, whatever peers open and reset.
+    fn sweep(&mut self, now: Time, slots: &Table<Slot>) {
+        if self.len() >= SHORTEST_SWEEP.max(2 * self.swept_len) {
+            let is_over = |request: &Request| request.arriving(slots).is_none();
+            self.uploads.retain(|(_, it)| !is_over(it));
+            (self.small_jobs).retain(|job| !matches!(job, SmallJob::Backlog(it, _) if is_over(it)));
+            self.last_places.retain(|_, place| now < *place + SPACING);
+            self.swept_len = self.len();
+        }
     }
 }
 
@@ -80,44 +107,57 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// What this worker is holding back.
     #[inline]
     pub fn load(&self) -> Load {
-        if self.is_short_of_memory() || !self.turns.uploads.is_empty() {
-            self.governor.load().max(Load::Busy)
+        if self.gauge.is_full() {
+            Load::Full
+        } else if self.credit.is_limited()
+            || self.is_short_of_memory()
+            || !self.turns.uploads.is_empty()
+        {
+            Load::Busy
         } else {
-            self.governor.load()
+            Load::Normal
         }
     }
 
-    /// Reports how long a packet has queued on its way here. `lane` names the way, as the upper 16
-    /// bits of `Route::local` do. Without such reports, only memory limits the uploads.
+    /// Reports how long a packet has queued on its way here. `lane` names the way, such as a
+    /// balancer. Without such reports, only memory limits the uploads.
     pub fn on_queue_delay(&mut self, now: Time, lane: u16, delay: Duration) {
-        self.governor.on_delay(now, lane, delay);
+        if self
+            .gauge
+            .on_delay(now, lane, delay, self.credit.is_limited())
+        {
+            self.credit.begin(now, self.gauge.rate());
+        }
     }
 
     /// Reports how long packets queue in the worker's own socket because it is short of CPU, and
     /// whether it is so short that it turns away small packets.
     pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) {
-        self.governor.on_own_queue(now, queue, is_swamped);
+        if self.gauge.on_own_queue(now, queue, is_swamped) {
+            self.credit.begin(now, self.gauge.rate());
+        }
     }
 
     /// Reports that a balancer is turning away uploads or handshakes, and nothing more urgent.
     pub fn on_large_turned_away(&mut self, now: Time) {
-        self.governor.on_large_turned_away(now);
+        if self.gauge.on_large_turned_away() {
+            self.credit.begin(now, self.gauge.rate());
+        }
     }
 
     /// Whether the last delay reported was long enough that the next should come soon.
     pub fn wants_delay_reports(&self) -> bool {
-        self.governor.wants_samples()
+        self.gauge.wants_samples(self.credit.is_limited())
     }
 
     pub(super) fn turns_deadline(&self) -> Option<Time> {
         let is_active = self.load() > Load::Normal
-            || !self.turns.downloads.is_empty()
-            || self.deferred.has_unasked()
-            || self.deferred.has_returns();
+            || !self.turns.small_jobs.is_empty()
+            || self.deferred.are_waiting();
         is_active.then_some(self.turns.next_step)
     }
 
-    /// Grants or queues the turns that a session has come to want.
+    /// Grants or queues what a session has come to want.
     #[inline]
     pub(super) fn take_requests(&mut self, now: Time, key: u32) {
         let load = self.load();
@@ -125,34 +165,33 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let slot = &self.slots[key as usize];
         let is_busy =
             slot.standing.load(now, load) > Load::Normal || slot.session.has_told_of_load(now);
-        while let Some(stream) =
-            (self.slots[key as usize].session.streams).poll_turn_wanted(is_busy)
+        let session_started = slot.started;
+        while let Some((stream, want)) =
+            (self.slots[key as usize].session.streams).poll_want(is_busy)
         {
-            let slot = &self.slots[key as usize];
-            let upload = Upload {
+            let request = Request {
                 key,
                 stream,
-                session_started: slot.started,
+                session_started,
             };
-            if !self.is_arriving(upload) {
-                continue;
+            match want {
+                Want::Backlog(bytes) => self
+                    .turns
+                    .small_jobs
+                    .push_back(SmallJob::Backlog(request, bytes)),
+                Want::Turn if load == Load::Normal => self.grant(now, request, u32::MAX),
+                Want::Turn => self.turns.enqueue(now, self.claimant(key), request),
             }
-            if load == Load::Normal {
-                self.grant(now, upload, u32::MAX);
-                continue;
-            }
-            self.turns.enqueue(now, self.claimant(key), upload);
-            self.sweep(now);
+            self.turns.sweep(now, &self.slots);
         }
         // Sending frees memory, so downloads wait only for the queues.
-        let is_rationed = self.governor.bulk.is_limited();
         let streams = &mut self.slots[key as usize].session.streams;
-        if streams.ration_downloads(is_rationed) {
-            self.turns.downloads.push_back(key);
+        if streams.ration_downloads(self.credit.is_limited()) {
+            self.turns.small_jobs.push_back(SmallJob::Download(key));
         }
     }
 
-    /// Grants as many turns as the governor affords, to those that have waited longest.
+    /// Lends all the credit that there is, the most urgent work first.
     pub(super) fn grant_turns(&mut self, now: Time) {
         if self.turns_deadline().is_none_or(|due| now < due) {
             return;
@@ -161,56 +200,77 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if self.is_short_of_memory() {
             self.call_roll(now);
         }
-        let is_bulk_waiting = !self.turns.downloads.is_empty()
-            || self.deferred.has_returns()
+        let is_work_waiting = !self.turns.small_jobs.is_empty()
+            || self.deferred.are_waiting()
             || !(self.turns.uploads.is_empty() || self.is_short_of_memory());
-        let is_rest_waiting = self.deferred.has_unasked();
+        self.gauge.age(now);
         let oldest = self.turns.uploads.first().map_or(now, |it| it.0);
-        let bulk_wait = is_bulk_waiting.then(|| now - oldest);
-        self.governor.step(now, bulk_wait, is_rest_waiting);
+        let tolerance = match self.deferred.has_returns() {
+            true => MOST_TOLERANCE,
+            false => (1.0 + (now - oldest).div_duration_f64(TOLERANCE_GROWS)).min(MOST_TOLERANCE),
+        };
+        let arriving = |it: Request| it.arriving(&self.slots);
+        (self.credit).step(
+            now,
+            self.gauge.pressure(now, tolerance),
+            is_work_waiting,
+            arriving,
+        );
         self.release_deferred(now);
-        while self.governor.bulk.has_room()
-            && let Some(key) = self.turns.downloads.pop_front()
+        while self.credit.has_room(now)
+            && let Some(job) = self.turns.small_jobs.pop_front()
         {
-            if let Some(slot) = self.slots.get_mut(key as usize) {
-                let packets = slot.session.streams.grant_download();
-                self.governor.bulk.spend(now, packets);
-                self.touch(key);
-            }
+            self.grant_small(now, job);
         }
-        while self.governor.bulk.has_room()
+        while self.credit.has_room(now)
             && !self.is_short_of_memory()
             && let Some(upload) = self.next_upload(now)
         {
-            if self.is_arriving(upload) {
-                self.grant(now, upload, TURN_BYTES);
-                let claimant = self.claimant(upload.key);
-                if let Some(claim) = self.turns.claims.get_mut(&claimant) {
-                    claim.lapses = now + FOLLOWS;
-                }
-                self.touch(upload.key);
-            }
+            self.grant(now, upload, TURN_BYTES);
         }
-        if self.turns.uploads.is_empty() {
-            (self.turns.claims, self.turns.swept_len) = Default::default();
+        if self.turns.uploads.is_empty() && self.turns.small_jobs.is_empty() {
+            (self.turns.last_places, self.turns.swept_len) = Default::default();
         }
     }
 
-    fn next_upload(&mut self, now: Time) -> Option<Upload> {
-        let mut first = self.turns.uploads.iter().take(PASSING).copied();
-        let may_go = |&(_, upload): &(Time, Upload)| {
+    fn next_upload(&mut self, now: Time) -> Option<Request> {
+        let mut first = self.turns.uploads.iter().take(PASSING.0).copied();
+        let may_go = |&(_, upload): &(Time, Request)| {
             let session = self.slots.get(upload.key as usize).map(|it| &it.session);
-            session.is_none_or(|it| !self.governor.is_jammed(now, it.route()))
+            session.is_none_or(|it| !self.gauge.is_jammed(now, it.route()))
         };
-        let next = first.clone().find(may_go).or(first.next())?;
+        let next = first
+            .clone()
+            .find(may_go)
+            .or(first.find(|it| now - it.0 >= PASSING.1))?;
         self.turns.uploads.take(&next).map(|(_, upload)| upload)
     }
 
-    fn grant(&mut self, now: Time, upload: Upload, most: u32) {
-        let session = &mut self.slots[upload.key as usize].session;
-        let affordable = (self.config.memory / WINDOWS_IN_BUDGET).min(most as usize);
-        session.streams.grant_turn(upload.stream, affordable as u32);
-        self.governor.bulk.spend(now, UPLOAD_PACKETS);
+    fn grant_small(&mut self, now: Time, job: SmallJob) {
+        let (SmallJob::Download(key) | SmallJob::Backlog(Request { key, .. }, _)) = job;
+        let Some(slot) = self.slots.get_mut(key as usize) else {
+            return;
+        };
+        let bytes = match job {
+            SmallJob::Download(_) => slot.session.streams.grant_download(),
+            SmallJob::Backlog(request, _) if request.session_started != slot.started => return,
+            SmallJob::Backlog(request, bytes) => {
+                slot.session.streams.grant_backlog(request.stream);
+                bytes + ASKING_BYTES
+            }
+        };
+        self.credit.lend(now, None, bytes);
+        self.touch(key);
+    }
+
+    fn grant(&mut self, now: Time, upload: Request, most: u32) {
+        if let Some(came) = upload.arriving(&self.slots) {
+            let affordable = (self.config.memory / WINDOWS_IN_BUDGET).min(most as usize);
+            let streams = &mut self.slots[upload.key as usize].session.streams;
+            streams.grant_turn(upload.stream, affordable as u32);
+            self.credit.lend(now, Some((upload, came)), UPLOAD_BYTES);
+            self.touch(upload.key);
+        }
     }
 
     fn claimant(&self, key: u32) -> Claimant {
@@ -218,28 +278,5 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             Account::Own => (Account::Own, key),
             shared => (shared, 0),
         }
-    }
-
-    fn is_arriving(&self, upload: Upload) -> bool {
-        self.slots.get(upload.key as usize).is_some_and(|slot| {
-            slot.started == upload.session_started
-                && slot.session.is_established()
-                && slot.session.streams.is_arriving(upload.stream)
-        })
-    }
-
-    /// Bounds the queue by the streams that are open, whatever peers open and reset.
-    fn sweep(&mut self, now: Time) {
-        let len = self.turns.uploads.len().max(self.turns.claims.len());
-        if len < SHORTEST_SWEEP.max(2 * self.turns.swept_len) {
-            return;
-        }
-        let mut uploads = std::mem::take(&mut self.turns.uploads);
-        uploads.retain(|&(_, upload)| self.is_arriving(upload));
-        let turns = &mut self.turns;
-        let first_place = uploads.first().map_or(now, |it| it.0);
-        (turns.claims).retain(|_, it| it.last_place >= first_place || now < it.lapses);
-        turns.swept_len = uploads.len().max(turns.claims.len());
-        turns.uploads = uploads;
     }
 }

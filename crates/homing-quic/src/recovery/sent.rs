@@ -54,6 +54,7 @@ pub(crate) enum SentFrame {
     Release(StreamId),
     MaxStreams(Dir),
     StreamsBlocked(Dir),
+    StreamDataBlocked(StreamId),
     NewId(u64),
     RetireId(u64),
     HandshakeDone,

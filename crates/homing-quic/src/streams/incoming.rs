@@ -2,7 +2,7 @@
 
 use super::receive::ReceiveState;
 use super::send::SendState;
-use super::uploads::Turn;
+use super::uploads::{Pile, Turn};
 use super::{Dir, Stream, StreamId, Streams};
 use crate::frame::Frame;
 use crate::{ErrorCode, Event, TransportError};
@@ -85,6 +85,13 @@ impl Streams {
                 if stream.turn == Turn::Wanted && !self.is_server {
                     (stream.turn, stream.send.held) = (Turn::Granted, false);
                 }
+                self.on_backlog_credit(index);
+            }
+            Frame::StreamDataBlocked { limit, .. }
+                if self.is_server && self.is_peer_homing && stream.pile == Pile::None =>
+            {
+                let bytes = limit.saturating_sub(stream.receive.credit.used());
+                (stream.pile, self.turns_wanted) = (Pile::wanted(bytes), true);
             }
             Frame::StopSending { code, .. } if stream.send.is_live() => {
                 stream.send.stopped = stream.send.state == SendState::Open;

@@ -31,8 +31,11 @@ pub use self::id::{Dir, StreamId};
 pub(crate) use self::outgoing::Transfer;
 use self::receive::{ReceiveHalf, ReceiveState};
 use self::send::{SendHalf, SendState};
+pub use self::uploads::BACKLOG_PART;
 pub(crate) use self::uploads::HEAD_START;
-use self::uploads::{Download, Turn};
+#[cfg(feature = "server")]
+pub(crate) use self::uploads::Want;
+use self::uploads::{Download, Pile, Turn};
 pub(crate) use self::windows::Windows;
 use crate::TransportConfig;
 use crate::event_queue::EventQueue;
@@ -88,6 +91,7 @@ struct Stream {
     send: SendHalf,
     receive: ReceiveHalf,
     turn: Turn,
+    pile: Pile,
     is_lasting: bool,
 }
 
@@ -218,6 +222,7 @@ impl Streams {
             send: SendHalf::new(send_limit),
             receive: ReceiveHalf::new(window),
             turn: Turn::NotAnUpload,
+            pile: Pile::None,
             is_lasting: false,
         };
         if self.is_server {

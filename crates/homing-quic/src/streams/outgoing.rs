@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::receive::ReceiveState;
 use super::send::SendState;
-use super::uploads::Turn;
+use super::uploads::{OPENING, Pile, Turn};
 use super::{Dir, Stream, Streams};
 use crate::Event;
 use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
@@ -46,10 +46,12 @@ impl Streams {
 
     /// Whether small messages are ready to go. They are no less urgent for having piled up, but only
     /// a raised priority tells a pile from bulk data.
-    pub fn has_messages(&self) -> bool {
+    pub fn has_messages(&self, with_piles: bool) -> bool {
         let mut streams = self.ready().map(|(_, index)| &self.table[index]);
-        streams
-            .any(|it| it.turn == Turn::NotAnUpload && (it.send.is_small() || it.send.priority > 0))
+        streams.any(|it| {
+            it.turn == Turn::NotAnUpload
+                && (it.send.is_small() || (with_piles && it.send.priority > 0))
+        })
     }
 
     /// The unacknowledged bytes that a standby path would copy.
@@ -165,7 +167,13 @@ impl Streams {
             SentFrame::Stream { id, .. } | SentFrame::ResetStream(id) | SentFrame::Release(id) => {
                 id
             }
-            SentFrame::MaxStreamData(id) | SentFrame::StopSending(id) if lost => id,
+            SentFrame::MaxStreamData(id)
+            | SentFrame::StopSending(id)
+            | SentFrame::StreamDataBlocked(id)
+                if lost =>
+            {
+                id
+            }
             SentFrame::MaxData if lost => return self.receive_credit.set_announce(true),
             SentFrame::StreamsBlocked(dir) if lost => {
                 let ours = &mut self.ours[dir as usize];
@@ -177,7 +185,12 @@ impl Streams {
             _ => return,
         };
         let Some(index) = self.find(id) else { return };
-        let Stream { send, receive, .. } = &mut self.table[index];
+        let Stream {
+            send,
+            receive,
+            pile,
+            ..
+        } = &mut self.table[index];
         match frame {
             SentFrame::Stream {
                 offset, len, fin, ..
@@ -193,6 +206,11 @@ impl Streams {
                 send.state = SendState::Resetting(Delivery::Unsent)
             }
             SentFrame::ResetStream(_) => send.state = SendState::Done,
+            SentFrame::StreamDataBlocked(_) => {
+                if let Pile::Asked(packets) = *pile {
+                    (*pile, self.control_pending) = (Pile::Wanted(packets), true);
+                }
+            }
             SentFrame::Release(_) if !lost => receive.end_release(),
             SentFrame::MaxStreamData(_) | SentFrame::Release(_) => {
                 receive.credit.set_announce(true)
@@ -266,9 +284,22 @@ impl Streams {
             return;
         }
         for Stream {
-            id, send, receive, ..
+            id,
+            send,
+            receive,
+            pile,
+            ..
         } in &mut self.table
         {
+            if let (Pile::Wanted(packets), false) = (*pile, self.is_server) {
+                let end = send.buffer.end() + u64::from(packets) * OPENING;
+                if put(
+                    &[kind::STREAM_DATA_BLOCKED, id.0, end],
+                    SentFrame::StreamDataBlocked(*id),
+                ) {
+                    *pile = Pile::Asked(packets);
+                }
+            }
             if let Some(limit) = receive.announcement() {
                 let frame = match receive.is_releasing() {
                     true => SentFrame::Release(*id),

@@ -2,7 +2,8 @@
 //!
 //! The server raises an upload's limit only when its listener grants a turn, which holds back any
 //! client. Homing's client does more: while the server says that it is busy, an upload sends only
-//! its opening until MAX_STREAM_DATA comes. The opening is its request for a turn.
+//! its opening until MAX_STREAM_DATA comes. The opening is its request for a turn. Messages that have
+//! piled up ask with STREAM_DATA_BLOCKED, and get the same answer.
 
 use super::{StreamId, Streams};
 
@@ -27,6 +28,34 @@ pub(super) enum Turn {
     #[cfg(feature = "server")]
     Queued,
     Granted,
+}
+
+/// Where a stream's backlog of messages stands in getting credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pile {
+    None,
+    /// The request for so many packets has yet to be passed on: to the server, or to its listener.
+    Wanted(u8),
+    Asked(u8),
+    Granted,
+}
+
+impl Pile {
+    pub fn wanted(bytes: u64) -> Self {
+        Self::Wanted(bytes.min(BACKLOG_PART).div_ceil(OPENING) as u8)
+    }
+}
+
+/// What one grant of credit lets a client write of a backlog.
+pub const BACKLOG_PART: u64 = 32 << 10;
+
+/// What a stream wants credit for.
+#[cfg(feature = "server")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Want {
+    /// So many bytes of messages.
+    Backlog(u32),
+    Turn,
 }
 
 /// The most packets in one turn of a server's bulk data.
@@ -74,6 +103,30 @@ impl Streams {
         self.review(index);
     }
 
+    /// Client: whether a backlog of messages may be written now. If not, it asks for credit, and the
+    /// stream is reported writable when that has come.
+    pub fn take_backlog_credit(&mut self, id: StreamId, bytes: u64) -> bool {
+        let Some(index) = self.find(id) else {
+            return true;
+        };
+        let pile = &mut self.table[index].pile;
+        *pile = match *pile {
+            Pile::None if self.is_busy => Pile::wanted(bytes),
+            Pile::None | Pile::Granted => Pile::None,
+            waiting => waiting,
+        };
+        self.control_pending |= matches!(pile, Pile::Wanted(_));
+        *pile == Pile::None
+    }
+
+    pub(super) fn on_backlog_credit(&mut self, index: usize) {
+        let stream = &mut self.table[index];
+        if matches!(stream.pile, Pile::Wanted(_) | Pile::Asked(_)) && !self.is_server {
+            stream.pile = Pile::Granted;
+            self.events.push(crate::Event::Writable(stream.id));
+        }
+    }
+
     /// How much has come on the uploads that are open, if any is.
     pub fn uploaded_bytes(&self) -> Option<u64> {
         let uploads = self.table.iter().filter(|it| it.turn != Turn::NotAnUpload);
@@ -91,6 +144,7 @@ impl Streams {
         for index in (0..self.table.len()).rev() {
             let stream = &mut self.table[index];
             stream.send.held = is_busy && stream.turn == Turn::Wanted;
+            self.on_backlog_credit(index);
             self.review(index);
         }
     }
@@ -98,17 +152,29 @@ impl Streams {
 
 #[cfg(feature = "server")]
 impl Streams {
-    /// An upload that wants a turn and is not yet in the listener's queue.
+    /// A stream that wants credit and is not yet in the listener's queue.
     #[inline]
-    pub fn poll_turn_wanted(&mut self, is_busy: bool) -> Option<StreamId> {
-        if !self.turns_wanted || (!is_busy && self.runs_on_head_start()) {
+    pub fn poll_want(&mut self, is_busy: bool) -> Option<(StreamId, Want)> {
+        if !self.turns_wanted {
+            return None;
+        }
+        for stream in &mut self.table {
+            if let Pile::Wanted(packets) = stream.pile {
+                stream.pile = Pile::Asked(packets);
+                return Some((
+                    stream.id,
+                    Want::Backlog(u32::from(packets) * OPENING as u32),
+                ));
+            }
+        }
+        if !is_busy && self.runs_on_head_start() {
             return None;
         }
         let wanting = self.table.iter_mut().find(|it| it.turn == Turn::Wanted);
         self.turns_wanted = wanting.is_some();
         wanting.map(|stream| {
             stream.turn = Turn::Queued;
-            stream.id
+            (stream.id, Want::Turn)
         })
     }
 
@@ -139,11 +205,11 @@ impl Streams {
         joins
     }
 
-    /// Gives the session's bulk data a turn, and returns how many packets that is.
+    /// Gives the session's bulk data a turn, and returns about how many bytes that is.
     pub fn grant_download(&mut self) -> u32 {
         let packets = self.bulk_bytes().div_ceil(OPENING).min(DOWNLOAD_TURN);
         (self.download.is_queued, self.download.packets_left) = (false, packets as u8);
-        packets as u32
+        (packets * OPENING) as u32
     }
 
     /// What the streams that are ready and not small hold.
@@ -153,9 +219,10 @@ impl Streams {
         bulk.map(|send| send.buffer.len() as u64).sum()
     }
 
-    /// Whether more of the stream is to come.
-    pub fn is_arriving(&self, id: StreamId) -> bool {
-        (self.find(id)).is_some_and(|index| self.table[index].receive.is_arriving())
+    /// How much of the stream has come, if more is to.
+    pub fn arriving(&self, id: StreamId) -> Option<u64> {
+        let receive = &self.table[self.find(id)?].receive;
+        receive.is_arriving().then(|| receive.credit.used())
     }
 
     /// Lets an upload send up to `most` bytes ahead of its reader.
@@ -165,6 +232,13 @@ impl Streams {
         stream.turn = Turn::Granted;
         self.windows.resize(&mut stream.receive.credit, most);
         stream.receive.credit.raise();
+        self.review(index);
+    }
+
+    pub fn grant_backlog(&mut self, id: StreamId) {
+        let Some(index) = self.find(id) else { return };
+        self.table[index].pile = Pile::None;
+        self.table[index].receive.credit.set_announce(true);
         self.review(index);
     }
 }

@@ -449,23 +449,31 @@ fn a_workers_own_queue_makes_it_full_only_while_small_packets_are_turned_away() 
 }
 
 #[test]
-fn a_talkative_phone_gathers_its_messages_only_while_the_fleet_is_full() {
-    for (is_swamped, datagrams) in [(false, 50..=100), (true, 5..=15)] {
-        let mut crowd = Crowd::new();
-        let phone = crowd.join(Account::Own);
-        crowd.run(100);
-        let id = crowd.phones[phone].0.open(Dir::Uni).unwrap();
-        let before = crowd.listener.stats().datagrams_received;
-        for _ in 0..50 {
-            (crowd.listener).on_own_queue(crowd.now, Duration::ZERO, is_swamped);
-            crowd.phones[phone].0.write(id, &[7; 50]).unwrap();
-            crowd.run(100);
-        }
-        crowd.run(1000);
-        let sent = crowd.listener.stats().datagrams_received - before;
-        assert!(datagrams.contains(&sent), "{sent}");
-        assert_eq!(crowd.served(phone).peek(id).unwrap().len(), 2500);
-    }
+fn backlogs_of_messages_wait_for_a_busy_workers_credit_though_requests_are_lost() {
+    let mut crowd = Crowd::new();
+    let phones: Vec<_> = (0..20).map(|_| crowd.join(Account::Own)).collect();
+    let id = phones
+        .iter()
+        .map(|&it| crowd.phones[it].0.open(Dir::Bidi).unwrap())
+        .max()
+        .unwrap();
+    let mut waiting = phones.clone();
+    let mut ask = |crowd: &mut Crowd| {
+        waiting.retain(|&it| !crowd.phones[it].0.take_backlog_credit(id, 20_000));
+        waiting.len()
+    };
+    assert!(crowd.phones[0].0.take_backlog_credit(id, 20_000));
+    queue_for(&mut crowd, 0, 100);
+    queue_for(&mut crowd, 9, 200);
+    phones.iter().for_each(|&phone| crowd.ping(phone));
+    assert_eq!(ask(&mut crowd), 20);
+    crowd.cut_off.extend(10..20);
+    queue_for(&mut crowd, 9, 50);
+    crowd.cut_off.clear();
+    queue_for(&mut crowd, 9, 1000);
+    assert!((15..20).contains(&ask(&mut crowd)));
+    queue_for(&mut crowd, 0, 2000);
+    assert_eq!(ask(&mut crowd), 0);
 }
 
 /// Reports this delay every 10 ms.

@@ -781,8 +781,5 @@ fn a_full_fleets_phone_never_holds_the_message_that_a_rebinding_may_wait_on() {
         fleet.run(1);
         fleet.sent > before
     };
-    assert_eq!(
-        [10, 10, 0, 10].map(&mut is_sent_after),
-        [true, true, true, false]
-    );
+    assert_eq!([10, 10, 0, 10].map(&mut is_sent_after), [true; 4]);
 }

@@ -219,7 +219,8 @@ impl Phone {
         self.read_held_updates(sessions, now_us);
         self.take_held_outcomes(sessions, now_us);
         if let Some(newest) = self.links.last_mut() {
-            self.pings.advance(sessions, newest, &mut self.events);
+            self.pings
+                .advance(sessions, newest, now_us, &mut self.events);
             self.repeat_probe(sessions);
         }
         (self.items).advance(sessions, &mut self.links, now_us, &mut self.events);

@@ -3,10 +3,17 @@
 
 use std::collections::VecDeque;
 
+use homing::quic::BACKLOG_PART;
+
 use super::link::Link;
 use super::{PhoneEvent, Sessions};
 use crate::protocol::custody::{MAX_BYTES, MAX_PINGS};
-use crate::protocol::{Contents, PhoneSession, PingOutcome};
+use crate::protocol::{CONTROL_STREAM, Contents, PhoneSession, PingOutcome};
+
+/// So many pings may go in a row, and then one in each interval. More are a backlog, which waits for
+/// a busy fleet's credit as a photo does.
+const PROMPT_PINGS: u64 = 3;
+const PROMPT_INTERVAL_US: u64 = 2_000_000;
 
 /// The phone took no ping, because it keeps as many as it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +28,9 @@ pub(super) struct Pings {
     /// The pings below this number have been written on `carrier`.
     written: u64,
     carrier: Option<u32>,
+    /// When the recent pings would all have gone, at one in each interval.
+    paced_until_us: u64,
+    awaits_credit: bool,
 }
 
 #[derive(Debug)]
@@ -72,20 +82,46 @@ impl Pings {
         &mut self,
         sessions: &mut impl Sessions,
         newest: &mut Link,
+        now_us: u64,
         events: &mut Vec<PhoneEvent>,
     ) {
         if self.carrier.replace(newest.session) != Some(newest.session) {
             self.written = self.first;
         }
+        let unwritten = self
+            .waiting
+            .iter()
+            .skip((self.written - self.first) as usize);
+        let bytes = unwritten.map(|it| it.contents.size()).sum();
+        // Where the credit that this call has taken ends in the stream.
+        let mut credit_end = None;
         while let Some(ping) = self.waiting.get_mut((self.written - self.first) as usize)
             && newest.protocol.has_room_for_pings()
         {
+            let latest_us = now_us + PROMPT_PINGS * PROMPT_INTERVAL_US;
+            let paced_until_us = self.paced_until_us.max(now_us) + PROMPT_INTERVAL_US;
+            let is_backlog = self.awaits_credit || paced_until_us > latest_us;
+            if is_backlog && credit_end.is_none() {
+                self.awaits_credit = !newest.act(sessions, |_, it| {
+                    it.take_backlog_credit(CONTROL_STREAM, bytes)
+                });
+                if self.awaits_credit {
+                    break;
+                }
+            }
+            self.paced_until_us = if is_backlog {
+                latest_us
+            } else {
+                paced_until_us
+            };
             newest.act(sessions, |protocol, connection| {
                 ping.end = protocol.send_ping(connection, self.written, &ping.contents);
                 if ping.is_awaited {
                     protocol.await_pings(connection);
                 }
             });
+            let end = credit_end.unwrap_or(ping.end + BACKLOG_PART);
+            credit_end = (is_backlog && ping.end < end).then_some(end);
             self.written += 1;
         }
         self.end_test_pings(sessions, newest, events);

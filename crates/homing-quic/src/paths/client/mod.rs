@@ -86,8 +86,6 @@ pub(crate) struct ClientPaths {
     /// Those that its dialer's budget has yet to count.
     prompt_answers: u8,
     pub challenges: Questions,
-    /// When it was last told of a path, or the phone last sent what a NAT may have rebound.
-    pub may_have_moved: Time,
     pub id_waits: u32,
     pub ports_tried: u32,
     /// The TCP ports that have enough waiting to be sent.
@@ -132,7 +130,6 @@ impl ClientPaths {
             found_ports: 0,
             prompt_answers: 0,
             challenges: Questions::default(),
-            may_have_moved: now,
             id_waits: 0,
             ports_tried: 0,
             full_ports: Vec::new(),
@@ -158,7 +155,6 @@ impl ClientPaths {
 
     /// Moves towards what the application now wants.
     pub fn follow(&mut self, choice: Choice, context: &mut Context<'_>) {
-        self.may_have_moved = context.now;
         let choice = self.take_wish(choice);
         let before = std::mem::replace(&mut self.choice, choice);
         if let Some(path) = choice.chosen.filter(|&path| before.chosen != Some(path)) {

@@ -1,0 +1,428 @@
+//! Tells how loaded a worker is, from how long packets queue on their way here.
+//!
+//! A queue that stands makes it busy, and work that can wait then needs [credit](super::credit). If
+//! a queue stands although little of that work arrives, it is full. The thresholds are low because
+//! phones that meet a queue of 30 ms begin to repeat, and then keep it full by themselves. Delays
+//! here are in seconds.
+
+use std::time::Duration;
+
+use super::doubt::Doubt;
+use crate::{Route, Time};
+
+/// The queue that credit aims at.
+const TARGET: f64 = 0.0035;
+/// How long a queue must be, and how long it must stand, to make the worker busy, and full.
+const BUSY: (f64, Duration) = (0.006, Duration::from_millis(100));
+const FULL: (f64, Duration) = (0.014, Duration::from_millis(30));
+/// A queue stands only if this many samples in a row have met it.
+const SAMPLES: u32 = 3;
+/// A datagram this long belongs to an upload or a handshake.
+const LARGE: usize = 900;
+/// With this share of large datagrams a delay counts half towards being full. With a little less it
+/// counts whole, and with a little more hardly at all.
+const LARGE_SHARE_THAT_HALVES: f64 = 0.35;
+const MOST_DISCOUNT: f64 = 16.0;
+/// A lane's delay counts for this long.
+const FRESH: Duration = Duration::from_secs(1);
+/// A lane with less delay than this is clear.
+const CLEAR: f64 = 0.01;
+/// A lane with more delay than this, and than the mean, is jammed.
+const JAMMED: f64 = 0.002;
+/// A lane with more delay than this is left out of the mean, if few others have as much.
+const OUTLIER: f64 = 0.1;
+/// Clients are told that the fleet is full for as long after it last was as it has been busy, within
+/// these bounds, or less if in doubt. Their thrift clears the queue, which would return without it.
+const FULL_LASTS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
+/// A queue is clearing if it shrinks by this part of the time that passes.
+const CLEARING: f64 = 0.25;
+/// A queue in the worker's own socket counts for this part of its length, since a worker that
+/// serves larger batches does more.
+const OWN_WEIGHT: f64 = 0.3;
+/// From this queue on, a worker's socket turns large datagrams away, so their share says nothing.
+const SIEVED_QUEUE: Duration = Duration::from_millis(40);
+/// The weather is this many times the mean delay of about this many seconds without a limit.
+const WEATHER: (f64, f64) = (1.5, 5.0);
+
+/// One way to the worker, such as a balancer, and the delay last measured on it.
+#[derive(Clone, Copy, Default)]
+struct Lane {
+    delay: f64,
+    measured: Time,
+}
+
+/// Bytes a second, over the last period.
+#[derive(Default)]
+struct Meter {
+    began: Time,
+    count: usize,
+    rate: f64,
+}
+
+impl Meter {
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    fn update(&mut self, now: Time) {
+        if now - self.began >= Self::PERIOD {
+            let lasted = now - std::mem::replace(&mut self.began, now);
+            self.rate = std::mem::take(&mut self.count) as f64 / lasted.as_secs_f64();
+        }
+    }
+}
+
+/// The latest samples, as far back as all have met a queue. Jitter, a stall or one slow lane makes
+/// no long row, because a single quick answer ends it, and those that a stall has held arrive together.
+#[derive(Default)]
+struct Row {
+    began: Time,
+    len: u32,
+}
+
+impl Row {
+    fn add(&mut self, now: Time, is_queue: bool, is_clearing: bool) {
+        if !is_queue || is_clearing || self.len == 0 {
+            (self.began, self.len) = (now, 0);
+        }
+        self.len = self.len.saturating_add(is_queue.into());
+    }
+
+    fn has_stood(&self, now: Time, time: Duration) -> bool {
+        self.len >= SAMPLES && now - self.began >= time
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Gauge {
+    lanes: Vec<Lane>,
+    /// The mean delay of the lanes.
+    mean: f64,
+    measured: Time,
+    /// The delay that jitter explains, which is not counted.
+    weather: f64,
+    /// The share of recent datagrams that were large.
+    large_share: f32,
+    doubt: Doubt,
+    busy_row: Row,
+    full_row: Row,
+    /// The queue in the worker's own socket.
+    own: f64,
+    served: Meter,
+    last_normal: Time,
+    full_until: Option<Time>,
+}
+
+impl Gauge {
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.full_until.is_some()
+    }
+
+    /// How long packets queue before they reach the worker.
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.delay())
+    }
+
+    pub fn whole_queue(&self) -> Duration {
+        Duration::from_secs_f64(self.delay() + self.own)
+    }
+
+    /// The queue over its target, and whether it is surely one.
+    pub fn pressure(&self, now: Time, tolerance: f64) -> (f64, bool) {
+        let is_believed =
+            self.doubt.patience().is_zero() || self.busy_row.has_stood(now, self.doubt.patience());
+        (
+            self.delay() / tolerance / TARGET + OWN_WEIGHT * self.own / TARGET,
+            is_believed,
+        )
+    }
+
+    /// The bytes a second that come and go, which is the capacity while there is a queue.
+    pub fn rate(&self) -> f64 {
+        self.served.rate
+    }
+
+    /// Whether the last sample met a queue.
+    pub fn is_queue_seen(&self) -> bool {
+        self.busy_row.len > 0
+    }
+
+    /// Whether the load may be about to rise, so that samples should come quickly.
+    pub fn wants_samples(&self, is_busy: bool) -> bool {
+        self.full_row.len > 0 || (self.is_queue_seen() && !is_busy)
+    }
+
+    /// Whether the route's lane has a queue that is too long, and longer than the others'.
+    pub fn is_jammed(&self, now: Time, route: Route) -> bool {
+        let most = self.mean.max(self.weather + JAMMED);
+        let lane = self.lanes.get((route.local >> 16) as usize);
+        lane.is_some_and(|it| now - it.measured < FRESH && it.delay > most)
+    }
+
+    #[inline]
+    pub fn on_sent(&mut self, bytes: usize) {
+        self.served.count += bytes;
+    }
+
+    #[inline]
+    pub fn on_arrival(&mut self, datagram: &[u8]) {
+        self.served.count += datagram.len();
+        self.large_share += (f32::from(datagram.len() >= LARGE) - self.large_share) / 128.0;
+    }
+
+    /// Takes a sample, and says whether the worker should be busy.
+    pub fn on_delay(&mut self, now: Time, lane: u16, delay: Duration, is_busy: bool) -> bool {
+        let (lane, delay) = (usize::from(lane), delay.as_secs_f64());
+        let len = self.lanes.len().max(lane + 1);
+        self.lanes.resize(len, Lane::default());
+        let last = self.lanes[lane];
+        let is_clearing = last.delay - delay > CLEARING * (now - last.measured).as_secs_f64();
+        // Uploads come in bursts, so the queues that they make fall too.
+        self.doubt.on_sample(self.beyond_bulk(last.delay - delay));
+        self.lanes[lane] = Lane {
+            delay,
+            measured: now,
+        };
+        self.mean = self.mean_of_lanes(now);
+        self.served.update(now);
+        let seconds = (now - std::mem::replace(&mut self.measured, now)).as_secs_f64();
+        if !is_busy || self.doubt.is_strong() {
+            // A stall counts for no more than a short queue.
+            let change = (WEATHER.0 * delay - self.weather).min(CLEAR);
+            self.weather += change * (seconds / WEATHER.1).min(0.1);
+        }
+
+        let (delay, patience) = (delay - self.weather, self.doubt.patience());
+        self.busy_row
+            .add(now, delay > BUSY.0, is_clearing && !is_busy);
+        let is_filling = self.beyond_bulk(delay) > FULL.0 / 2.0;
+        self.full_row
+            .add(now, is_filling, is_clearing && !self.is_full());
+        let is_full = self.full_row.has_stood(now, FULL.1.max(patience))
+            && self.beyond_bulk(self.delay().min(delay)) > FULL.0;
+        if !is_busy {
+            self.last_normal = now;
+        }
+        if is_full {
+            let lasts = (now - self.last_normal).clamp(FULL_LASTS.0, FULL_LASTS.1);
+            self.full_until = self.full_until.max(Some(now + self.doubt.shorten(lasts)));
+        }
+        is_full || self.busy_row.has_stood(now, BUSY.1.max(patience))
+    }
+
+    /// A balancer turns away large datagrams and no small ones, so they count as if they had come.
+    /// It says whether the worker should be busy.
+    pub fn on_large_turned_away(&mut self) -> bool {
+        self.large_share = 1.0;
+        self.mean > BUSY.0
+    }
+
+    /// The worker knows why it is behind, so its own queue needs no inference. It is full only if it
+    /// `is_swamped` by small packets. This says whether it should be busy.
+    pub fn on_own_queue(&mut self, now: Time, queue: Duration, is_swamped: bool) -> bool {
+        self.own = queue.as_secs_f64();
+        self.served.update(now);
+        if is_swamped {
+            self.full_until = self.full_until.max(Some(now + FULL_LASTS.0));
+        }
+        let has_uploads =
+            f64::from(self.large_share) > LARGE_SHARE_THAT_HALVES || queue >= SIEVED_QUEUE;
+        is_swamped || (has_uploads && OWN_WEIGHT * self.own > TARGET)
+    }
+
+    /// Forgets old news.
+    pub fn age(&mut self, now: Time) {
+        if now - self.measured >= FRESH {
+            self.mean = 0.0;
+        }
+        self.full_until.take_if(|until| now >= *until);
+    }
+
+    fn delay(&self) -> f64 {
+        (self.mean - self.weather).max(0.0)
+    }
+
+    /// One slow balancer must not hold back the phones of the others.
+    fn mean_of_lanes(&self, now: Time) -> f64 {
+        let fresh = self.lanes.iter().filter(|it| now - it.measured < FRESH);
+        let mut delays: Vec<_> = fresh.map(|it| it.delay).collect();
+        delays.sort_unstable_by(f64::total_cmp);
+        let ordinary = delays.partition_point(|&delay| delay < OUTLIER);
+        // Too much traffic queues in every lane, so beside clear ones even one of two is an outlier.
+        let clear = delays.partition_point(|&delay| delay < CLEAR);
+        let least = match clear {
+            1.. if clear + 1 == delays.len() => clear,
+            _ => (delays.len() * 3).div_ceil(4),
+        };
+        delays.truncate(ordinary.max(least));
+        delays.iter().sum::<f64>() / delays.len() as f64
+    }
+
+    /// What a delay counts for towards being full. Large datagrams can be stopped at their source,
+    /// and will take their queue with them.
+    fn beyond_bulk(&self, delay: f64) -> f64 {
+        let share = f64::from(self.large_share) / LARGE_SHARE_THAT_HALVES;
+        delay / (1.0 + share.powi(8)).min(MOST_DISCOUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::super::credit::Credit;
+    use super::*;
+    use crate::Load;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A gauge and the credit that it starts, as a listener joins them.
+    #[derive(Default)]
+    struct Worker {
+        gauge: Gauge,
+        credit: Credit<()>,
+    }
+
+    impl Worker {
+        fn on_delay(&mut self, now: Time, lane: u16, delay: Duration) {
+            if self
+                .gauge
+                .on_delay(now, lane, delay, self.credit.is_limited())
+            {
+                self.credit.begin(now, 0.0);
+            }
+        }
+
+        fn step(&mut self, now: Time) -> Load {
+            self.gauge.age(now);
+            (self.credit).step(now, self.gauge.pressure(now, 1.0), false, |_| None);
+            Load::from_code(
+                u64::from(self.credit.is_limited()) + 2 * u64::from(self.gauge.is_full()),
+            )
+        }
+    }
+
+    /// The worst load over a minute of samples, 20 ms apart, from each lane in turn.
+    fn worst_load(lanes: u16, mut delay: impl FnMut(u32, u16) -> Duration) -> Load {
+        let (mut worker, mut worst) = (Worker::default(), Load::Normal);
+        for sample in 0..3000 {
+            let (now, lane) = (Time::ZERO + FRESH + 20 * MS * sample, sample as u16 % lanes);
+            worker.on_delay(now, lane, delay(sample, lane));
+            worst = worst.max(worker.step(now));
+        }
+        worst
+    }
+
+    #[test]
+    fn one_slow_lane_of_two_or_three_is_no_queue_unless_the_others_have_one() {
+        for (lanes, others) in [(2, 0), (3, 0), (2, 30), (3, 30)] {
+            let mut worker = Worker::default();
+            for lane in 0..lanes {
+                let delay = MS * if lane == 0 { 150 } else { others };
+                worker.on_delay(Time::ZERO + FRESH, lane, delay);
+            }
+            assert_eq!(worker.gauge.queue() > 40 * MS, others > 0, "{lanes} lanes");
+        }
+    }
+
+    #[test]
+    fn a_worker_that_sheds_every_large_datagram_says_that_it_is_busy() {
+        let mut gauge = Gauge::default();
+        gauge.on_arrival(&[0; 100]);
+        assert!(gauge.on_own_queue(Time::ZERO, SIEVED_QUEUE, false) && !gauge.is_full());
+    }
+
+    #[test]
+    fn one_slow_lane_and_single_slow_answers_hold_nothing_back() {
+        let slow_lane = |_, lane| 150 * MS * u32::from(lane == 0);
+        for lanes in 2..=4 {
+            assert_eq!(worst_load(lanes, slow_lane), Load::Normal);
+        }
+        let hiccups = |sample, _| 400 * MS * u32::from(sample % 10 < 2);
+        assert_eq!(worst_load(4, hiccups), Load::Normal);
+    }
+
+    /// The parts of a minute in which a lightly loaded worker is at least busy, and full. Its two
+    /// balancers stall and run for random times with these means in milliseconds, each by itself or
+    /// both together.
+    fn shares_under_stalls(seed: u64, means: [f64; 2], together: bool) -> [f64; 2] {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut runs = [(); 2].map(|()| {
+            let mut runs = vec![true; 2000];
+            while runs.len() < 70_000 {
+                for (is_running, mean) in [false, true].into_iter().zip(means) {
+                    let ms = -mean * random.random::<f64>().ln();
+                    runs.resize(runs.len() + ms.ceil() as usize, is_running);
+                }
+            }
+            runs
+        });
+        if together {
+            runs[1] = runs[0].clone();
+        }
+        let (mut worker, mut unanswered, mut counts) = (Worker::default(), Vec::new(), [0; 2]);
+        for (ms, running) in (0..60_000).zip(runs[0].iter().zip(&runs[1])) {
+            let now = Time::ZERO + FRESH + MS * ms;
+            unanswered.retain(|&(lane, sent): &(u16, Time)| {
+                let is_answered = *if lane == 0 { running.0 } else { running.1 };
+                if is_answered {
+                    worker.on_delay(now, lane, now - sent - MS);
+                }
+                !is_answered
+            });
+            if ms
+                % if worker.gauge.wants_samples(worker.credit.is_limited()) {
+                    10
+                } else {
+                    40
+                }
+                == 0
+            {
+                unanswered.push((random.random_range(0..2), now));
+            }
+            let load = worker.step(now);
+            counts[0] += u32::from(load >= Load::Busy);
+            counts[1] += u32::from(load == Load::Full);
+        }
+        counts.map(|count| f64::from(count) / 60_000.0)
+    }
+
+    #[test]
+    fn balancers_that_keep_stalling_seldom_hold_anything_back() {
+        for means in [[8.0, 2.0], [15.0, 30.0], [50.0, 50.0], [200.0, 400.0]] {
+            for seed in 0..6 {
+                let [busy, full] = shares_under_stalls(seed, means, seed % 2 == 0);
+                assert!(
+                    busy < 0.05 && full < 0.02,
+                    "{means:?}, {seed}: {busy}, {full}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_shrinks_by_itself_holds_nothing_back() {
+        let mut worker = Worker::default();
+        for sample in 0..300 {
+            let now = Time::ZERO + FRESH + 10 * MS * sample;
+            let backlog = (400 * MS).saturating_sub(5 * MS * ((sample + 100) % 200));
+            worker.on_delay(now, 0, backlog);
+            assert_eq!(worker.step(now), Load::Normal);
+        }
+    }
+
+    #[test]
+    fn jitter_is_learned_and_a_queue_on_top_of_it_is_still_seen() {
+        for seed in 0..20 {
+            let mut random = StdRng::seed_from_u64(seed);
+            // It sets in over ten seconds.
+            let mut jitter =
+                |sample: u32| random.random_range(0..20 * sample.clamp(1, 500)) * MS / 1000;
+            assert!(
+                worst_load(4, |sample, _| jitter(sample)) < Load::Full,
+                "seed {seed}"
+            );
+            let queue = |sample| 40 * MS * u32::from(sample > 2000);
+            assert_eq!(worst_load(4, |at, _| jitter(at) + queue(at)), Load::Full);
+        }
+    }
+}
