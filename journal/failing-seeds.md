@@ -29,6 +29,8 @@ A seed that passes after a change proves little, since any change shifts its luc
 | 2850007518 | A NAT lost the first answer, and the upload kept to 2,400 bytes although the backend had been heard. | That limit ends when the phone has answered a challenge, which is what it protects. |
 | d33284, 2700009836 | The pacer charged a burst that had already arrived to a rate that jitter had cut. | A burst that has arrived holds nothing back. |
 | 2700000705 (P4) | A balancer restarted without the new secret. The only other one sealed its heartbeats with that, so the first never heard of it. | Messages to such a balancer are sealed with the old secret. |
+| 2740027493 | A bridge restarted without the new secret. It heard a balancer that still used the old, and dropped the replies of backends that did not. | It waits for a secret that a balancer holds, as a balancer does. |
+| 2740002228 | A narrow rate was recalled from an earlier session. | Mended in congestion control. |
 
 My first guess for P9 was that the early hello left room for fewer IDs. It left none.
 
@@ -44,6 +46,7 @@ No finite pool can do better in every case: each path needs an ID that no other 
 
 A soft move sent three padded challenges, and drew four padded answers. An earlier try made the copy small, and missed the bound for a dead balancer.
 The order was wrong. With the small one first, its answer comes before the search begins, and tells a slow link from a dead balancer.
+A standby is still validated in the old way, since no message waits there.
 That also made the PING in a second padded challenge needless: 400,000 lossless handovers with rebindings were in time with it and without.
 The server's repeat of a test's answer after a rebinding changed nothing there either, but a unit test's bound needs it, so it stays.
 
@@ -72,3 +75,4 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | bc280bdd | 36,000 from 2850000000 | 48,000 from 3800000000 | P4 2850011749; P8 2850007518, 3800025091, 3800031395; P12 2850033302, 3800044260 |
 | bc280bdd | 20,000 from 2720000000 | | P8 2720015633 |
 | Most of the rules above | | 20,000 from 2730000000 | P8 2730004017; P12 2730016799 |
+| The same, with dc1fd8dc | 30,000 from 2740000000 | | P8 2740002228, 2740027493 |

@@ -19,7 +19,7 @@ use crate::admin::{Request, Response, Status};
 use crate::message::{Body, Message};
 use crate::node::{Contact, Node};
 use crate::timing::MEMORY;
-use crate::{AddressError, Event, Report, Role, Secrets, State};
+use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, State};
 
 /// A phone cannot try another port behind a bridge, so heartbeats are quick. A balancer that has
 /// missed two which another has answered gets no datagrams.
@@ -41,6 +41,7 @@ pub struct Bridge {
 struct Known {
     contact: Contact,
     state: State,
+    new_secret: Option<Fingerprint>,
     added: Time,
 }
 
@@ -212,6 +213,7 @@ impl Bridge {
             self.balancers.entry(address).or_insert(Known {
                 contact: Contact::default(),
                 state: State::Starting,
+                new_secret: None,
                 added: now,
             });
         }
@@ -231,7 +233,7 @@ impl Bridge {
             return;
         }
         if let Body::Balancer(beat) = &message.body {
-            known.state = beat.report.state;
+            (known.state, known.new_secret) = (beat.report.state, beat.report.secrets.new);
             (beat.news.balancers.iter()).for_each(|it| self.add(now, *it));
         } else if run != message.stamp.run {
             known.state = State::Starting;
@@ -276,6 +278,11 @@ impl Bridge {
         if !chosen.clone().eq(self.view.balancers.iter().copied()) {
             Arc::make_mut(&mut self.view).balancers = chosen.collect();
         }
+        // While it was down, the operator may have been told that every node holds a new secret.
+        let fit = self.balancers.values().filter(|it| it.is_fit(now));
+        let has_missed_secret = self.state == State::Starting
+            && (fit.filter_map(|it| it.new_secret))
+                .any(|it| self.node.keys.secrets.find(it).is_none());
         let (hears_a_fit_one, ..) = best;
         let state = match self.view.drain {
             _ if self.state == State::Stopped => State::Stopped,
@@ -283,7 +290,7 @@ impl Bridge {
                 State::Stopped
             }
             Some(_) => State::Draining,
-            None if hears_a_fit_one => State::Ready,
+            None if hears_a_fit_one && !has_missed_secret => State::Ready,
             None if self.state == State::Starting => State::Starting,
             None => State::Unfit,
         };

@@ -461,3 +461,16 @@ fn a_balancer_that_missed_the_new_secret_hears_of_it_from_one_that_uses_it() {
     rig.balancers[1].core.set_secrets(rig.now, promoted());
     rig.until(secs(1), "it serves", |rig| rig.balancers[1].core.is_ready());
 }
+
+#[test]
+fn a_bridge_that_missed_the_new_secret_takes_no_phones() {
+    let mut rig = Rig::busy(2, 2, 4);
+    set_secrets_everywhere(&mut rig, &both());
+    rig.secrets = secrets();
+    rig.start_bridge();
+    rig.run(secs(2));
+    assert_eq!(rig.bridges[0].core.state(), State::Starting);
+    rig.bridges[0].core.set_secrets(both());
+    rig.run(secs(1));
+    assert_eq!(rig.bridges[0].core.state(), State::Ready);
+}
