@@ -38,3 +38,17 @@ keep-alive and idle timeout for Wi-Fi, and two pauses before an abandoned Wi-Fi 
 We had guessed from iroh's timers that noq was far behind everywhere. But with 4 to 20 keep-alives a second it leaves a dead path before any message meets it, and its wait is then the link's own delay, which nobody can halve.
 That costs 3 to 8 MB an hour on a calm Wi-Fi, against Homing's 0.8 for the same messages, and the radio never rests. Homing's 200 ms is its wait of 150 ms before a copy. To copy every message at once would match noq there,
 and would put all of them on cellular. We kept the wait.
+
+## With an earlier first copy
+
+[The copy now goes](one-clock-for-late-data.md) after about 70 ms. noq's figures in a fade or at the edge differ from run to run, so these are its least and most in three runs, with the one above.
+
+| p99, ms | Homing | noq's best |
+|---|---|---|
+| Fade: update; ping; photo | 138; 155; 1,334 | 346 to 476; 227 to 240; 5,480 to 6,345 |
+| Edge: update; ping; photo | 131; 121; 5,919 | 201 to 396; 168 to 299; 11,829 to 14,459 |
+| Sudden death: update; ping | 134; 133 | 59; 57 |
+| Rebinding: update | 134 | 22 |
+
+That is half of its best in two rows of nine against its least figures, and five against its most. It is half in all nine against settings that a phone could afford.
+Half of the last three is less than the cellular link's own delay.
