@@ -59,8 +59,6 @@ pub(super) struct Model {
     /// When the path was last found to have grown longer, and its base before that.
     lengthened: Option<(Time, u64)>,
     undo: Option<Undo>,
-    /// The search before some recent cuts for delay, and the greatest excess that they saw.
-    doubted: Option<(Search, u64)>,
     /// When data last had to wait, and when it last did so with half of the rate in use.
     pub busy_at: Time,
     full_at: Time,
@@ -93,7 +91,6 @@ impl Model {
             plateau: Plateau::default(),
             lengthened: None,
             undo: None,
-            doubted: None,
             busy_at: Time::ZERO,
             full_at: Time::ZERO,
             tried: 0,
@@ -115,7 +112,7 @@ impl Model {
 
     pub fn restart(&mut self, search: Search, signs: &Signs) {
         (self.phase, self.search, self.cuts) = (Phase::Searching, search, 0);
-        (self.stretch, self.undo, self.doubted) = (None, None, None);
+        (self.stretch, self.undo) = (None, None);
         (self.plateau, self.tried) = (Plateau::new(search.rate()), search.rate());
         self.fit_window(signs);
     }
@@ -244,7 +241,6 @@ impl Model {
                     self.search = Search::opening(self.window, self.first_flight, signs);
                     (self.phase, self.tried) = (Phase::Searching, self.search.rate());
                 }
-                self.recover_from_jitter(signs);
                 self.search.jump(self.first_flight, signs);
                 let queue = self.queue(signs);
                 // A low rate on a short path leaves more than a round trip between two packets.
@@ -335,13 +331,6 @@ impl Model {
         } else if (is_queued || signs.loss.is_heavy()) && stretch.has_span(came) {
             // A queue that outlasts two cuts may still be ours.
             let most = self.search.rate() * if self.cuts > 1 { 7 } else { 8 } / 8;
-            self.doubted = match self.doubted {
-                _ if signs.loss.is_heavy() => None,
-                Some((search, excess)) if signs.delay.is_young() => {
-                    Some((search, excess.max(signs.delay.excess())))
-                }
-                _ => (!signs.delay.is_young()).then_some((self.search, signs.delay.excess())),
-            };
             self.cut(now, most, signs.loss.is_heavy(), signs);
             self.measure(came, most, signs);
             // A pause follows the first flight, so later packets neither measure nor refute this.
@@ -389,14 +378,6 @@ impl Model {
                 self.search
             };
             self.restart(uncut.on_longer_path(longer.rate), signs);
-        }
-    }
-
-    /// Jitter that sets in is first taken for a queue. Once it explains the cuts, they are taken back.
-    fn recover_from_jitter(&mut self, signs: &Signs) {
-        let is_explained = |it: &mut (Search, u64)| it.1 <= signs.delay.jitter();
-        if let Some((search, _)) = self.doubted.take_if(is_explained) {
-            self.search = search;
         }
     }
 
