@@ -24,7 +24,18 @@ carried it too. The URL names the courier, because a table by host name would se
 
 ## Time
 
-TIMES
+`SCRIPTS=timing crates/homing-mobile/e2e/run LANGUAGE` gives these medians against nginx, with release builds and no added delay. Each is the range of three
+rounds, on a machine with more work than cores.
+
+| | Small request, µs | On a new connection, µs | 20 MB up, ms | 20 MB down, ms |
+|---|--:|--:|--:|--:|
+| OkHttp, directly, without TLS | 40 to 69 | 114 to 235 | 71 to 89 | 24 to 57 |
+| OkHttp through Caddy, with TLS | 296 to 464 | 2,847 to 3,243 | 207 to 232 | 94 to 168 |
+| OkHttp over the session | 241 to 553 | 1,033 to 1,187 | 249 to 403 | 134 to 183 |
+| URLSession, directly | 735 to 815 | | 77 to 108 | 34 to 59 |
+| URLSession over the session | 1,067 to 1,260 | | 229 to 288 | 91 to 128 |
+
+The upload's gap was not closed. The bindings' calls are not its cause, since Swift makes one and Kotlin hundreds, and no thread was over a quarter busy.
 
 What was tried, on a machine with twice as much work as cores:
 
