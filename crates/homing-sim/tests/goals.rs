@@ -9,11 +9,7 @@ use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet: the scenario, the figure, and a value that it may not grow past.
 /// Each must be missed, so that a fix takes its line out.
-const OPEN: &[(&str, &str, f64)] = &[
-    ("fades/large-update", "update_delay_ms.p99", 500.0),
-    ("tcp/large-photo", "groups.clean.ping_ms.p99", 1000.0),
-    ("tcp/no-stampede", "tcp_share", 0.1),
-];
+const OPEN: &[(&str, &str, f64)] = &[("fades/large-update", "update_delay_ms.p99", 500.0)];
 
 fn check(name: &str) {
     let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -50,7 +46,7 @@ scenarios! {
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
     fades: [far_standby, lossy_downlink, worse_standby],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
-    tcp: [no_stampede, policed, udp_returns]
+    tcp: [all_day, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
 }
 
 #[test]

@@ -108,6 +108,7 @@ impl Connection {
         if let Some(wait) = wait {
             self.load.set(now, Load::Full);
             self.load.queue_steps = wait.div_duration_f32(QUEUE_STEP * QUEUES_WAITED) as u8;
+            self.with_client_paths(now, |paths, _| paths.on_unheard(now));
         }
         wait.is_some() || self.take_first_notice(now, datagram).is_some()
     }
@@ -121,8 +122,9 @@ impl Connection {
 
     /// The least wait before anything is sent again. A packet that is in a queue needs no repeat.
     pub(crate) fn queue_wait(&self, now: Time) -> Duration {
-        let steps = u32::from(self.load.queue_steps) * u32::from(self.is_crowded(now));
-        (QUEUE_STEP * steps * QUEUES_WAITED).min(LONGEST_QUEUE_WAIT)
+        let told = QUEUE_STEP * u32::from(self.load.queue_steps) * QUEUES_WAITED;
+        let shed = self.paths.as_client().and_then(|it| it.wait_if_shed(now));
+        told.clamp(shed.unwrap_or_default(), LONGEST_QUEUE_WAIT) * self.is_crowded(now).into()
     }
 
     /// Marks a client's stream as one that may wait when the server is busy, such as a photo. Both

@@ -1,16 +1,11 @@
 //! Moves: the client's calls, and what a change of path does to the rest of the session.
 
-use std::time::Duration;
-
 use super::Connection;
 use crate::paths::{Change, Choice, ClientPaths, Context, Paths};
 use crate::recovery::{Fate, SentFrame};
 use crate::time::micros;
 use crate::ways::{Standing, Ways};
 use crate::{CloseReason, Load, Path, Space, Time};
-
-/// What jitter and delayed acknowledgements add to a steady path's round trip.
-const STEADY_MARGIN: Duration = Duration::from_millis(15);
 
 impl Connection {
     /// Client: move to a new path, or to the standby one. The old path is used, if it is not lost,
@@ -72,28 +67,6 @@ impl Connection {
         }
     }
 
-    /// Client: tells the list what the active port has carried.
-    pub(crate) fn report_to(&self, now: Time, ways: &mut Ways) {
-        if let Some((paths, port)) = self.paths.as_client().zip(self.active_port()) {
-            // A fading radio loses packets too, but it also delays them, and a standby is the better cure.
-            let is_steady = self.recovery.rtt()
-                <= self.recovery.least_rtt() * 3 / 2 + STEADY_MARGIN
-                && !self.recovery.has_bad_radio();
-            // So does a slow link with a short queue, but a firewall passes single packets at speed.
-            let is_fast = self.recovery.time_of_full_packet() < STEADY_MARGIN;
-            let is_busy = self.fleet_load(now) > Load::Normal;
-            if is_busy {
-                ways.be_wary(now);
-            }
-            ways.on_carried(
-                now,
-                port,
-                &paths.meter,
-                is_steady && is_fast && !is_busy && !paths.has_standby_left(now),
-            );
-        }
-    }
-
     /// Client: this TCP port has closed.
     pub(crate) fn lose_port(&mut self, now: Time, local: u32, ways: &mut Ways) {
         let change = self.with_client_paths(now, |it, context| it.lose_port(local, ways, context));
@@ -129,8 +102,7 @@ impl Connection {
     /// Client: whether bulk data may leave by this port.
     pub(crate) fn set_writable(&mut self, local: u32, is_writable: bool) {
         if let Some(paths) = self.paths.client() {
-            paths.full_ports.retain(|&port| port != local);
-            paths.full_ports.extend((!is_writable).then_some(local));
+            paths.tcp_room.set_writable(local, is_writable);
         }
     }
 
@@ -163,6 +135,7 @@ impl Connection {
     ) -> T {
         let load = self.fleet_load(now);
         let queue_wait = self.queue_wait(now);
+        let ack_wait = self.recovery.ack_wait() + self.slow_packets_wait();
         let mut context = Context {
             now,
             key: self.key,
@@ -171,7 +144,7 @@ impl Connection {
             rtt: self.recovery.rtt(),
             least_rtt: self.recovery.least_rtt(),
             next_number: self.data.sent.next_number,
-            ack_wait: self.recovery.ack_wait(),
+            ack_wait,
             in_flight: !self.data.sent.packets.is_empty(),
             busy: load > Load::Normal,
             crowded: load == Load::Full,

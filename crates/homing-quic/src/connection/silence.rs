@@ -1,20 +1,30 @@
 //! What a client's session tells its dialer about silence, and what the dialer may ask of it.
 
+use std::time::Duration;
+
 use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Delivery, Fate, SentFrame, Settled};
 use crate::ways::Ways;
+use crate::ways::flow::{Reading, VERY_SLOW_PACKET};
 use crate::wire::retry::RETRY_REQUEST;
 use crate::{Load, Path, ResetToken, Space, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
 const FULL_FRAME: u16 = 1100;
+/// What jitter and delayed acknowledgements add to a steady path's round trip.
+const STEADY_MARGIN: Duration = Duration::from_millis(15);
 
 impl Connection {
     /// Client: `Event::Silent` has been raised, and `Event::Heard` has not followed.
     pub fn is_silent(&self) -> bool {
         let paths = self.paths.as_client();
         self.closing.is_none() && paths.is_some_and(ClientPaths::is_silent)
+    }
+
+    /// Client: it has moved within a network on which a whole search has just found nothing.
+    pub(crate) fn is_patient(&self) -> bool {
+        self.paths.as_client().is_some_and(ClientPaths::is_patient)
     }
 
     /// Client: the application has woken, perhaps from a long sleep. A session that has expired
@@ -42,6 +52,41 @@ impl Connection {
     pub(crate) fn last_answer(&self) -> Time {
         let paths = self.paths.as_client();
         paths.map_or(Time::ZERO, ClientPaths::last_answer)
+    }
+
+    /// Client: tells the list what the active port has carried, if it is answered.
+    pub(crate) fn report_to(&self, now: Time, ways: &mut Ways) {
+        let paths = self.paths.as_client().filter(|_| self.closing.is_none());
+        let Some((paths, (path, port))) = paths.zip(self.answered_port()) else {
+            return;
+        };
+        // A fading radio loses packets too, but it also delays them.
+        let least_rtt = self.recovery.least_rtt();
+        let is_steady = self.recovery.rtt() <= least_rtt * 3 / 2 + STEADY_MARGIN;
+        let is_busy = self.fleet_load(now) > Load::Normal;
+        if is_busy {
+            ways.be_wary(now);
+        }
+        let reading = Reading {
+            path,
+            port,
+            upload: &paths.meter,
+            packets_expected: self.data.received.expected(),
+            least_rtt,
+            time_of_full_packet: self.recovery.time_of_full_packet(),
+            is_narrow: !is_busy && paths.is_narrow(),
+            blames_firewall: !is_busy && is_steady,
+            has_bad_radio: self.recovery.has_bad_radio(),
+        };
+        ways.on_carried(now, &reading);
+    }
+
+    /// How much longer an answer takes on a very slow link, behind two full packets.
+    pub(super) fn slow_packets_wait(&self) -> Duration {
+        let each = self.recovery.time_of_full_packet();
+        2 * each
+            .filter(|&it| it >= VERY_SLOW_PACKET)
+            .unwrap_or_default()
     }
 
     /// Client: challenges once from this port. Returns false if it cannot.

@@ -208,7 +208,10 @@ impl Connection {
         // The IDs that lead off a narrow path must cross it, so they go in a small packet.
         backlog.bulk &= !(self.paths.is_losing_full_packets()
             && (self.issued_ids.has_unsent() || self.peer_ids.has_unsent()));
-        backlog.bulk &= self.paths.is_writable();
+        if let Some(paths) = self.paths.client().filter(|_| backlog.bulk) {
+            backlog.bulk =
+                paths.has_room(now, self.recovery.in_flight(), self.recovery.least_rtt());
+        }
         if self.data.sent.probes_owed > 0 {
             // RFC 9002 §7.5: a probe is never held back.
             return Plan {
@@ -240,7 +243,9 @@ impl Connection {
             if self.recovery.in_flight() >= UNANSWERED_WINDOW && !has_responded {
                 return false;
             }
-        } else if !self.paths.is_reliable() {
+        } else if self.paths.is_reliable() {
+            self.recovery.forget_network(self.paths.network());
+        } else {
             self.recovery.use_network(now, self.paths.network());
         }
         let silence = Duration::from_micros(self.data.received.silence(now));

@@ -103,12 +103,10 @@ impl Dialer {
             choice: Choice::default(),
             ways: Ways::default(),
             backoff: Backoff::new(seed),
-
             goal: Goal::Satisfied,
             dial_began: Time::NEVER,
             is_for_silence: false,
             is_doubt_heeded: false,
-
             next_number: 0,
             failure: None,
             networks: Networks::default(),
@@ -294,7 +292,7 @@ impl Dialer {
         let index = self.offer(now, route, ecn, datagram);
         let index = index.or_else(|reason| self.offer_doubt(now, route, tail).ok_or(reason));
         if index.is_ok() {
-            self.ways.on_datagram(route.local);
+            self.ways.on_datagram(now, route.local, datagram.len());
         }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
@@ -430,8 +428,8 @@ impl Dialer {
         {
             self.choice.on_carried(path, is_wide);
             self.ways.follow(&self.choice);
-            session.report_to(now, &mut self.ways);
         }
+        current.inspect(|slot| slot.connection.report_to(now, &mut self.ways));
         self.tend_bridges(now);
     }
 
@@ -451,7 +449,8 @@ impl Dialer {
                 (self.goal, self.is_for_silence) = (Goal::DialAt(now), true);
             }
             (true, Goal::Satisfied) => {
-                let is_wary = !(self.ways.budget.is_ample() || current.awaits_a_port());
+                let is_ample = self.ways.budget.is_ample() && !current.is_patient();
+                let is_wary = !(is_ample || current.awaits_a_port());
                 self.backoff.forgive();
                 let due = now + FALSE_ALARM_DELAY * u32::from(is_wary);
                 (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);

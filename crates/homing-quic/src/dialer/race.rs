@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{Dialer, Dialled, Role, SessionNumber};
+use super::{Dialer, Dialled, FALSE_ALARM_DELAY, Role, SessionNumber};
 use crate::ways::budget::{Budget, TRY};
 use crate::ways::{Turns, Way};
 use crate::{CloseReason, Connection, ErrorCode, Kind, Time};
@@ -16,6 +16,10 @@ const FIRST_CLAIM: Duration = Duration::from_millis(350);
 /// A dial's first handshake has this long to itself. That outlasts a cellular round trip and a
 /// backend's signature, since any handshake that follows an answered one is wasted.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// Where there is TCP, a client's very first dial goes on sooner and with two at once, so that they
+/// can be answered before a dead balancer is taken for a firewall.
+const FIRST_HEAD_START: Duration = Duration::from_millis(130);
+const FIRST_GAP: Duration = Duration::from_millis(115);
 /// The gap between handshakes that search for a port, and the gap that a crowd of phones can afford.
 const QUICK_GAP: Duration = Duration::from_millis(90);
 const PATIENT_GAP: Duration = Duration::from_millis(500);
@@ -124,8 +128,12 @@ impl Dialer {
         self.end_race(now, None);
         self.backoff.forgive();
         (self.ways.budget, self.dial_began) = (Budget::default(), Time::NEVER);
-        let has_claim = self.silent_session().is_some_and(|it| !it.awaits_a_port());
-        self.goal = Goal::DialAt(now + FIRST_CLAIM * u32::from(has_claim));
+        let claim = match self.silent_session().filter(|it| !it.awaits_a_port()) {
+            Some(session) if session.is_patient() => FALSE_ALARM_DELAY,
+            Some(_) => FIRST_CLAIM,
+            None => Duration::ZERO,
+        };
+        self.goal = Goal::DialAt(now + claim);
     }
 
     /// Another path than the one that is dialled has come or gone, which ends a pause after failures.
@@ -191,11 +199,15 @@ impl Dialer {
     /// the session has no ID for. The way that has waited longest goes first.
     fn next_racer(&self, now: Time, race: Race) -> Option<(Time, usize)> {
         let is_crowded = self.is_crowded(now);
-        let is_patient = is_crowded || self.ways.budget.is_spent();
+        let is_patient = is_crowded
+            || self.ways.budget.is_spent()
+            || self.silent_session().is_some_and(Connection::is_patient);
         // A doubt shows that the session's own port works.
         let searcher = (self.silent_session()).filter(|it| !it.is_doubted() && !is_crowded);
+        let by_tcp = || self.ways.list.iter().filter(|way| way.kind() == Kind::Tcp);
         let least_racers = match (self.backoff.is_blind(), self.backoff.failed_races()) {
-            _ if is_patient => 0,
+            // A bridge gets round dead balancers by itself.
+            _ if is_patient || by_tcp().any(|way| way.turns.latest.is_some()) => 0,
             (true, 0) => FULL_SEARCH,
             (false, 0 | 1) => EARLY_RACERS,
             _ => 0,
@@ -213,9 +225,15 @@ impl Dialer {
         let (rank, way) = ways
             .filter(|(_, way)| way.port().is_some() && !way.turns.sits_out && is_owed(way))
             .min_by_key(|(_, way)| (is_asleep(way), way.turns.latest))?;
-        let is_quick = least_racers == FULL_SEARCH || (searcher.is_some() && !is_patient);
-        let gap = if is_quick { QUICK_GAP } else { PATIENT_GAP };
-        let earliest = self.dial_began + self.backoff.answer_wait(HEAD_START);
+        let (head_start, gap) = match least_racers {
+            FULL_SEARCH if by_tcp().next().is_some() => {
+                (FIRST_HEAD_START, FIRST_GAP * u32::from(race.racers > 2))
+            }
+            FULL_SEARCH => (HEAD_START, QUICK_GAP),
+            _ if searcher.is_some() && !is_patient => (HEAD_START, QUICK_GAP),
+            _ => (HEAD_START, PATIENT_GAP),
+        };
+        let earliest = self.dial_began + self.backoff.answer_wait(head_start);
         let due = match way.turns.latest {
             _ if race.racers == 0 => return Some((now, rank)),
             _ if is_asleep(way) => wake_at,

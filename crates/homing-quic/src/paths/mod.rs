@@ -303,13 +303,6 @@ impl Paths {
         }
     }
 
-    /// False while bulk data would only wait in the active port's buffer, ahead of messages.
-    pub fn is_writable(&self) -> bool {
-        self.as_client().is_none_or(|paths| {
-            (paths.active_port()).is_none_or(|(_, local)| !paths.full_ports.contains(&local))
-        })
-    }
-
     /// False while the peer has not been heard on the active path.
     pub fn is_answered(&self) -> bool {
         match self {

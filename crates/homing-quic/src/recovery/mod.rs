@@ -264,6 +264,11 @@ impl Recovery {
         }
     }
 
+    /// What was learned there was a firewall's doing.
+    pub fn forget_network(&mut self, network: u64) {
+        (self.bulk.iter_mut()).for_each(|bulk| bulk.networks.forget(network));
+    }
+
     /// What is known of each network, the active path's included.
     pub fn networks(&self) -> Networks {
         let Some(bulk) = &self.bulk else {
@@ -541,10 +546,13 @@ impl Recovery {
         self.congestion.signs.loss.is_frequent_both_ways()
     }
 
-    /// What a packet's size adds to its round trip, which shows the link's own speed.
-    pub fn time_of_full_packet(&self) -> Duration {
+    /// What a packet's size adds to its round trip, which shows the link's own speed. It is unknown
+    /// until a small packet has been quicker than any full one.
+    pub fn time_of_full_packet(&self) -> Option<Duration> {
         let [small, full] = self.least_by_size;
-        Duration::from_millis(full.saturating_sub(small).into())
+        let small = self.least_rtt().min(Duration::from_millis(small.into()));
+        let time = Duration::from_millis(full.into()).checked_sub(small);
+        time.filter(|it| full < u16::MAX && !it.is_zero())
     }
 
     pub fn is_backing_off(&self) -> bool {

@@ -25,11 +25,15 @@ impl Networks {
         if self.get(network).is_some_and(is_newer) {
             return;
         }
-        self.0.retain(|&(known, _)| known != network);
+        self.forget(network);
         let place = self.0.partition_point(|(_, known)| is_newer(known));
         self.0.reserve_exact(1);
         self.0.insert(place, (network, lesson));
         self.0.truncate(MAX_NETWORKS);
+    }
+
+    pub(super) fn forget(&mut self, network: u64) {
+        self.0.retain(|&(known, _)| known != network);
     }
 
     pub(super) fn get(&self, network: u64) -> Option<&Lesson> {

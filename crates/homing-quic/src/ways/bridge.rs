@@ -60,8 +60,8 @@ impl Bridge {
         } else if self.is_open && dead_at <= now {
             self.give_up(now, self.ports[0]);
             // If TCP has never done better than UDP here, the fleet is probably full.
-            if udp != Udp::Suspect {
-                self.attempts = self.attempts.saturating_add(ATTEMPTS);
+            if !udp.has_failed() {
+                self.attempts = self.attempts.saturating_add(3 * ATTEMPTS);
             }
         }
         let is_wary = udp == Udp::Works;
@@ -88,8 +88,8 @@ impl Bridge {
     /// The less is to be hoped of UDP, the sooner.
     fn next_attempt(&self, udp: Udp) -> Time {
         let (first_ms, longest_ms) = match udp {
-            Udp::Suspect => (400, 3200),
-            Udp::Unknown => (1500, 6000),
+            Udp::Silent | Udp::Barred => (400, 3200),
+            Udp::Unknown => (1500, 12_000),
             Udp::Works => (16_000, 32_000),
         };
         self.attempts.checked_sub(1).map_or(Time::ZERO, |earlier| {
@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn where_udp_has_failed_attempts_begin_quickly_and_back_off() {
-        let (_, began, _) = silence(Udp::Suspect);
+        let (_, began, _) = silence(Udp::Silent);
         assert_eq!(began[..3], [0, 400, 800]);
         assert!(began.len() < 30);
     }

@@ -7,13 +7,15 @@
 mod bridge;
 pub(crate) mod budget;
 mod firewalls;
+pub(crate) mod flow;
 
 use std::time::Duration;
 
 use self::bridge::Bridge;
 use self::budget::Budget;
 use self::firewalls::{Firewalls, Udp};
-use crate::paths::{Choice, Meter};
+use self::flow::Reading;
+use crate::paths::Choice;
 use crate::{Kind, Path, Time, path_of};
 
 /// UDP has this long to answer before TCP is tried too.
@@ -102,7 +104,6 @@ impl Ways {
                     path,
                     port,
                     bridge: (Kind::of(port) == Kind::Tcp).then(Bridge::default),
-
                     turns: Turns::default(),
                 });
                 self.list.len() - 1
@@ -125,22 +126,15 @@ impl Ways {
         }
     }
 
-    /// The current session runs on this port, and is answered. `blames_firewall` says whether
-    /// its losses may be a firewall's.
-    pub fn on_carried(
-        &mut self,
-        now: Time,
-        (path, port): (Path, u32),
-        meter: &Meter,
-        blames_firewall: bool,
-    ) {
-        self.begin_dials_at(port);
-        self.firewalls
-            .on_carried(now, (path, port), meter, blames_firewall && path.has_tcp);
+    /// The current session runs on this port, and is answered.
+    pub fn on_carried(&mut self, now: Time, reading: &Reading<'_>) {
+        self.begin_dials_at(reading.port);
+        self.firewalls.on_carried(now, reading);
     }
 
     /// An authentic datagram has come to this port.
-    pub fn on_datagram(&mut self, port: u32) {
+    pub fn on_datagram(&mut self, now: Time, port: u32, len: usize) {
+        self.firewalls.flow.on_datagram(now, port, len);
         if let Some(way) = self.of_port(port).filter(|way| way.kind() == Kind::Udp) {
             let network = way.path.network;
             self.firewalls.on_udp_answer(network);
@@ -158,14 +152,25 @@ impl Ways {
         self.fleet_heard = now;
     }
 
+    fn open_tcp(&mut self, path: Path) -> Option<u32> {
+        self.of_port(path.tcp_port_after(path.name))?.port()
+    }
+
+    /// An answer by UDP is overdue. That ends a trial of barred UDP, and this says whether TCP is ready.
+    pub fn falls_back(&mut self, now: Time, path: Path) -> bool {
+        self.open_tcp(path).is_some() && self.firewalls.end_trial(now, path.network)
+    }
+
     /// The port of the other kind, or the newer TCP connection, that this one should give way to.
     pub fn offer(&mut self, now: Time, standing: Standing) -> Option<u32> {
         let Standing { path, port, .. } = standing;
-        let tcp = self.of_port(path.tcp_port_after(port));
-        if let Some(tcp) = tcp.and_then(|way| way.port()).filter(|&tcp| tcp != port) {
-            return (standing.is_new || self.needs_tcp_at(standing) <= now).then_some(tcp);
+        if let Some(tcp) = self.open_tcp(path).filter(|&tcp| tcp != port) {
+            let is_barred =
+                Kind::of(port) == Kind::Tcp || self.firewalls.bars_udp(now, path.network);
+            return (standing.is_new || is_barred || self.fails_at(standing) <= now).then_some(tcp);
         }
-        let returns = Kind::of(port) == Kind::Tcp && self.firewalls.take_retry(now, path.network);
+        let returns =
+            Kind::of(port) == Kind::Tcp && self.firewalls.take_retry(now, path.network, port);
         returns.then(|| self.fresh_port(path))
     }
 
@@ -235,17 +240,18 @@ impl Ways {
     }
 
     fn needs_tcp_at(&self, standing: Standing) -> Time {
-        let network = standing.path.network;
-        if Kind::of(standing.port) == Kind::Tcp || self.firewalls.bars_udp(network) {
-            return Time::ZERO;
+        match self.firewalls.udp(standing.path.network) {
+            _ if Kind::of(standing.port) == Kind::Tcp => Time::ZERO,
+            Udp::Barred => Time::ZERO,
+            Udp::Silent if standing.is_new => Time::ZERO,
+            _ => self.fails_at(standing),
         }
-        let limit = match self.firewalls.udp(network) {
-            Udp::Works => standing
-                .limit
-                .max(SILENCE_WHERE_UDP_WORKED[usize::from(standing.since < self.wary_until)]),
-            Udp::Suspect if standing.is_new => return Time::ZERO,
-            Udp::Unknown | Udp::Suspect => standing.limit,
-        };
-        standing.since.max(self.fleet_heard) + limit
+    }
+
+    /// When a UDP port's silence has lasted long enough to be a firewall's.
+    fn fails_at(&self, standing: Standing) -> Time {
+        let has_worked = self.firewalls.udp(standing.path.network) == Udp::Works;
+        let least = SILENCE_WHERE_UDP_WORKED[usize::from(standing.since < self.wary_until)];
+        standing.since.max(self.fleet_heard) + standing.limit.max(least * has_worked.into())
     }
 }

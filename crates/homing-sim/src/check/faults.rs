@@ -16,8 +16,14 @@ const RELAY_FOUND: Duration = Duration::from_secs(2);
 /// P4: a balancer that reaches no worker takes no traffic after this long.
 const STANDS_ASIDE: Duration = Duration::from_secs(5);
 
+/// A bridge has left a silent balancer after this long, and a phone a silent bridge that is out of service.
+const BYPASSED: Duration = Duration::from_secs(1);
+/// By then a node that has returned is in use again.
+const TAKEN_BACK: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Span {
+    node: Node,
     pub fault: Fault,
     pub from: Duration,
     /// `Duration::MAX` while it lasts.
@@ -56,6 +62,8 @@ pub(super) struct FaultLog {
     pub graces: Vec<(Node, Range<Duration>)>,
     /// How many balancers and backends the fleet had at time 0, if that is known.
     pub size: Option<(u32, u32)>,
+    /// How many bridges it had, and how long their load balancer takes to notice a failed one.
+    pub bridging: (u32, Duration),
     /// The `fleet.quorum` that was stated.
     pub quorum: usize,
     /// The links between balancers and backends were made to lose packets.
@@ -71,6 +79,7 @@ impl FaultLog {
         }
         let until = Duration::MAX;
         self.spans_mut(node).push(Span {
+            node,
             fault,
             from: at,
             until,
@@ -114,13 +123,37 @@ impl FaultLog {
             Node::Backend(number) => [self.backends.get(one(number)), None],
             Node::Bridge(number) => [self.bridges.get(one(number)), None],
         };
-        let overlaps = move |span: &&Span| span.from <= until && span.until >= from;
+        let overlaps = move |span: &&Span| {
+            (span.from <= until && span.until >= from)
+                && !(node == Node::Balancer(BRIDGED) && self.is_bypassed(span, from, until))
+        };
         nodes
             .into_iter()
             .flatten()
             .flatten()
             .flatten()
             .filter(overlaps)
+    }
+
+    /// Whether what comes by a bridge has had time to get round this fault, and another node to do it by.
+    fn is_bypassed(&self, span: &Span, from: Duration, until: Duration) -> bool {
+        let (spans, count, notice) = match span.node {
+            Node::Bridge(_) => (&self.bridges, self.bridging.0, self.bridging.1),
+            _ => (
+                &self.balancers,
+                self.size.map_or(0, |it| it.0),
+                Duration::ZERO,
+            ),
+        };
+        let is_recent = |it: &Span| it.from <= until && it.until >= from.saturating_sub(TAKEN_BACK);
+        let is_sound = |peer: u32| {
+            !spans
+                .get(peer as usize)
+                .is_some_and(|it| it.iter().any(is_recent))
+        };
+        matches!(span.fault, Fault::Dead | Fault::Paused | Fault::Cut)
+            && span.from + self.slack + notice + BYPASSED < from
+            && (0..count).any(is_sound)
     }
 
     /// The grace period of the first stop of a backend in this time.
@@ -324,6 +357,10 @@ impl FaultLog {
 
     pub fn hit_a_balancer(&self, from: Duration, until: Duration) -> bool {
         (0..self.balancers.len() as u32).any(|number| self.hit(Node::Balancer(number), from, until))
+    }
+
+    pub fn hit_a_bridge(&self, from: Duration, until: Duration) -> bool {
+        (0..self.bridges.len() as u32).any(|number| self.hit(Node::Bridge(number), from, until))
     }
 
     pub fn every_balancer_is_dead(&self, at: Duration) -> bool {

@@ -22,6 +22,8 @@ pub struct GroupResults {
     /// The phones that ever began a TCP connection, and how many they began.
     pub tcp_phones: u64,
     pub tcp_dials: u64,
+    /// Those of them of whose attempts any packet came to the fleet.
+    pub bridge_phones: u64,
     /// By network.
     pub usage: Vec<Usage>,
 }
@@ -85,6 +87,7 @@ impl GroupResults {
         (self.first_update_round_trips).merge(&other.first_update_round_trips);
         self.false_alarms += other.false_alarms;
         self.tcp_phones += other.tcp_phones;
+        self.bridge_phones += other.bridge_phones;
         self.tcp_dials += other.tcp_dials;
         for (network, theirs) in other.usage.iter().enumerate() {
             let ours = grown_to(&mut self.usage, network);

@@ -110,6 +110,7 @@ struct Phone {
     handover: Option<Box<Handover>>,
     pings: Pings,
     has_dialled_tcp: bool,
+    has_reached_bridge: bool,
     /// When the last handover began, until an update written since then has been read.
     stale_since: Option<Duration>,
     /// When it lost its only session, until it has another.
@@ -130,6 +131,11 @@ impl Judge {
     pub fn expect_fleet(&mut self, balancers: u32, backends: u32) {
         self.faults.size = Some((balancers, backends));
         self.expect_quorum(homing_fleet::quorum_of(balancers));
+    }
+
+    /// It has this many bridges too, whose load balancer notices a failed one after `failover`.
+    pub fn expect_bridges(&mut self, bridges: u32, failover: Duration) {
+        self.faults.bridging = (bridges, failover);
     }
 
     /// For a fleet that will grow, and so has another quorum than its size at time 0 gives.
@@ -170,6 +176,7 @@ impl Judge {
             handover: None,
             pings: Pings::default(),
             has_dialled_tcp: false,
+            has_reached_bridge: false,
             stale_since: None,
             offline_since: None,
         });
@@ -302,6 +309,13 @@ impl Judge {
         group.tcp_dials += 1;
         self.results.work(phone.group, at).tcp_dials += 1;
         (phone.handover.iter_mut()).for_each(|it| it.on_tcp_dialled(path));
+    }
+
+    /// Its first packet has come to the fleet.
+    pub fn tcp_arrived(&mut self, phone: u32) {
+        let phone = &mut self.phones[phone as usize];
+        let is_first = !std::mem::replace(&mut phone.has_reached_bridge, true);
+        self.results.group(phone.group).bridge_phones += u64::from(is_first);
     }
 
     /// That connection takes datagrams from now on.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::handover::ALLOWANCE;
-use super::{BRIDGED, Judge, Millis, Node, Promise, SessionId};
+use super::{Judge, Millis, Node, Promise, SessionId};
 
 /// P12 is for updates of this many bytes at most, with those that they wait behind.
 const SMALL: u64 = 4000;
@@ -67,7 +67,8 @@ impl Judge {
         if bytes > SMALL
             || faults.lossy_links
             || self.last_told_full >= Some(lately)
-            || faults.hit(Node::Balancer(BRIDGED), lately, at)
+            || faults.hit_a_balancer(lately, at)
+            || faults.hit_a_bridge(lately, at)
             || faults.hit(Node::Backend(owner), lately, at)
             || faults.lost(owner, session.opened, at)
         {

@@ -60,7 +60,7 @@ pub(super) struct Fleet {
     bridges: Vec<Machine>,
     /// The bridge that each TCP connection was given to.
     connections: BTreeMap<SocketAddrV4, Node>,
-    /// Until when the TCP load balancer gives connections to each bridge.
+    /// Until when the TCP load balancer gives connections to each bridge. It then closes a silent one's.
     bridges_serve_until: BTreeMap<u32, Duration>,
     /// Each balancer's grade, as the router last heard it, and those of the best.
     grades: BTreeMap<u32, u8>,
@@ -181,11 +181,8 @@ impl Fleet {
     /// Takes what a TCP connection brings to the public address.
     pub fn route_tcp(&mut self, source: SocketAddrV4, said: ToBridge) {
         if let ToBridge::Connect = said {
-            let serving = self
-                .bridges_serve_until
-                .iter()
-                .filter(|it| *it.1 > self.clock);
-            let chosen = router::pick(source, &Vec::from_iter(serving.map(|it| *it.0)));
+            let serving = Vec::from_iter(self.bridges_serve_until.keys().copied());
+            let chosen = router::pick(source, &serving);
             match chosen.filter(|it| self.bridges[*it as usize].process.is_some()) {
                 Some(number) => self.connections.insert(source, Node::Bridge(number)),
                 None => {
@@ -205,6 +202,7 @@ impl Fleet {
         self.failing
             .iter()
             .map(|failing| failing.0)
+            .chain(self.bridges_serve_until.values().copied())
             .fold(wake.min(self.network.next_arrival()), Duration::min)
     }
 
@@ -217,6 +215,15 @@ impl Fleet {
                 self.grades.iter().map(|(it, grade)| (*it, *grade)),
                 &mut self.in_service,
             );
+        }
+        for (number, _) in self
+            .bridges_serve_until
+            .extract_if(.., |_, until| *until <= clock)
+        {
+            let lost = self
+                .connections
+                .extract_if(.., |_, it| *it == Node::Bridge(number));
+            (self.effects).extend(lost.map(|(to, _)| Effect::ByBridge(to, FromBridge::Closed)));
         }
         let mut due = Vec::new();
         while let Some(&Reverse((wake, node))) = self.wakes.peek()
@@ -416,12 +423,17 @@ impl Fleet {
     fn check_health(&mut self, node: Node) {
         if let Node::Bridge(number) = node {
             let machine = &self.bridges[number as usize];
-            let until = self.bridges_serve_until.entry(number).or_default();
-            *until = match (machine.answers(), machine.is_ready()) {
-                (true, true) => Duration::MAX,
-                (true, false) => Duration::ZERO,
-                (false, _) => (self.clock + self.installed.fleet.failover).min(*until),
-            };
+            let noticed = self.clock + self.installed.fleet.failover;
+            let serving = &mut self.bridges_serve_until;
+            match (machine.answers(), machine.is_ready()) {
+                (true, true) => _ = serving.insert(number, Duration::MAX),
+                (true, false) => _ = serving.remove(&number),
+                (false, _) => {
+                    _ = serving
+                        .entry(number)
+                        .and_modify(|it| *it = noticed.min(*it))
+                }
+            }
         }
         let Node::Balancer(number) = node else { return };
         let machine = &self.balancers[number as usize];

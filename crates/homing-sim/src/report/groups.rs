@@ -22,6 +22,8 @@ pub struct GroupFigures {
     /// The share of its phones that ever began a TCP connection.
     pub tcp_share: f64,
     pub tcp_dials: u64,
+    /// The share of whose attempts any packet came to the fleet.
+    pub bridge_share: f64,
     /// On all its networks.
     pub bytes_per_phone_hour: f64,
     pub networks: BTreeMap<String, NetworkFigures>,
@@ -75,6 +77,7 @@ impl GroupFigures {
             false_alarms: results.false_alarms,
             tcp_share: results.tcp_phones as f64 / f64::from(phones.max(1)),
             tcp_dials: results.tcp_dials,
+            bridge_share: results.bridge_phones as f64 / f64::from(phones.max(1)),
             bytes_per_phone_hour: networks.values().map(|it| it.bytes_per_phone_hour).sum(),
             networks,
         }

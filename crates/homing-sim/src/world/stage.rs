@@ -120,6 +120,7 @@ impl Stage {
         let mut judge = Judge::new();
         judge.expect_end(scenario.duration);
         judge.expect_fleet(scenario.fleet.balancers, scenario.fleet.backends);
+        judge.expect_bridges(scenario.fleet.bridges, scenario.fleet.failover);
         judge.expect_quorum(crate::real::schedule::quorum(&scenario));
         for hit in crate::real::schedule::hits(&scenario) {
             if let crate::scenario::FaultKind::Stop { grace, .. } = hit.kind {

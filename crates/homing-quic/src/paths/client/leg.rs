@@ -19,6 +19,9 @@ const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
 /// A standby path sends these tries from new ports, and after them one try in so many.
 const TRIES_FROM_NEW_PORTS: Range<u8> = 4..9;
 const TRIES_PER_PORT: u8 = 16;
+/// A patient leg pads one try in so many to ask for IDs, unless it has very few.
+const PATIENT_TRIES: u8 = 8;
+const FEW_IDS: u32 = 8;
 
 #[derive(Debug)]
 pub(super) struct Leg {
@@ -59,6 +62,9 @@ pub(super) struct Leg {
     pub is_offered: bool,
     /// It is a further port whose challenge takes no copies of messages.
     pub is_bare: bool,
+    /// A search of its network had just found nothing, and it has not answered either. The fleet may
+    /// be full, so it sends no copies, and few packets of the size that is shed first.
+    pub is_patient: bool,
     /// When the first challenge since its last answer was due.
     pub tried_at: Time,
     /// Challenges sent since the last answer.
@@ -99,6 +105,7 @@ impl Leg {
             is_seen_through: false,
             is_offered: false,
             is_bare: false,
+            is_patient: false,
             tried_at: now,
             tries: 0,
             owes_test: false,
@@ -148,6 +155,7 @@ impl Leg {
         *self = Self {
             id: self.id,
             is_unsent: self.is_unsent,
+            is_patient: self.is_patient,
             former_rtt: self.former_rtt,
             width: self.width,
             challenge_at: first_challenge,
@@ -201,7 +209,7 @@ impl Leg {
             .filter(|_| !self.is_called_off)
             .map(|asked| now - asked);
         if let Some(rtt) = rtt {
-            self.rtt = Some(rtt);
+            (self.rtt, self.is_patient) = (Some(rtt), false);
             self.carried_full |= in_full == Some(true);
             if in_full == Some(true) || context.crowded {
                 self.width = Width::default();
@@ -312,7 +320,7 @@ impl Leg {
         if self.challenge_at <= now {
             self.ask(Purpose::Move, &mut probe, context);
             if self.tries == 0 {
-                (probe.repeated, self.tried_at) = (true, now);
+                (probe.repeated, self.tried_at) = (!self.is_patient, now);
             }
             let wait = self.retry_wait(is_active, context.crowded);
             self.challenge_at = now + wait.max(context.queue_wait);
@@ -363,6 +371,9 @@ impl Leg {
         self.open_challenge = Some(context.now);
         // A full fleet would shed a padded check, whose silence would then be taken for death.
         probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
+        probe.with_ids &= !self.is_patient
+            || self.tries % PATIENT_TRIES == PATIENT_TRIES - 1
+            || context.ids.spare() < FEW_IDS;
         let tests_width = self.is_test_due(context) && !self.owes_test;
         if tests_width {
             self.width.tests.on_sent(context.now);
@@ -380,6 +391,8 @@ impl Leg {
     fn retry_wait(&self, is_active: bool, crowded: bool) -> Duration {
         let wait = back_off(self.tries, self.rtt.unwrap_or_default(), crowded);
         match self.tries {
+            // Its first retry follows up for a backend that has only just died (P2).
+            tries if self.is_patient => back_off(u8::MAX, Duration::ZERO, crowded || tries > 0),
             // Until a packet arrives by the only path, nothing can answer.
             0 if is_active && self.rtt.is_none() => {
                 last_chance(UNTIMED_RTT, crowded).unwrap_or(wait)

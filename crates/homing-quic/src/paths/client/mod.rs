@@ -8,6 +8,7 @@ mod ports;
 mod questions;
 mod search;
 mod standby;
+mod tcp_room;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub(crate) use self::meter::Meter;
 pub(crate) use self::questions::Questions;
 use self::search::Caution;
 use self::standby::{Reserve, swapped};
+use self::tcp_room::TcpRoom;
 use super::challenge::Purpose;
 use super::width::{Signs, Tests};
 use super::{Arrival, Cargo, Change, Context, Outlet, PathFrames};
@@ -83,13 +85,16 @@ pub(crate) struct ClientPaths {
     has_dialer: bool,
     /// How many of those have taken IDs that are kept for moves, since the last answer.
     found_ports: u32,
+    /// The network whose quick rounds have all been tried since the last answer.
+    searched: Option<u32>,
+    /// Until then, a fleet that is full is taken to be shedding its packets.
+    shed_until: Time,
     /// Those that its dialer's budget has yet to count.
     prompt_answers: u8,
     pub challenges: Questions,
     pub id_waits: u32,
     pub ports_tried: u32,
-    /// The TCP ports that have enough waiting to be sent.
-    pub full_ports: Vec<u32>,
+    pub tcp_room: TcpRoom,
 }
 
 impl ClientPaths {
@@ -128,11 +133,13 @@ impl ClientPaths {
             last_answer: now,
             has_dialer: false,
             found_ports: 0,
+            searched: None,
+            shed_until: Time::ZERO,
             prompt_answers: 0,
             challenges: Questions::default(),
             id_waits: 0,
             ports_tried: 0,
-            full_ports: Vec::new(),
+            tcp_room: TcpRoom::default(),
         }
     }
 
@@ -254,7 +261,7 @@ impl ClientPaths {
     /// The server has acknowledged a newer packet or answered a challenge. Nothing else ends a
     /// silence, since a server that cannot receive may go on sending.
     pub fn on_answer(&mut self, context: &mut Context<'_>) {
-        self.last_answer = context.now;
+        (self.last_answer, self.searched) = (context.now, None);
         (self.superseded, self.found_ports) = (false, 0);
         self.drop_set_aside(context);
         if std::mem::take(&mut self.silent) {
@@ -290,7 +297,7 @@ impl ClientPaths {
 
     /// A superseded session's dialer sends often enough by itself.
     pub fn on_challenge_sent(&mut self, now: Time, number: u64) {
-        if !self.superseded {
+        if !(self.superseded || self.is_patient()) {
             self.challenges.push(now, number);
         }
     }
@@ -321,9 +328,7 @@ impl ClientPaths {
 
     pub(super) fn network(&self) -> u64 {
         let active = self.active.as_ref();
-        active.map_or(u64::MAX, |leg| {
-            (leg.kind() as u64) << 32 | u64::from(leg.path.network)
-        })
+        active.map_or(u64::MAX, |leg| leg.path.network.into())
     }
 
     pub(super) fn active(&self) -> Option<Outlet> {
@@ -587,6 +592,7 @@ impl ClientPaths {
         (leg.since, leg.former_rtt, leg.carried_full) = (now, context.rtt, false);
         leg.rest(now);
         leg.width.tests = Tests::default();
+        leg.is_patient = leg.rtt.is_none() && self.searched == Some(path.network);
         self.next = Some(leg);
         (self.copies_left, self.waiting_for_id) = (COPIES_ON_NEXT_PATH, false);
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use super::leg::Leg;
-use super::search::{SILENCE, STANDBY_ROUND, Search};
+use super::search::{QUICK_ROUNDS, SILENCE, STANDBY_ROUND, Search};
 use super::{ClientPaths, Kind, Path, is_on};
 use crate::Time;
 use crate::paths::width::{Tests, Width};
@@ -25,6 +25,11 @@ const QUICK_PORTS: usize = 2;
 const LAST_PORTS: usize = 9;
 /// A port has failed if the server answers by some other way this long after it was tried.
 const FAILED_AFTER: Duration = Duration::from_secs(2);
+/// A session that has been turned away, or whose quick rounds found nothing, remembers it this long.
+const SHED_FOR: Duration = Duration::from_secs(30);
+const SHED_WAIT: Duration = Duration::from_secs(2);
+/// A patient leg has this long before it is taken to be behind a firewall.
+const PATIENT_LIMIT: Duration = Duration::from_secs(20);
 
 impl ClientPaths {
     /// Tries the ports that are due.
@@ -64,18 +69,41 @@ impl ClientPaths {
                 port: leg.local,
                 is_new: leg.rtt.is_none(),
                 since: if self.confirmed { since } else { leg.since },
-                limit: leg.search.map_or(SILENCE, |search| search.silence()),
+                limit: match leg.is_patient {
+                    true => PATIENT_LIMIT,
+                    false => leg.search.map_or(SILENCE, |search| search.silence()),
+                },
             }
         })
     }
 
-    /// Whether it has a standby path that has not failed.
-    pub fn has_standby_left(&self, now: Time) -> bool {
-        let has_failed = |leg: &Leg| leg.unanswered_since() + FAILED_AFTER < now;
-        self.choice
-            .standby
-            .is_some_and(|path| !is_on(&self.active, path))
-            && !self.standby.as_ref().is_some_and(has_failed)
+    /// A balancer has turned a packet away.
+    pub fn on_unheard(&mut self, now: Time) {
+        self.shed_until = now + SHED_FOR;
+    }
+
+    /// The least wait between repeats, if a fleet that is full has lately left it unheard.
+    pub fn wait_if_shed(&self, now: Time) -> Option<Duration> {
+        (now < self.shed_until).then_some(SHED_WAIT)
+    }
+
+    pub fn is_patient(&self) -> bool {
+        self.searched.is_some() && self.legs().any(|leg| leg.is_patient)
+    }
+
+    /// Whether the active path keeps losing padded challenges, and answers small ones.
+    pub fn is_narrow(&self) -> bool {
+        let is_narrow = |width: Width| width.may_be_narrow() && width.tests.keep_failing();
+        self.active.as_ref().is_some_and(|leg| is_narrow(leg.width))
+    }
+
+    /// False while bulk data would only wait in TCP's queues, ahead of messages.
+    pub fn has_room(&mut self, now: Time, in_flight: u64, least_rtt: Duration) -> bool {
+        let by_tcp = self.active.as_ref().filter(|leg| leg.kind() == Kind::Tcp);
+        let delivered = self.meter.delivered();
+        by_tcp.is_none_or(|leg| {
+            in_flight < self.tcp_room.window(now, leg.local, delivered, least_rtt)
+        })
     }
 
     /// How many ports of this path it holds, or will soon try, given this many spare IDs.
@@ -136,7 +164,7 @@ impl ClientPaths {
 
     /// This TCP port has closed. What ran there goes on from a UDP port, until another has opened.
     pub fn lose_port(&mut self, local: u32, ways: &mut Ways, context: &mut Context<'_>) -> Change {
-        self.full_ports.retain(|&port| port != local);
+        self.tcp_room.set_writable(local, true);
         self.end_trials(|trial| trial.local == local, context);
         if self.set_aside.as_ref().is_some_and(|it| it.local == local) {
             self.drop_set_aside(context);
@@ -167,15 +195,22 @@ impl ClientPaths {
             return;
         };
         let (path, since, width) = (leg.path, leg.since, leg.width);
+        if search.rounds >= QUICK_ROUNDS && search.since >= self.last_answer {
+            self.searched = Some(path.network);
+            self.shed_until = context.now + SHED_FOR;
+        }
         // A path that has not been timed may only be slow, and to go back would delay the move.
         let may_be_slow = leg.rtt.is_none() && context.now < search.since + SILENCE;
         // A move needs no budget. Another port is seldom wider.
         let is_move = leg.rtt.is_none() || search.since <= since + search.wait;
         let is_spent = !is_move && ways.budget.is_spent();
-        let is_thrifty = is_spent || width.may_be_narrow();
+        let is_thrifty = is_spent || leg.is_patient || width.may_be_narrow();
         let ports = match leg.kind() {
             // TCP mends its own losses, and a bridge gets round dead balancers.
             Kind::Tcp if search.is_young() => 0,
+            Kind::Udp if search.rounds == 1 && ways.falls_back(context.now, path) => 0,
+            // The leg's own repeat is due then, and a full fleet has no room for both.
+            _ if context.queue_wait > SILENCE && search.rounds == 1 => 0,
             _ if context.crowded || !search.is_young() => 1,
             _ if is_thrifty => usize::from(search.rounds == 1),
             _ => QUICK_PORTS,

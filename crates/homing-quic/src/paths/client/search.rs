@@ -21,7 +21,7 @@ const PATIENCE: u32 = 4;
 /// A patient search's first round comes after this long at most, and silence counts in such waits.
 const CROWDED_WAIT: Duration = Duration::from_secs(4);
 /// The first rounds follow one wait apart and try several ports. Later ones back off, and try one.
-const QUICK_ROUNDS: u8 = 3;
+pub(super) const QUICK_ROUNDS: u8 = 3;
 const LONGEST_GAP: Duration = Duration::from_secs(8);
 /// From this round on, the ports of the quick rounds have had seconds to answer.
 const LATE_ROUND: u8 = 7;
@@ -253,7 +253,11 @@ impl ClientPaths {
     /// When the latest unanswered challenge was sent, of the active leg or of a search that has ended.
     pub fn open_challenge(&self) -> Option<Time> {
         let called_off = self.trials.iter().filter(|trial| trial.is_called_off);
-        let legs = called_off.chain(self.active.as_ref().filter(|_| !self.superseded));
+        let legs = called_off.chain(
+            self.active
+                .as_ref()
+                .filter(|leg| !(self.superseded || leg.is_patient)),
+        );
         legs.filter_map(|leg| leg.open_challenge).max()
     }
 

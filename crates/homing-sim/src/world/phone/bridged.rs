@@ -34,6 +34,8 @@ pub(super) struct Bridged {
     timer: Time,
     /// The bridge has accepted it, or the client's hello has come. The second of these is answered.
     is_half_greeted: bool,
+    /// Its SYN has been answered. Until then, a kernel forgets a closed socket at once.
+    is_connected: bool,
     /// The phone has closed its socket.
     is_closed: bool,
     is_closed_by_bridge: bool,
@@ -100,13 +102,20 @@ impl Bridged {
 impl Phone {
     /// Opens and closes what the client asks for, and says whether it opened any.
     pub(super) fn tend_connections(&mut self, stage: &mut Stage) -> bool {
-        for place in 0..self.bridged.len() {
+        for place in (0..self.bridged.len()).rev() {
             let connection = &mut self.bridged[place];
             if !connection.is_closed && !self.dialer.uses_path(connection.holder.path) {
                 trace!(self, stage, "closes TCP path {}", connection.holder.path);
                 connection.is_closed = true;
-                connection.write(Way::Up, Message::Close);
-                self.send_segments(place, stage);
+                if connection.is_connected {
+                    connection.write(Way::Up, Message::Close);
+                    self.send_segments(place, stage);
+                } else {
+                    stage
+                        .for_bridges
+                        .push((connection.address, ToBridge::Close));
+                    self.end_connection(place, stage);
+                }
             }
         }
         let Some(name) = self.dialer.poll_tcp_dial() else {
@@ -127,6 +136,7 @@ impl Phone {
             pipes: Default::default(),
             timer: Time::NEVER,
             is_half_greeted: false,
+            is_connected: false,
             is_closed: false,
             is_closed_by_bridge: false,
             lost_below: [0; 2],
@@ -212,6 +222,9 @@ impl Phone {
 
     /// Takes a segment at either end. Then call `read_tcp` until it gives `None`, and `drive`.
     pub fn receive_segment(&mut self, segment: &Segment, stage: &mut Stage) {
+        if let (Way::Up, Payload::Bytes { offset: 0, .. }) = (segment.way, segment.payload) {
+            stage.judge.tcp_arrived(self.index);
+        }
         let Some(place) = self.place_of(segment.address) else {
             return;
         };
@@ -265,7 +278,10 @@ impl Phone {
                     connection.write(Way::Down, Message::SynAck);
                     stage.for_bridges.push((address, ToBridge::Connect));
                 }
-                Message::SynAck => connection.write(Way::Up, Message::ClientHello),
+                Message::SynAck => {
+                    connection.is_connected = true;
+                    connection.write(Way::Up, Message::ClientHello);
+                }
                 Message::ClientHello => self.greet(place),
                 Message::ServerHello => {
                     connection.write(Way::Up, Message::Upgrade);

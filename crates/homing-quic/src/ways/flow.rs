@@ -1,0 +1,179 @@
+//! The watch over the port that carries the session, for signs of a firewall that cuts or polices UDP.
+
+use std::time::Duration;
+
+use crate::paths::Meter;
+use crate::streams::Transfer;
+use crate::wire::header::MIN_DATAGRAM;
+use crate::{Kind, Path, Time, path_of};
+
+/// A dead balancer or a lost packet costs one port. So many in a row were cut, if each was lost this
+/// soon, or after as many datagrams as the last. One that takes several packets with it counts twice.
+const CUTS: u8 = 4;
+const SHORT_LIFE: Duration = Duration::from_millis(1500);
+const SEVERAL_PACKETS: u64 = 3;
+/// A port that has brought more datagrams than this is not compared with the last.
+const LONG_FLOW: u64 = 128;
+/// UDP may be policed if a transfer has under this many bytes a second, and loses this part of them
+/// and this many. A radio seldom loses so much at a steady round trip.
+const POLICED_RATE: u64 = 64_000;
+const POLICED_LOSS_PART: u64 = 3;
+const POLICED_LOSS: u64 = 9600;
+/// A link that takes longer than this over a full packet is slow of itself.
+pub(super) const SLOW_PACKET: Duration = Duration::from_millis(15);
+/// No jitter or delayed acknowledgement explains this much.
+pub(crate) const VERY_SLOW_PACKET: Duration = Duration::from_millis(50);
+/// A download has ended if no full datagram has come for this long.
+const DOWNLOAD_PAUSE: Duration = Duration::from_secs(1);
+
+/// What the current session says of its active port.
+pub(crate) struct Reading<'a> {
+    pub path: Path,
+    pub port: u32,
+    pub upload: &'a Meter,
+    /// One more than the number of the backend's newest packet.
+    pub packets_expected: u64,
+    pub least_rtt: Duration,
+    pub time_of_full_packet: Option<Duration>,
+    /// Small packets are answered, and full ones never.
+    pub is_narrow: bool,
+    /// Its round trip is steady, and the fleet is not busy.
+    pub blames_firewall: bool,
+    /// The backend's packets are often lost, which only a download's policer would do.
+    pub has_bad_radio: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Fault {
+    Cut,
+    Policed { rate: u64 },
+}
+
+#[derive(Default)]
+pub(super) struct Flow {
+    port: u32,
+    since: Time,
+    /// How many have come to this port, and to the one before.
+    datagrams: (u64, u64),
+    pub cuts: u8,
+    download: Download,
+    /// The bytes delivered and lost when the present upload and download began.
+    before: [(u64, u64); 2],
+    /// What is left of the larger of those, and when there last was one.
+    bytes_left: u64,
+    last_transfer: Time,
+}
+
+#[derive(Default)]
+struct Download {
+    meter: Meter,
+    /// What `packets_expected` would be, had none been lost since the last reading.
+    packets: Option<u64>,
+    last_full: Option<Time>,
+    /// Two full datagrams have come in quick succession.
+    is_fast: bool,
+}
+
+impl Flow {
+    pub fn on_datagram(&mut self, now: Time, port: u32, len: usize) {
+        let download = &mut self.download;
+        self.datagrams.0 += u64::from(port == self.port);
+        download.packets = download.packets.map(|it| it + 1);
+        if port == self.port && len >= MIN_DATAGRAM {
+            download.meter.on_delivered(len as u16);
+            let last = download.last_full.replace(now);
+            download.is_fast |= last.is_some_and(|at| now < at + SLOW_PACKET);
+        }
+    }
+
+    /// Where UDP `is_on_trial`, a low rate alone is a fault.
+    pub fn follow(&mut self, now: Time, reading: &Reading<'_>, is_on_trial: bool) -> Option<Fault> {
+        let missing = self.download.follow(now, reading);
+        if self.port != reading.port {
+            let lost_several = missing >= SEVERAL_PACKETS || reading.upload.is_uploading();
+            self.change_port(now, reading.port, lost_several);
+        }
+        let meters = [reading.upload, &self.download.meter];
+        let left = meters[0].bytes_left().max(meters[1].bytes_left());
+        self.bytes_left = left;
+        if left > 0 {
+            self.last_transfer = now;
+        }
+        let mut fault = (self.cuts >= CUTS).then_some(Fault::Cut);
+        let directions = meters.into_iter().zip(&mut self.before);
+        for ((meter, before), is_fast) in directions.zip([true, self.download.is_fast]) {
+            if !meter.is_uploading() {
+                *before = (meter.delivered(), meter.lost());
+            }
+            let delivered = meter.delivered().saturating_sub(before.0);
+            let lost = meter.lost().saturating_sub(before.1);
+            // The stall that led to this port must not count, so two slices must then be slow.
+            let is_new = now < self.since + SHORT_LIFE;
+            let rate = match is_new {
+                true => meter.rate(),
+                false => meter.latest_rate(),
+            };
+            // A link that is merely slow queues what it cannot carry, and a policer drops it.
+            let is_lossy = lost > POLICED_LOSS.max((delivered + lost) / POLICED_LOSS_PART);
+            // A port that goes on delivering, and yet loses most, need not wait for its rate to be known.
+            let is_plain = (POLICED_LOSS..lost).contains(&delivered) && !is_new;
+            let slow = rate.filter(|rate| (1..POLICED_RATE).contains(rate));
+            let policed = match is_on_trial {
+                true => slow,
+                false if is_plain && is_fast => Some(0),
+                false => slow.filter(|_| is_lossy && is_fast),
+            };
+            fault = fault.or(policed.map(|rate| Fault::Policed { rate }));
+        }
+        let is_the_radios = reading.has_bad_radio && !self.download.meter.is_uploading();
+        let fault = fault.filter(|_| (reading.blames_firewall && !is_the_radios) || is_on_trial);
+        fault.or(reading.is_narrow.then_some(Fault::Cut))
+    }
+
+    /// A transfer pauses for its writer, and as it changes ports.
+    pub fn is_transferring(&self, now: Time) -> bool {
+        now < self.last_transfer.max(self.since) + SHORT_LIFE
+    }
+
+    /// Whether its transfer is clearly faster than `rate`, once that can be said.
+    pub fn beats(&self, now: Time, reading: &Reading<'_>, rate: u64) -> Option<bool> {
+        let own = reading.upload.rate().max(self.download.meter.rate())?;
+        Some(own >= rate * 3 / 2).filter(|&beats| beats || now >= self.since + 2 * SHORT_LIFE)
+    }
+
+    pub fn bytes_left_on(&self, port: u32) -> u64 {
+        self.bytes_left * u64::from(self.port == port)
+    }
+
+    fn change_port(&mut self, now: Time, port: u32, lost_several: bool) {
+        let (latest, earlier) = self.datagrams;
+        let is_brief = now < self.since + SHORT_LIFE;
+        let is_alike = latest < LONG_FLOW && latest.abs_diff(earlier) <= latest / 4;
+        let weight = if lost_several { 2 } else { is_brief.into() };
+        self.cuts = (self.cuts * u8::from(is_brief || is_alike)).saturating_add(weight);
+        let way = |port| (path_of(port), Kind::of(port));
+        if way(self.port) != way(port) {
+            *self = Self::default();
+        }
+        (self.port, self.since, self.datagrams) = (port, now, (0, latest));
+    }
+}
+
+impl Download {
+    /// Returns how many packets have gone missing since the last call.
+    fn follow(&mut self, now: Time, reading: &Reading<'_>) -> u64 {
+        let counted = self.packets.replace(reading.packets_expected);
+        let missing = counted.map_or(0, |it| reading.packets_expected.saturating_sub(it));
+        self.last_full.take_if(|at| *at + DOWNLOAD_PAUSE < now);
+        // Its slices end only as full datagrams come, so that its end is not taken for slowness.
+        if self.last_full.is_none_or(|at| at == now) {
+            let lost = missing.min(32) as u16 * MIN_DATAGRAM as u16;
+            self.meter
+                .on_lost(lost * u16::from(self.meter.is_uploading()));
+            let (bytes, is_open) = (0, true);
+            let transfer = self.last_full.map(|_| Transfer { bytes, is_open });
+            self.meter.follow(now, transfer, reading.least_rtt);
+        }
+        missing
+    }
+}
