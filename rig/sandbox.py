@@ -29,7 +29,12 @@ def run(
         return not subprocess.run(
             [*DIES_WITH_ITS_PARENT, *NAMESPACES, *python],
             cwd=folder,
-            env=os.environ | {"HOMING": str(HOMING), "PYTHONPATH": path},
+            env=os.environ
+            | {
+                "HOMING": str(HOMING),
+                "PYTHONPATH": path,
+                "XDG_CACHE_HOME": os.path.abspath(folder) + "/cache",
+            },
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

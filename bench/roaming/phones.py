@@ -210,7 +210,8 @@ class Connect(Phone):
     """Messages share one connection through `homing connect`, and each photo has another."""
 
     async def start(self, is_charging: bool) -> float:
-        words = self.site.fleet.home, ADDRESS, self.device.enter
+        cache = f"XDG_CACHE_HOME={Path(self.driver).absolute()}"
+        words = self.site.fleet.home, ADDRESS, (*self.device.enter, "env", cache)
         self.client = await asyncio.to_thread(gateway.connect, *words)
 
         async def greet(name: str) -> None:

@@ -136,6 +136,20 @@ def a_paused_bridge_costs_only_a_move(control: bool) -> None:
 
 
 @case()
+def a_quiet_phone_soon_leaves_a_paused_bridge(control: bool) -> None:
+    """It would notice by itself only at its keep-alive, after 20 s."""
+    site = Site()
+    site.connection.sendall(b"1")
+    need(site.connection.recv(1) == b"1", "there is no echo")
+    paused = site.carrier(site.fleet.bridges)
+    (other,) = set(site.fleet.bridges) - {paused}
+    before = other.metric("homing_bridge_opened")
+    paused.kill() if control else paused.pause()
+    has_moved = until(lambda: other.metric("homing_bridge_opened") > before, 15)
+    expect(has_moved, "the phone stays on the paused bridge")
+
+
+@case()
 def a_bridge_that_is_cut_off_costs_only_a_move(control: bool) -> None:
     site = Site()
     bridges, balancers = site.fleet.bridges, addresses(site.fleet.balancers)

@@ -192,6 +192,33 @@ def a_photo_leaves_udp_flows_that_are_cut(control: bool) -> None:
 
 
 @case()
+def a_photo_leaves_udp_that_passes_only_small_packets(control: bool) -> None:
+    site = Depot()
+    courier, by_tcp = site.courier(), Meter("wifi", "tcp")
+    site.deliver(courier, "first", 1000)
+    if not control:
+        drop('iifname "to-wifi" meta l4proto udp meta length > 600')
+    site.deliver(courier, "parcel", 250_000)
+    need(control or by_tcp.bytes() > 250_000, "the photo did not go by TCP")
+
+
+@case()
+def a_download_leaves_udp_that_is_policed(control: bool) -> None:
+    """By UDP it would take 156 s."""
+
+    class Source(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            self.request.sendall(bytes(2_500_000))
+
+    site, received = Depot(service=Source), list[bytes]()
+    if not control:
+        depot.police_udp("wifi", 128)
+    file = site.connect()[1].makefile("rb")
+    threading.Thread(target=lambda: received.append(file.read()), daemon=True).start()
+    expect_soon(lambda: received == [bytes(2_500_000)], "the download's end")
+
+
+@case()
 def a_photo_leaves_udp_that_is_policed(control: bool) -> None:
     """By UDP it would take 156 s."""
     site = Depot()

@@ -64,6 +64,9 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
     let destination = args.destination().await?;
     let patience = destination.transport.handshake_timeout;
     let client = Client::without_path(destination)?;
+    if let Some(folder) = cache_folder() {
+        client.remember_networks_in(folder.join("networks"));
+    }
     let courier = args
         .token_file
         .map(|file| log_in(&client, file))
@@ -82,10 +85,10 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
     };
     let Some((service, courier)) = args.service.zip(courier) else {
         let opener = client.clone();
-        let open = move || open_forwarded(opener.clone());
+        let open = move |tcp: &_| open_forwarded(opener.clone(), tcp);
         return Ok(connect_with(listener, client, standby, open, signals.stop()).await?);
     };
-    let open = move || {
+    let open = move |_: &_| {
         let (courier, service) = (courier.clone(), service.clone());
         async move {
             let opened = tokio::time::timeout(patience, courier.open_stream(service)).await?;
@@ -93,6 +96,16 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         }
     };
     Ok(connect_with(listener, client, standby, open, signals.stop()).await?)
+}
+
+/// Without one, each start on a network that blocks UDP only takes 250 ms longer.
+fn cache_folder() -> Option<PathBuf> {
+    let stated = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let caches = stated.filter(|it| it.is_absolute());
+    let folder = caches
+        .or(std::env::home_dir().map(|home| home.join(".cache")))?
+        .join("homing");
+    std::fs::create_dir_all(&folder).ok().map(|()| folder)
 }
 
 fn log_in(client: &Client, token_file: PathBuf) -> Result<CourierClient> {

@@ -274,7 +274,7 @@ impl Connection {
         let probe = self
             .recovery
             .mtu_probe_size(now)
-            .filter(|_| plan.bulk && !plan.small && !self.paths.is_reliable() && is_long());
+            .filter(|_| plan.bulk && !plan.small && is_long());
         probe.unwrap_or(self.recovery.mtu())
     }
 

@@ -12,6 +12,8 @@ use crate::{Kind, Time};
 const MOST_NETWORKS: usize = 16;
 /// A transfer with this much left can put barred UDP to the test.
 const TRIAL_BYTES: u64 = 96_000;
+/// A bar that has waited this long for one ends without it.
+const WITHOUT_A_TRANSFER: Duration = Duration::from_secs(7200);
 /// A session on TCP tries UDP after the first of these, and then twice as long each time.
 const RETRY_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
 /// The same for the trials of barred UDP.
@@ -99,10 +101,12 @@ impl Firewalls {
     /// Whether a session on this TCP port should try UDP now.
     pub(super) fn take_retry(&mut self, now: Time, network: u32, port: u32) -> bool {
         let network = entry(&mut self.networks, network);
-        let is_barred = network.udp == Udp::Barred;
-        let is_due = network.retries.due <= now
-            && (!is_barred
-                || (network.trials.due <= now && self.flow.bytes_left_on(port) >= TRIAL_BYTES));
+        let trial_at = match network.udp {
+            Udp::Barred if self.flow.bytes_left_on(port) >= TRIAL_BYTES => network.trials.due,
+            Udp::Barred => network.trials.due + WITHOUT_A_TRANSFER,
+            _ => Time::ZERO,
+        };
+        let is_due = network.retries.due.max(trial_at) <= now;
         if is_due {
             network.retries.put_off(now, RETRY_GAPS);
         }

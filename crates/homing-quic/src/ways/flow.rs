@@ -15,16 +15,19 @@ const SEVERAL_PACKETS: u64 = 3;
 /// A port that has brought more datagrams than this is not compared with the last.
 const LONG_FLOW: u64 = 128;
 /// UDP may be policed if a transfer has under this many bytes a second, and loses this part of them
-/// and this many. A radio seldom loses so much at a steady round trip.
+/// and this many. A link that is merely slow queues what it cannot carry.
 const POLICED_RATE: u64 = 64_000;
-const POLICED_LOSS_PART: u64 = 3;
+const POLICED_LOSS_PART: u64 = 8;
 const POLICED_LOSS: u64 = 9600;
 /// A link that takes longer than this over a full packet is slow of itself.
 pub(super) const SLOW_PACKET: Duration = Duration::from_millis(15);
 /// No jitter or delayed acknowledgement explains this much.
 pub(crate) const VERY_SLOW_PACKET: Duration = Duration::from_millis(50);
-/// A download has ended if no full datagram has come for this long.
-const DOWNLOAD_PAUSE: Duration = Duration::from_secs(1);
+/// A transfer has ended if it has paused for this long.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Until it has brought this much it may be messages or padding, and data that fills no datagram ends it too.
+const BULK: u64 = 7000;
+const LONGEST_ACK: usize = 200;
 
 /// What the current session says of its active port.
 pub(crate) struct Reading<'a> {
@@ -70,8 +73,6 @@ struct Download {
     /// What `packets_expected` would be, had none been lost since the last reading.
     packets: Option<u64>,
     last_full: Option<Time>,
-    /// Two full datagrams have come in quick succession.
-    is_fast: bool,
 }
 
 impl Flow {
@@ -81,8 +82,9 @@ impl Flow {
         download.packets = download.packets.map(|it| it + 1);
         if port == self.port && len >= MIN_DATAGRAM {
             download.meter.on_delivered(len as u16);
-            let last = download.last_full.replace(now);
-            download.is_fast |= last.is_some_and(|at| now < at + SLOW_PACKET);
+            download.last_full = Some(now);
+        } else if len > LONGEST_ACK && !download.is_bulk() {
+            download.last_full = None;
         }
     }
 
@@ -90,39 +92,31 @@ impl Flow {
     pub fn follow(&mut self, now: Time, reading: &Reading<'_>, is_on_trial: bool) -> Option<Fault> {
         let missing = self.download.follow(now, reading);
         if self.port != reading.port {
-            let lost_several = missing >= SEVERAL_PACKETS || reading.upload.is_uploading();
-            self.change_port(now, reading.port, lost_several);
+            let is_bulk = reading.upload.is_uploading() || self.download.is_bulk();
+            self.change_port(now, reading.port, is_bulk, missing);
         }
         let meters = [reading.upload, &self.download.meter];
         let left = meters[0].bytes_left().max(meters[1].bytes_left());
+        let has_paused = now >= self.last_transfer + PAUSE;
         self.bytes_left = left;
         if left > 0 {
             self.last_transfer = now;
         }
         let mut fault = (self.cuts >= CUTS).then_some(Fault::Cut);
-        let directions = meters.into_iter().zip(&mut self.before);
-        for ((meter, before), is_fast) in directions.zip([true, self.download.is_fast]) {
-            if !meter.is_uploading() {
+        for (meter, before) in meters.into_iter().zip(&mut self.before) {
+            if has_paused {
                 *before = (meter.delivered(), meter.lost());
             }
             let delivered = meter.delivered().saturating_sub(before.0);
             let lost = meter.lost().saturating_sub(before.1);
-            // The stall that led to this port must not count, so two slices must then be slow.
-            let is_new = now < self.since + SHORT_LIFE;
-            let rate = match is_new {
-                true => meter.rate(),
-                false => meter.latest_rate(),
-            };
-            // A link that is merely slow queues what it cannot carry, and a policer drops it.
             let is_lossy = lost > POLICED_LOSS.max((delivered + lost) / POLICED_LOSS_PART);
             // A port that goes on delivering, and yet loses most, need not wait for its rate to be known.
-            let is_plain = (POLICED_LOSS..lost).contains(&delivered) && !is_new;
-            let slow = rate.filter(|rate| (1..POLICED_RATE).contains(rate));
-            let policed = match is_on_trial {
-                true => slow,
-                false if is_plain && is_fast => Some(0),
-                false => slow.filter(|_| is_lossy && is_fast),
-            };
+            let is_plain =
+                (POLICED_LOSS..lost).contains(&delivered) && now >= self.since + SHORT_LIFE;
+            let slow = meter.rate().filter(|rate| (1..POLICED_RATE).contains(rate));
+            let policed = slow
+                .filter(|_| is_lossy || is_on_trial)
+                .or(is_plain.then_some(POLICED_RATE / 4));
             fault = fault.or(policed.map(|rate| Fault::Policed { rate }));
         }
         let is_the_radios = reading.has_bad_radio && !self.download.meter.is_uploading();
@@ -145,10 +139,11 @@ impl Flow {
         self.bytes_left * u64::from(self.port == port)
     }
 
-    fn change_port(&mut self, now: Time, port: u32, lost_several: bool) {
+    fn change_port(&mut self, now: Time, port: u32, is_bulk: bool, missing: u64) {
         let (latest, earlier) = self.datagrams;
         let is_brief = now < self.since + SHORT_LIFE;
         let is_alike = latest < LONG_FLOW && latest.abs_diff(earlier) <= latest / 4;
+        let lost_several = is_bulk || (missing >= SEVERAL_PACKETS && !is_brief);
         let weight = if lost_several { 2 } else { is_brief.into() };
         self.cuts = (self.cuts * u8::from(is_brief || is_alike)).saturating_add(weight);
         let way = |port| (path_of(port), Kind::of(port));
@@ -160,16 +155,20 @@ impl Flow {
 }
 
 impl Download {
+    fn is_bulk(&self) -> bool {
+        self.meter.bytes_left() >= BULK
+    }
+
     /// Returns how many packets have gone missing since the last call.
     fn follow(&mut self, now: Time, reading: &Reading<'_>) -> u64 {
         let counted = self.packets.replace(reading.packets_expected);
         let missing = counted.map_or(0, |it| reading.packets_expected.saturating_sub(it));
-        self.last_full.take_if(|at| *at + DOWNLOAD_PAUSE < now);
+        self.last_full.take_if(|at| *at + PAUSE < now);
+        let lost = missing.min(32) as u16 * MIN_DATAGRAM as u16;
+        self.meter
+            .on_lost(lost * u16::from(self.meter.is_uploading()));
         // Its slices end only as full datagrams come, so that its end is not taken for slowness.
         if self.last_full.is_none_or(|at| at == now) {
-            let lost = missing.min(32) as u16 * MIN_DATAGRAM as u16;
-            self.meter
-                .on_lost(lost * u16::from(self.meter.is_uploading()));
             let (bytes, is_open) = (0, true);
             let transfer = self.last_full.map(|_| Transfer { bytes, is_open });
             self.meter.follow(now, transfer, reading.least_rtt);

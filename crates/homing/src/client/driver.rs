@@ -91,6 +91,7 @@ impl Driver {
         }
         self.woken.drain(..).for_each(Waker::wake);
         let unsent = (0..RUNS_PER_TURN).all(|_| self.send_run(cx, buffer, &mut again));
+        self.tcp_ports.iter().for_each(TcpPort::end_turn);
 
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
         dispatch(&mut state, now, &mut self.woken);

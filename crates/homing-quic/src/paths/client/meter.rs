@@ -70,11 +70,6 @@ impl Meter {
         Some(older?.max(newer?))
     }
 
-    /// The same in the last slice alone.
-    pub fn latest_rate(&self) -> Option<u64> {
-        self.rate().and(self.spell?.rates[1])
-    }
-
     pub fn is_uploading(&self) -> bool {
         self.spell.is_some()
     }

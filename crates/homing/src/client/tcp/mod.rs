@@ -105,6 +105,13 @@ impl TcpPort {
         self.queued == 0
     }
 
+    /// Call when all that can be queued has been. While there is no room, the task will be back with more.
+    pub fn end_turn(&self) {
+        if let Stage::Open(opened) = &self.stage {
+            opened.datagrams.stream().set_corked(self.queued > 0);
+        }
+    }
+
     /// Sends what is left, and waits for the other end to close. A socket that is merely dropped
     /// answers any unread byte with a reset, which can overtake a session's goodbye.
     pub async fn close(self, patience: Duration) {

@@ -1,6 +1,7 @@
 //! TLS on a TCP socket that never blocks, and that holds little unsent.
 
 use std::io::{self, ErrorKind::WouldBlock, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use rustls::ClientConnection;
@@ -15,6 +16,7 @@ const MOST_UNSENT: u32 = 8 << 10;
 pub(super) struct TlsStream {
     pub tcp: TcpStream,
     tls: ClientConnection,
+    is_corked: AtomicBool,
 }
 
 /// Writes as tokio does, which raises no SIGPIPE.
@@ -26,7 +28,11 @@ impl TlsStream {
         tcp.set_nodelay(true)?;
         // Without it pings are late, which is better than no connection.
         let _ = limit_unsent(SockRef::from(&tcp));
-        let mut stream = Self { tcp, tls };
+        let mut stream = Self {
+            tcp,
+            tls,
+            is_corked: AtomicBool::new(false),
+        };
         while stream.tls.is_handshaking() {
             stream.flush()?;
             stream.tcp.readable().await?;
@@ -48,8 +54,17 @@ impl TlsStream {
         }
     }
 
+    /// Says whether more is about to be written, for which a part of a segment should wait. TCP's
+    /// window counts segments, so short ones slow an upload.
+    pub fn set_corked(&self, is_corked: bool) {
+        if self.is_corked.swap(is_corked, Relaxed) != is_corked {
+            #[cfg(any(target_os = "linux", target_os = "android"))]
+            let _ = SockRef::from(&self.tcp).set_tcp_cork(is_corked);
+        }
+    }
+
     fn read_records(&mut self) -> io::Result<()> {
-        let Self { tcp, tls } = self;
+        let Self { tcp, tls, .. } = self;
         let len = tcp.try_io(Interest::READABLE, || {
             tls.read_tls(&mut &*SockRef::from(&*tcp))
         })?;
