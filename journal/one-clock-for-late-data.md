@@ -39,7 +39,7 @@ Only an overdue copy has a PING, so an early one moves nobody.
 
 - **A warm standby's radio slept** between refreshes of 15 s, and an update then took 1,652. At 9 s it takes under 180. The radio is now always awake, where it was for two thirds of the time. A refresh is no longer sent twice.
 - **An update of 64 KiB** fell from 783 to 450. Its first copy is 11 kB with the PING last, so the phone's move times the link, and the first window is what that rate clears in 250 ms. That window alone gives about 140.
-  At 400 ms it overflowed a standby of 1 Mbit/s (1,206, against 978), and 200 ms cost 36 at 5 Mbit/s. The goal of 410 needs all 64 KiB sent blind, or redundancy, since a quarter of such updates lose a packet.
+  A spare copy of its last packet took the mean of 16 seeds from 447 to 437. At 400 ms the window overflowed a standby of 1 Mbit/s (1,206, against 978), and 200 ms cost 36 at 5 Mbit/s. The goal of 410 needs all 64 KiB sent blind, or redundancy, since a quarter of such updates lose a packet.
 - **Beside a standby of 700 ms,** a photo took 7.25 s against the release's 6.38. An open stream is taken to be half done, so phones moved for the last tenth. Told the length, they take 6.38.
 - **A download is measured** by its runs of full packets. "At least 1,200 bytes" took a writer of 4,096 bytes at a time for a slow link, so only the sender's exact sizes count.
 - **On a network that stalls,** further ports carry no copies. The extra bytes on four traces fell from 12, 13, 18 and 21% to 11, 11, 15 and 19.

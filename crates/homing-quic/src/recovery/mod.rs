@@ -514,7 +514,8 @@ impl Recovery {
 
     /// Call when no stream has anything to send, and treat the frames that it gives as lost.
     pub fn take_spare(&mut self, log: &mut SentLog) -> Option<SentFrames> {
-        self.bulk.as_mut()?.spares.take(log)
+        let is_cold = self.congestion.is_cold() && self.in_flight > INITIAL_WINDOW;
+        self.bulk.as_mut()?.spares.take(log, is_cold)
     }
 
     /// Whether a packet of bulk data, or an acknowledgement of some, is to repeat the short messages

@@ -14,6 +14,8 @@ const MAX_DUE: usize = (u8::MAX / PACKETS_FOR_A_COPY) as usize;
 pub(super) struct Spares {
     /// The numbers of the newest packets that are worth a copy, oldest first.
     due: Vec<u64>,
+    /// The number of the newest packet with stream data.
+    last: Option<u64>,
     /// Stream bytes that were lost. A stream sends those first, so the next bytes are repairs.
     to_repair: u32,
     /// The next packet with stream data is a copy.
@@ -34,6 +36,7 @@ impl Spares {
         if bytes == 0 || std::mem::take(&mut self.copying) {
             return;
         }
+        self.last = Some(packet.number);
         let is_end = |frame: &SentFrame| matches!(frame, SentFrame::Stream { fin: true, .. });
         let is_end = packet.frames.iter().any(is_end);
         if is_end && self.is_peer_lossy {
@@ -51,7 +54,9 @@ impl Spares {
     }
 
     /// Takes the frames of the oldest packet that is due a copy. The packet stays in flight.
-    pub fn take(&mut self, log: &mut SentLog) -> Option<SentFrames> {
+    /// A path that `is_cold` has a probe timeout of three round trips, so its last packet is due one too.
+    pub fn take(&mut self, log: &mut SentLog, is_cold: bool) -> Option<SentFrames> {
+        self.due.extend(self.last.take().filter(|_| is_cold));
         (self.to_repair, self.copying) = (0, false);
         while !self.due.is_empty() && self.earned >= PACKETS_FOR_A_COPY {
             let number = self.due.remove(0);
