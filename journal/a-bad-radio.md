@@ -31,3 +31,8 @@ Neither helps a policer whose burst is larger than a first flight, which costs a
 
 - **A narrow link's rate** was recalled for half an hour. After a bad spell, a photo on the same network took 5.8 s in place of under 1. It is now recalled for 3 s.
 - **Taking back cuts once jitter explains them** is gone. It changed no mean in the grid or in draw 12. Where jitter sets in during a photo, the median was no better with it, and the worst of 40 at most 8% better.
+
+## The result
+
+With a stricter test for policed UDP too, the scenario at the top takes 2.4 s at p99 on twelve new seeds, where the release takes 3.9.
+The least share on a shared link is 0.49, beside Cubic at 500 kbit/s. The run that gave 0.35 no longer does, but no change was aimed at it.

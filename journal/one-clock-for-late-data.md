@@ -51,3 +51,8 @@ Only an overdue copy has a PING, so an early one moves nobody.
 - **A challenge ahead of the train,** to save timing the standby first, took a cold standby's median photo down by 5%, and the edge's p99 from about 6.4 to 7.0 s.
 - **Telling a standby only by its challenge's purpose** missed one that a check had validated, and an update waited 8.7 s.
 - **Measuring again after 1 s whatever the last rate came from** sent an upload back behind a policer: 27.8 s, where 26 is allowed.
+
+## Links that were not tuned on
+
+We drew 50 new fades and edges with 20 phones each, and held the slowest photo to 1.2 times its cellular link's bare sending time + 2 s. With a warm standby 3 of 25 missed, against 6 before.
+With a cold one 7 of 25 missed, against 5. In an earlier draw such photos spent about 1.5 s waking and measuring the standby, or met the controller's own tail under jitter.
