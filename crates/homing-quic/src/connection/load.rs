@@ -52,6 +52,8 @@ pub(super) struct LoadNews {
     told: Load,
     /// The time that the fleet's queues add to a round trip, in `QUEUE_STEP`s.
     pub queue_steps: u8,
+    /// Server: the next frame does not wait for a packet to ride on.
+    pub is_urgent: bool,
     /// Both ends know the LOAD frame.
     pub is_understood: bool,
 }
@@ -71,6 +73,7 @@ impl LoadNews {
 
     /// The frame rides on packets that leave anyway. The next one makes good its loss.
     pub fn write_frame(&mut self, now: Time, out: &mut Writer<'_>) {
+        self.is_urgent = false;
         if self.is_understood && now < self.until {
             let code = u64::from(self.queue_steps) << 2 | self.load as u64;
             if out.try_varints(&[kind::LOAD, code]) {
@@ -143,6 +146,14 @@ impl Connection {
     #[cfg(feature = "server")]
     pub(crate) fn has_told_of_load(&self, now: Time) -> bool {
         self.load.told > Load::Normal && now < self.load.until
+    }
+
+    /// Tells a client that has not heard of the load, in a packet that draws no answer.
+    #[cfg(feature = "server")]
+    pub(crate) fn warn_of_load(&mut self, now: Time) -> bool {
+        self.load.is_urgent =
+            self.confirmed && self.load.is_understood && !self.has_told_of_load(now);
+        self.load.is_urgent
     }
 
     #[cfg(feature = "server")]

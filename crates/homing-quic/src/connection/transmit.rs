@@ -139,8 +139,13 @@ impl Connection {
         }
         let ack_due = self.data.received.ack_due() <= now;
         let follows_up = self.follow_up_at() <= now;
-        let has_data_packet =
-            plan.small || plan.bulk || plan.ping || ack_due || follows_up || !probe.is_empty();
+        let has_data_packet = plan.small
+            || plan.bulk
+            || plan.ping
+            || ack_due
+            || follows_up
+            || self.load.is_urgent
+            || !probe.is_empty();
         if self.confirmed && !has_data_packet {
             return None;
         }
@@ -158,7 +163,7 @@ impl Connection {
                 if follows_up && out.len() == start {
                     out.try_varints(&[kind::PADDING]);
                 }
-                if out.len() > start && session.paths.is_server() {
+                if (out.len() > start || session.load.is_urgent) && session.paths.is_server() {
                     session.load.write_frame(now, out);
                 }
                 repeated |= plan.small

@@ -1,4 +1,4 @@
-//! Visits every session once, at an even pace, after the ID key has changed.
+//! Visits every session once, at an even pace.
 
 use crate::Time;
 
@@ -8,7 +8,7 @@ const STEP: u64 = 10_000;
 #[derive(Debug, Default)]
 pub(super) struct Renewal {
     cursor: usize,
-    /// As it was at the start. Places added since hold only new IDs.
+    /// As it was at the start. Places added since are not visited.
     table_len: usize,
     left: usize,
     last_step: Time,

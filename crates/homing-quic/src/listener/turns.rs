@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use super::credit::UPLOAD_BYTES;
+use super::renewal::Renewal;
 use super::table::Table;
 use super::{Listener, Slot};
 use crate::streams::Want;
@@ -25,6 +26,11 @@ const PASSING: (usize, Duration) = (32, Duration::from_secs(2));
 /// puts up with as much queue again, and so gains on the others until the waits are even.
 const TOLERANCE_GROWS: Duration = Duration::from_secs(16);
 const MOST_TOLERANCE: f64 = 2.2;
+/// A phone that has not heard of the load sends ten packets of an upload before it does. So when this
+/// many uploads wait, and they are this part of the sessions, all other phones are told.
+const RUSH: (usize, usize) = (64, 20);
+/// How long that takes, and the least time until they are told again.
+const WARNING: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// Requests that have ended are swept out when the queue has doubled, from this length up.
 const SHORTEST_SWEEP: usize = 1024;
 
@@ -70,6 +76,8 @@ pub(super) struct Turns {
     /// They go before uploads.
     small_jobs: VecDeque<SmallJob>,
     next_step: Time,
+    warning: Renewal,
+    next_warning: Time,
     pub uploads_delayed: u64,
 }
 
@@ -217,6 +225,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             arriving,
         );
         self.release_deferred(now);
+        self.warn_of_rush(now);
         while self.credit.has_room(now)
             && let Some(job) = self.turns.small_jobs.pop_front()
         {
@@ -230,6 +239,20 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         if self.turns.uploads.is_empty() && self.turns.small_jobs.is_empty() {
             (self.turns.last_places, self.turns.swept_len) = Default::default();
+        }
+    }
+
+    fn warn_of_rush(&mut self, now: Time) {
+        let turns = &mut self.turns;
+        if now >= turns.next_warning && turns.uploads.len() >= RUSH.0.max(self.slots.len() / RUSH.1)
+        {
+            turns.warning.start(now, now + WARNING.0, self.slots.end());
+            turns.next_warning = now + WARNING.1;
+        }
+        for key in turns.warning.step(now) {
+            if (self.slots.get_mut(key)).is_some_and(|slot| slot.session.warn_of_load(now)) {
+                self.touch(key as u32);
+            }
         }
     }
 

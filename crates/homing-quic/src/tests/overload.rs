@@ -476,6 +476,19 @@ fn backlogs_of_messages_wait_for_a_busy_workers_credit_though_requests_are_lost(
     assert_eq!(ask(&mut crowd), 0);
 }
 
+#[test]
+fn a_rush_of_uploads_is_news_to_phones_that_are_quiet() {
+    for (uploads, load) in [(60, Load::Normal), (70, Load::Busy)] {
+        let mut crowd = Crowd::new();
+        let [eager, quiet] = [(); 2].map(|()| crowd.join(Account::Own));
+        queue_for(&mut crowd, 0, 100);
+        queue_for(&mut crowd, 9, 200);
+        (0..uploads).for_each(|_| _ = crowd.begin_upload(eager));
+        queue_for(&mut crowd, 9, 1200);
+        assert_eq!(crowd.phones[quiet].0.fleet_load(crowd.now), load);
+    }
+}
+
 /// Reports this delay every 10 ms.
 fn queue_for(crowd: &mut Crowd, delay_ms: u64, ms: u64) {
     for _ in 0..ms / 10 {

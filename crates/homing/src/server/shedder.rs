@@ -1,10 +1,11 @@
 //! Decides what a worker that is short of CPU holds back, and has the kernel turn phones away.
 //!
-//! The governor is told first, and stops uploads. What is left to shed is first packets,
+//! The listener is told first, and stops uploads. What is left to shed is first packets,
 //! and at last some phones' moves and messages, so that the others' are
 //! answered while their senders still wait. See `journal/worker-overload.md`.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use homing_quic::{IdIssuer, Listener, Time};
@@ -12,7 +13,7 @@ use homing_udp::{Class, Framing, Shedding, Socket};
 
 use super::strain::Strain;
 
-/// The wait in the socket that it aims at. The governor has stopped uploads by then.
+/// The wait in the socket that it aims at. The listener has stopped uploads by then.
 const TARGET: Duration = Duration::from_millis(40);
 /// Past its capacity, a worker drops a queue that has grown this long, down to the second figure.
 /// The senders have repeated it already.
@@ -20,6 +21,10 @@ const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_
 /// Dropping a queue is several times quicker than serving it. If it takes this long, too much comes in.
 const LONGEST_DISCARD: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(50);
+/// A container's quota stands a worker still for about so long, again and again. It then serves all
+/// that came meanwhile in one go, so a wait of that length is no queue. A pause counts for a second.
+const PAUSES: RangeInclusive<Duration> = Duration::from_millis(30)..=Duration::from_millis(110);
+const PAUSE_COUNTS: Duration = Duration::from_secs(1);
 
 pub(super) struct Shedder {
     shedding: Shedding,
@@ -32,6 +37,25 @@ pub(super) struct Shedder {
     /// While it drops its queue, when it will tighten the sieve if that has not ended.
     discarding: Option<Time>,
     next_period: Time,
+    last_turn: Time,
+    pause: Peak,
+    told_queue: Peak,
+}
+
+/// The largest of recent values.
+#[derive(Default)]
+struct Peak {
+    value: Duration,
+    at: Time,
+}
+
+impl Peak {
+    fn add(&mut self, now: Time, value: Duration, lasts: Duration) -> Duration {
+        if value >= self.value || now - self.at >= lasts {
+            *self = Self { value, at: now };
+        }
+        self.value
+    }
 }
 
 impl Shedder {
@@ -44,6 +68,9 @@ impl Shedder {
             has_sieved: false,
             discarding: None,
             next_period: Time::ZERO,
+            last_turn: Time::ZERO,
+            pause: Peak::default(),
+            told_queue: Peak::default(),
         }
     }
 
@@ -55,6 +82,17 @@ impl Shedder {
     /// The next datagrams have waited for `wait` at most, and the last of them for `backlog` if it
     /// left others behind.
     pub fn begin_turn(&mut self, now: Time, wait: Duration, backlog: Duration) {
+        let gap = now - std::mem::replace(&mut self.last_turn, now);
+        let is_pause = PAUSES.contains(&gap) && backlog >= *PAUSES.start();
+        let pause = self.pause.add(
+            now,
+            gap * u32::from(is_pause),
+            PAUSE_COUNTS * u32::from(!is_pause),
+        );
+        let (wait, backlog) = (
+            wait.saturating_sub(pause),
+            backlog.saturating_sub(2 * pause),
+        );
         // What the worker does once its socket is empty can wait, and is no reason to shed.
         if backlog.is_zero() {
             self.strain.on_rest();
@@ -86,7 +124,7 @@ impl Shedder {
         self.strain.is_strained()
     }
 
-    /// The queue that the governor is told of. A sieve that thins uploads keeps the real one short,
+    /// The queue that the listener is told of. A sieve that thins uploads keeps the real one short,
     /// and if more were let run meanwhile, none would finish.
     fn queue(&self) -> Duration {
         let sieve = self.shedding.sieve();
@@ -124,7 +162,8 @@ impl Shedder {
         }
         let sieve = self.shedding.sieve();
         let is_swamped = sieve.is_some_and(|it| it.shares[Class::Small as usize] < 1.0);
-        listener.on_own_queue(now, self.queue(), is_swamped);
+        let queue = (self.told_queue).add(now, self.queue(), 2 * self.pause.value);
+        listener.on_own_queue(now, queue, is_swamped);
     }
 
     /// Says whether the sieve has changed.
@@ -210,6 +249,19 @@ mod tests {
         assert!(!served([0; 5].into_iter().chain(after_a_stall)).contains(&false));
     }
 
+    /// The worker runs for 10 ms in each 100, and never quite empties its socket.
+    #[test]
+    fn a_quotas_pauses_are_no_reason_to_shed() {
+        let mut shedder = Shedder::new(Framing::Bare);
+        for ms in (0..5000).filter(|ms| ms % 100 < 10) {
+            let now = Time::ZERO + Duration::from_millis(ms);
+            let backlog = Duration::from_millis(190 - 10 * (ms % 100));
+            shedder.begin_turn(now, backlog, backlog);
+            assert!((0..50).all(|_| shedder.takes(anyone(), &[0x40; 1200])));
+            assert!(!shedder.review_sieve(now));
+        }
+    }
+
     /// In a millisecond the worker serves 5 datagrams, or drops 35.
     #[test]
     fn a_flood_that_comes_faster_than_it_can_be_dropped_does_not_stop_the_worker() {
@@ -238,7 +290,7 @@ mod tests {
     }
 
     #[test]
-    fn the_governor_hears_of_a_queue_while_uploads_are_thinned_although_the_worker_sleeps() {
+    fn the_listener_hears_of_a_queue_while_uploads_are_thinned_although_the_worker_sleeps() {
         let (mut shedder, mut now) = (Shedder::new(Framing::Bare), Time::ZERO);
         for ms in (0..30).map(|turn| 4 * turn) {
             let backlog = Duration::from_millis(ms);
