@@ -13,7 +13,9 @@ use crate::Time;
 /// An upload is taken to have this much in flight, which is what a cellular path holds.
 pub(super) const UPLOAD_BYTES: u32 = 32 << 10;
 /// Its credit lapses unless so many bytes come in each such time.
-const PROGRESS: (u64, Duration) = (8 << 10, Duration::from_millis(300));
+const PROGRESS: (u64, Duration) = (8 << 10, Duration::from_secs(1));
+/// It counts again if they come within this long, since a turn cannot be taken back.
+const FOLLOWED: Duration = Duration::from_secs(10);
 /// Other work is not followed, and its credit lapses in about a round trip.
 const ROUND_TRIP: Duration = Duration::from_millis(60);
 /// The limit is lifted when it has not been needed for this long.
@@ -24,7 +26,7 @@ const HARDSHIP: Duration = Duration::from_millis(100);
 /// The part of itself by which the limit drifts in a second, at the largest error.
 const DRIFT: f64 = 0.5;
 /// The same once there has been no queue for this long.
-const FAR_OFF: (f64, Duration) = (3.0, Duration::from_millis(500));
+const FAR_OFF: (f64, Duration) = (2.0, Duration::from_millis(500));
 /// The least that the limit drifts to.
 const LEAST: f64 = 4000.0;
 /// The bytes a second that are lent whatever the queue, which may be a stranger's doing.
@@ -101,7 +103,7 @@ impl<U: Copy + Default> Credit<U> {
         if error < 0.5 {
             self.last_queued = now;
         }
-        if is_work_waiting || error < 0.0 {
+        if is_work_waiting || (error < 0.0 && !self.loans.is_empty()) {
             let is_far_off = now - self.last_queued > FAR_OFF.1;
             let drift = if is_far_off { FAR_OFF.0 } else { DRIFT };
             *limit *= 1.0 + drift * error * seconds.min(0.1);
@@ -116,9 +118,10 @@ impl<U: Copy + Default> Credit<U> {
                     (*came, loan.lapses) = (has_come, now + PROGRESS.1);
                 }
             }
-            now < loan.lapses
+            now < loan.lapses + loan.upload.map_or(Duration::ZERO, |_| FOLLOWED)
         });
-        let lent: f64 = self.loans.iter().map(|it| f64::from(it.bytes)).sum();
+        let live = self.loans.iter().filter(|it| now < it.lapses);
+        let lent: f64 = live.map(|it| f64::from(it.bytes)).sum();
         self.room = *limit * (1.0 + error) - lent;
         if !is_work_waiting {
             self.last_easy = now;
@@ -140,7 +143,7 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// How many uploads begin in a second with the queue at its target, if each brings this many
+    /// How many uploads begin in 3.5 s with the queue at its target, if each brings this many
     /// bytes in a millisecond. The limit is worth ten of them.
     fn uploads_begun(speed: u64) -> usize {
         let (mut credit, mut count) = (Credit::default(), 0);
@@ -148,7 +151,7 @@ mod tests {
             Time::ZERO,
             9.5 * f64::from(UPLOAD_BYTES) / ROUND_TRIP.as_secs_f64(),
         );
-        for ms in 0..1000 {
+        for ms in 0..3500 {
             let now = Time::ZERO + MS * ms;
             credit.step(now, (1.0, true), true, |began| {
                 Some(speed * u64::from(ms - began))
@@ -163,7 +166,7 @@ mod tests {
 
     #[test]
     fn uploads_hold_their_credit_while_they_arrive_and_silent_or_slow_ones_lose_it() {
-        assert_eq!([500, 8, 0].map(uploads_begun), [10, 40, 40]);
+        assert_eq!([500, 4, 0].map(uploads_begun), [10, 40, 40]);
     }
 
     #[test]

@@ -31,7 +31,7 @@ const CLEAR: f64 = 0.01;
 const JAMMED: f64 = 0.002;
 /// A lane with more delay than this is left out of the mean, if few others have as much.
 const OUTLIER: f64 = 0.1;
-/// Clients are told that the fleet is full for as long after it last was as it has been busy, within
+/// Clients are told that the fleet is full for four times as long as it has been busy, within
 /// these bounds, or less if in doubt. Their thrift clears the queue, which would return without it.
 const FULL_LASTS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
 /// A queue is clearing if it shrinks by this part of the time that passes.
@@ -203,7 +203,7 @@ impl Gauge {
             self.last_normal = now;
         }
         if is_full {
-            let lasts = (now - self.last_normal).clamp(FULL_LASTS.0, FULL_LASTS.1);
+            let lasts = (4 * (now - self.last_normal)).clamp(FULL_LASTS.0, FULL_LASTS.1);
             self.full_until = self.full_until.max(Some(now + self.doubt.shorten(lasts)));
         }
         is_full || self.busy_row.has_stood(now, BUSY.1.max(patience))

@@ -22,7 +22,7 @@ const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_
 const LONGEST_DISCARD: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(50);
 /// A container's quota stands a worker still for about so long, again and again. It then serves all
-/// that came meanwhile in one go, so a wait of that length is no queue. A pause counts for a second.
+/// that came meanwhile in one go, so a wait of twice that is no reason to shed. A pause counts for a second.
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(30)..=Duration::from_millis(110);
 const PAUSE_COUNTS: Duration = Duration::from_secs(1);
 
@@ -89,10 +89,7 @@ impl Shedder {
             gap * u32::from(is_pause),
             PAUSE_COUNTS * u32::from(!is_pause),
         );
-        let (wait, backlog) = (
-            wait.saturating_sub(pause),
-            backlog.saturating_sub(2 * pause),
-        );
+        let backlog = backlog.saturating_sub(2 * pause);
         // What the worker does once its socket is empty can wait, and is no reason to shed.
         if backlog.is_zero() {
             self.strain.on_rest();
