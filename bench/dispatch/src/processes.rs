@@ -33,7 +33,7 @@ pub struct Usage {
     pub own_s: f64,
     /// What the machine's host has withheld from it.
     pub stolen_s: f64,
-    /// How often a backend's governor has made a session wait.
+    /// How often a backend has made a session wait.
     pub deferred: u64,
 }
 

@@ -44,7 +44,7 @@ pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
         );
     }
     println!(
-        "The host withheld {:.2} cores. Governors held back {} sends, and {} after the kill.",
+        "The host withheld {:.2} cores. Backends held back {} sends, and {} after the kill.",
         (after.stolen_s - before.stolen_s) / seconds,
         after.deferred - before.deferred,
         end.deferred - after.deferred

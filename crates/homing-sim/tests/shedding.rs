@@ -60,9 +60,11 @@ fn moves_that_are_let_in_finish() {
 }
 
 #[test]
-fn pings_that_have_piled_up_get_through() {
+fn pings_that_have_piled_up_get_through_and_other_phones_move_in_time() {
     let report =
         report("count = 1200\nping = { size = \"200B\", every = \"200ms\" }\nramp = \"7s\"");
     let cost = cost(report.work_by_second["load"].iter().map(|it| it.pings));
     assert!(cost < 2.0, "{cost}");
+    let others = &report.work_by_second["others"];
+    assert!(others[6..].iter().all(|it| it.slow_handovers == 0));
 }

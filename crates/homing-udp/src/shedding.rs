@@ -54,7 +54,7 @@ const LEAST_SHARE: f32 = 1.0 / 256.0;
 /// A small share measures the demand badly, so it grows by this factor at most.
 const MOST_GROWTH: f32 = 4.0;
 /// A balancer spends at most these parts of the room for small packets, and for newcomers, on notices.
-const FOR_NOTICES: [f32; 2] = [0.1, 0.8];
+const FOR_NOTICES: [f32; 2] = [0.25, 0.8];
 /// What a notice costs, as a part of a datagram that is forwarded and draws a reply.
 const NOTICE_COST: f32 = 0.5;
 const RANKS: usize = 5;

@@ -123,7 +123,7 @@ impl From<SocketAddr> for Sender {
 ///
 /// Bulk datagrams have no arc of their own, but are thinned at random within the small ones'. An
 /// upload mends some loss cheaply, and one that loses all searches for another way with small packets.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sieve {
     /// By class, the share that is let in, from 0 to 1. That of bulk counts as no more than the first.
     pub shares: [f32; 3],

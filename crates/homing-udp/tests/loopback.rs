@@ -414,3 +414,26 @@ fn a_sieve_thins_one_senders_bulk_at_random() {
     }
     assert!((350..650).contains(&receiver.kernel_drops().unwrap()));
 }
+
+#[test]
+fn a_sieve_passes_a_sample_of_what_it_turns_away_to_be_told() {
+    let receiver = bind("127.0.0.1:0", Options::default());
+    let sieve = Sieve {
+        shares: [0.0, 1.0, 0.0],
+        start: 0.0,
+        newcomers: 0.0,
+        told: [0.25, 0.75],
+    };
+    receiver.set_sieve(&sieve, Framing::Bare).unwrap();
+    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut batch = RecvBatch::new(64);
+    for (datagram, dropped) in [(&[0x40; 100][..], 1500), (&[0xc0; 1200], 500)] {
+        assert!(sieve.tells(sender.local_addr().unwrap().into(), datagram));
+        let before = receiver.kernel_drops().unwrap();
+        for _ in 0..2000 {
+            sender.send_to(datagram, receiver.local_addr()).unwrap();
+            _ = receiver.recv(&mut batch);
+        }
+        assert!((receiver.kernel_drops().unwrap() - before).abs_diff(dropped) < 150);
+    }
+}

@@ -11,7 +11,7 @@ use homing_route::Decision;
 use super::View;
 
 /// What a session leaves between its repeats.
-const SESSIONS_WAIT: Duration = Duration::from_secs(2);
+const SESSIONS_WAIT: Duration = Duration::from_secs(4);
 const LATEST_RETURN: Duration = Duration::from_secs(60);
 
 /// One packet thread's.
