@@ -78,7 +78,7 @@ class Bench:
 
     def overload(self, case: Case, peak: float, times: float) -> Outcome:
         # The backlog must be able to clear while the node is watched.
-        load_s = min(12, 2 * int(0.35 * self.args.watch / (times - 1)))
+        load_s = min(12, 2 * int(0.46 * self.args.watch / (times - 1)))
         rate = round(times * peak)
         return self.play(
             replace(case, rate=rate, load_s=max(4, load_s), watch_s=self.args.watch)
@@ -123,7 +123,7 @@ def main() -> None:
         "--cores",
         type=float,
         nargs="+",
-        default=[0.4, 0.2, 0.1, 0.05],
+        default=[0.4, 0.2, 0.1, 0.03],
         help="shares to try",
     )
     add(

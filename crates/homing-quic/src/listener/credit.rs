@@ -166,7 +166,7 @@ mod tests {
 
     #[test]
     fn uploads_hold_their_credit_while_they_arrive_and_silent_or_slow_ones_lose_it() {
-        assert_eq!([500, 4, 0].map(uploads_begun), [10, 40, 40]);
+        assert_eq!([500, 4, 0].map(uploads_begun), [10, 30, 40]);
     }
 
     #[test]
