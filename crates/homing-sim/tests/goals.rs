@@ -77,10 +77,11 @@ fn a_client_that_lets_its_standby_lapse_breaks_p12() {
 #[test]
 fn seeds_whose_data_once_came_late_pass() {
     let plain = [2708, 10044, 10118, 38204, 44792, 46846, 53016, 250_033_302].map(|it| (it, false));
-    for (offset, dense) in plain
-        .into_iter()
-        .chain([(10_018_694, true), (10_033_284, true)])
-    {
+    for (offset, dense) in plain.into_iter().chain([
+        (10_018_694, true),
+        (10_033_284, true),
+        (1_240_084_820, true),
+    ]) {
         let settings = Settings {
             dense,
             ..Settings::default()

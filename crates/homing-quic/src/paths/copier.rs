@@ -18,8 +18,10 @@ pub(super) struct Copier {
     pub is_owed: bool,
     /// The bytes of the present copy that have left.
     sent: u16,
-    /// The size of the last copy, and the size and time of the last long one.
+    /// How many of the late bytes have been copied, and how many there were at the last look.
     bytes: u16,
+    late: u32,
+    /// The size and time of the last long copy.
     long_copy: (u16, Time),
 }
 
@@ -29,6 +31,7 @@ impl Copier {
         is_owed: false,
         sent: 0,
         bytes: 0,
+        late: 0,
         long_copy: (0, Time::ZERO),
     };
 
@@ -40,6 +43,9 @@ impl Copier {
     /// overdue or many. A long copy's call comes last, so that the move waits for it. Any other's comes
     /// first, where a short queue cannot drop it.
     pub fn take_packet(&mut self, now: Time, rtt: Duration, late: u64) -> Option<PathFrames> {
+        let before = std::mem::replace(&mut self.late, late as u32);
+        let arrived = before.saturating_sub(self.late);
+        self.bytes = u32::from(self.bytes).saturating_sub(arrived) as u16;
         let is_overdue = self.is_owed || now >= self.lateness.overdue;
         let is_long = late > COPY_BYTES && !is_overdue;
         let bytes = late.min(if is_long {
