@@ -80,9 +80,9 @@ mod tests {
     #[test]
     fn the_busier_the_crowd_the_shorter_the_wait() {
         let micros = |packets, phones| gather_after(packets, |it| it % phones, PERIOD).as_micros();
-        assert_eq!([micros(100, 50), micros(2000, 50)], [1200, 600]);
-        assert_eq!([micros(2000, 2000), micros(5000, 5000)], [2400, 1200]);
+        assert_eq!([micros(100, 50), micros(2000, 50)], [1000, 500]);
+        assert_eq!([micros(2000, 2000), micros(5000, 5000)], [2000, 1000]);
         let uploads = gather_after(2000, |packet| packet / 40, PERIOD);
-        assert_eq!(uploads.as_micros(), 1200);
+        assert_eq!(uploads.as_micros(), 1000);
     }
 }

@@ -7,7 +7,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 /// A balancer's longest beat. Every other is this times a power of two, so that they meet.
-pub const STEP: Duration = Duration::from_micros(2400);
+pub const STEP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Beat {
@@ -49,9 +49,9 @@ mod tests {
     fn a_worker_wakes_its_lead_before_a_balancer_whenever_each_fell_asleep() {
         let (mut rng, us) = (fastrand::Rng::with_seed(0), Duration::from_micros);
         for _ in 0..1000 {
-            let (most, asleep) = (us(rng.u64(2400..50_000)), us(rng.u64(..1 << 52)));
+            let (most, asleep) = (us(rng.u64(2000..50_000)), us(rng.u64(..1 << 52)));
             let worker = Beat::within(most, us(250));
-            let balancer = Beat::within(us(rng.u64(300..=2400)), Duration::ZERO);
+            let balancer = Beat::within(us(rng.u64(300..=2000)), Duration::ZERO);
             let rest = worker.rest_at(asleep, Duration::ZERO);
             assert!(rest <= most && worker.length > most / 2);
             assert_eq!(balancer.rest_at(asleep + rest, Duration::ZERO), us(250));
@@ -61,8 +61,8 @@ mod tests {
     #[test]
     fn there_is_no_rest_after_working_through_a_beat_or_with_none() {
         let (beat, us) = (Beat::within(STEP, Duration::ZERO), Duration::from_micros);
-        assert_eq!(beat.rest_at(us(2500), us(100)), us(2300));
-        assert_eq!(beat.rest_at(us(2500), us(101)), us(0));
-        assert_eq!(Beat::within(us(0), us(9)).rest_at(us(2500), us(0)), us(0));
+        assert_eq!(beat.rest_at(us(2100), us(100)), us(1900));
+        assert_eq!(beat.rest_at(us(2100), us(101)), us(0));
+        assert_eq!(Beat::within(us(0), us(9)).rest_at(us(2100), us(0)), us(0));
     }
 }

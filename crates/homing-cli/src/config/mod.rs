@@ -154,7 +154,7 @@ impl Default for Backend {
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
             memory_mib: const { NonZeroU32::new(512).unwrap() },
             always_retry: false,
-            gather: Duration::from_millis(5),
+            gather: Duration::from_millis(4),
             direct_return: Vec::new(),
         }
     }

@@ -91,7 +91,7 @@ impl ServerBuilder {
             config,
             handler: Arc::new(move |session| drop(tokio::spawn(handler(session)))),
             qlog_dir: None,
-            gather: Duration::from_millis(5),
+            gather: Duration::from_millis(4),
         }
     }
 
@@ -102,8 +102,8 @@ impl ServerBuilder {
     }
 
     /// A worker that hears from more than one session in each such span lets datagrams gather for
-    /// up to this long, which saves much of its CPU. The default is 5 ms. A worker that gets over
-    /// 19,000 datagrams a second waits less, down to 1.2 ms. A server with no fleet waits only while it would
+    /// up to this long, which saves much of its CPU. The default is 4 ms. A worker that gets over
+    /// 22,500 datagrams a second waits less, down to 1 ms. A server with no fleet waits only while it would
     /// otherwise take over 60% of a core.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
