@@ -56,12 +56,44 @@ A policer leaves the round trip alone, and passes a single full packet as fast a
 
 One attempt at a time, with a timeout of 3 s, made a paused bridge cost 7.4 s. Attempts that overlap, 400 ms apart, make it 1.8.
 
+## The stampede, and patience
+
+Silence by UDP looks the same whether a firewall, a dead balancer or a full one causes it. We had meant to let a bridge say "full". That still costs a TLS handshake for each phone, so balancers send notices in its place.
+
+Notices alone hardly helped. A trace showed why: one search spends a phone's spare IDs, every later challenge is then padded to ask for more, and a full balancer neither passes nor answers large packets.
+Each move also refilled the budget, so handshakes were a third of all datagrams. The rows below add up.
+
+| 6,000 phones move at ten times a balancer's capacity | Datagrams, thousands | Movers that dial a bridge |
+|---|--:|--:|
+| Before | 769 | 29% |
+| Notices | 730 | 21% |
+| A move within a network that was just searched in vain is patient: no padding, last chance or new race | 486 | 9% |
+| A phone that was turned away repeats every 2 s, and follows nothing up | 344 | 2.5% |
+| A patient move repeats as seldom, and waits 8 s to dial and 20 s for TCP | 317 | 0.1% |
+| It sends no copy, and one round of ports counts as a search | 291 | 0.1% |
+
+Asking for no IDs at all let sessions run out, so such a move pays for them with half a packet, which ranks as small. The price of patience is that such a move takes 0.9 s if its first packet is lost. Waits of 3 s saved 4% more, and slowed the moves. Giving notices 60% of the balancer, in place of 10%, doubled their p99.
+
+With one of four balancers dead, 22% of cold starts began a TCP connection, since the second port's answer came after 250 ms. Two more ports at 130 ms make that about 1%. On paths of 130 to 200 ms they are wasted.
+Dialling TCP after 2 s of silence in place of 5 was tried, for firewalls that rise in mid-session. It raised the dials of a full fleet from 17 to 43% of phones, and those on two stalling traces from 28 to 63%, so the 5 s stay.
+Phones without coverage do send a SYN, which reaches nobody. The simulator had gone on repeating it after the socket was closed, as no kernel does.
+
+## Staying off bad UDP
+
+One answered challenge used to bring a phone back to cut or policed UDP, so most photos paid for the discovery again. Now only a transfer tries it, with TCP kept open. A test by padding was weighed, and would cost 150 kB each time.
+
+| p99, s | Before | After |
+|---|--:|--:|
+| Photos over half an hour: cut; policed | 2.7; 4.1 | 2.3; 2.54 |
+| Updates behind cut flows, with no photos | 8.6 | 0.5 |
+| A photo, with flows cut at 10 packets | 7.8 | 1.2 |
+| A download of 65 kB, policed | 3.6 | 0.4 |
+| A policed photo beside a standby of 100 kbit/s | 16 | 1.2 |
+
+Three things failed first. The controller remembered the policer's rate, so no trial could succeed. Packets left behind on TCP counted as the trial's losses. And padded challenges counted as a download, which barred UDP for a phone that moved ten times a second.
+
 ## What is not solved
 
-Silence by UDP has the same look whether a firewall or a full balancer causes it.
-
-- With a quarter of the balancers dead, 22% of cold starts begin a TCP connection, because the second port's answer comes after 250 ms. Two of 700 phones finished opening one.
-- At ten times a balancer's capacity, about 70% of bystanders are unheard for 5 s, and dial a bridge. Counting any datagram as proof of UDP hardly changed that, and stranded phones whose uplink alone was blocked. A wait of 25 s would, and a firewall that rises under a session would cost as long.
-- At four times its capacity for handshakes, bridges nearly doubled the datagrams. Until the balancer shed bridged datagrams as it does others, these overloads never ended.
-
-The cure is for a bridge to say "full" itself, since it is the one node that such a phone can hear.
+- A new phone that a full balancer does not answer tries five ports and a bridge. At four times the capacity for handshakes, 80% do, and they start 96,000 handshakes against a goal of 45,000. Fewer ports would slow the way round a dead balancer.
+- A backend can find a policer's rate before its phone has seen enough loss. So a download that stays slow for 10 s now tries TCP too. One of 100 on loopback still took 30 s, and the rest under 2.
+- At 48 and 64 kbit/s a photo that meets a fault costs 1.11 to 1.14 times its bytes. Of 250 kB, headers take 9 kB, the first dial's further ports 6, and the unsaved piece 11. Pieces half as large gained 0.01, for twice the writes, and were not kept.

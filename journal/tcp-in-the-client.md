@@ -40,9 +40,15 @@ Medians in seconds, at 5 Mbit/s and 65 ms. Bare TCP's handshake is not timed. A 
 
 With QUIC's own controller still on, the large photo took 6.2 s under BBR and about 11 s under Cubic.
 
-The last row misses the goal of 1.15 times bare TCP. Part of that is the age of the connection, whose window remembers earlier losses. My guess for the rest was that the low mark starved Cubic, and the trial above refuted it. The cause is not known.
+The last row misses the goal of 1.15 times bare TCP. Part of that is the age of the connection, whose window remembers earlier losses. My guess for the rest was that the low mark starved Cubic, and the trial above refuted it. `ss` later showed segments of 1,375 bytes against bare TCP's 1,447, and 5.4% more bytes.
+Corking the socket while more is to come, and datagrams of 1,400 bytes, made that 1,436 and 4.6%. The large photo still takes 1.18 times a kept connection's time in the mean of 75, and 1.20 at the median. The rest is not explained.
+
+Holding an upload to two round trips in flight stopped Cubic from overflowing a clean link's queue, where a ping had taken 0.95 s at p99 in the simulator. It made photos about 3% slower at 0.5% loss.
 
 With UDP blocked, a courier's first update comes 4.4 to 4.6 round trips after UDP's 250 ms, and as soon without those at its next start. These include 40 to 100 ms for the process and dispatch, at 200 ms a round trip.
-`homing connect` takes 5.6, since it opens a stream only once the handshake is confirmed, and it has no folder to remember in.
+`homing connect` takes one more, since it opens a stream only once the handshake is confirmed. [Sending its first bytes with the last flight](connect-speaks-early.patch) made that 4.3, and 2.17 where UDP works.
+But a move in that round trip ends the handshake, and bytes that the service may have had cannot be sent again, so connections were reset. That was taken out.
+
+A quiet phone cannot notice a paused bridge. Keep-alives every 2 s would, at ten times the packets. The load balancer's closing of that bridge's connections costs nothing, so the recipe does that.
 
 The phones' library grew from 4.10 to 4.68 MB on x86-64, which includes the courier's items. The answers of proxies and bridges were fuzzed for 1.8 million runs, with no finding.

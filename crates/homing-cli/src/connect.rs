@@ -85,10 +85,10 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
     };
     let Some((service, courier)) = args.service.zip(courier) else {
         let opener = client.clone();
-        let open = move |tcp: &_| open_forwarded(opener.clone(), tcp);
+        let open = move || open_forwarded(opener.clone());
         return Ok(connect_with(listener, client, standby, open, signals.stop()).await?);
     };
-    let open = move |_: &_| {
+    let open = move || {
         let (courier, service) = (courier.clone(), service.clone());
         async move {
             let opened = tokio::time::timeout(patience, courier.open_stream(service)).await?;

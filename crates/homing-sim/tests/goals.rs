@@ -9,7 +9,15 @@ use homing_sim::scenario::Scenario;
 
 /// The goals that are not met yet: the scenario, the figure, and a value that it may not grow past.
 /// Each must be missed, so that a fix takes its line out.
-const OPEN: &[(&str, &str, f64)] = &[("fades/large-update", "update_delay_ms.p99", 500.0)];
+const OPEN: &[(&str, &str, f64)] = &[
+    (
+        "failures/very-slow-photos",
+        "traffic.bytes_in",
+        17_400_000.0,
+    ),
+    ("tcp/crowd", "tcp_share", 0.8),
+    ("fades/large-update", "update_delay_ms.p99", 500.0),
+];
 
 fn check(name: &str) {
     let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -41,12 +49,12 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    failures: [depot_fade, silent_wifi, slow_photos],
+    failures: [depot_fade, silent_wifi, slow_photos, very_slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
     fades: [far_standby, lossy_downlink, worse_standby],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
-    tcp: [all_day, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
+    tcp: [all_day, crowd, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
 }
 
 #[test]

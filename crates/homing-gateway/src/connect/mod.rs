@@ -1,7 +1,6 @@
 //! A local TCP port whose connections ride one roaming session.
 
 mod follow;
-mod forwarded;
 mod netlink;
 mod route;
 mod uplink;
@@ -14,7 +13,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-pub use self::forwarded::open_forwarded;
 use crate::{StreamCode, relay};
 
 type Stream = (SendStream, RecvStream);
@@ -42,7 +40,7 @@ pub async fn connect_until(
 ) -> io::Result<()> {
     let client = Client::without_path(destination)?;
     let opener = client.clone();
-    let open = move |tcp: &_| open_forwarded(opener.clone(), tcp);
+    let open = move || open_forwarded(opener.clone());
     connect_with(listener, client, Standby::NextDefaultRoute, open, stop).await
 }
 
@@ -59,7 +57,7 @@ pub async fn connect_with<F: Future<Output = io::Result<Stream>> + Send + 'stati
     listener: TcpListener,
     client: Client,
     standby: Standby,
-    open: impl Fn(&TcpStream) -> F,
+    open: impl Fn() -> F,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let mut relays = JoinSet::new();
@@ -84,7 +82,7 @@ pub async fn connect_with<F: Future<Output = io::Result<Stream>> + Send + 'stati
 }
 
 async fn accept<F: Future<Output = io::Result<Stream>> + Send + 'static>(
-    open: impl Fn(&TcpStream) -> F,
+    open: impl Fn() -> F,
     listener: TcpListener,
     relays: &mut JoinSet<()>,
 ) {
@@ -95,7 +93,7 @@ async fn accept<F: Future<Output = io::Result<Stream>> + Send + 'static>(
         };
         match accepted {
             Ok((tcp, local)) => {
-                let stream = open(&tcp);
+                let stream = open();
                 relays.spawn(async move {
                     if let Err(error) = carry(stream, tcp).await {
                         let cause = code_of(&error).map(tracing::field::display);
@@ -122,4 +120,26 @@ async fn carry(stream: impl Future<Output = io::Result<Stream>>, tcp: TcpStream)
     relay::prepare(&tcp)?;
     let stream = stream.await?;
     relay::relay(tcp, relay::Owner::Application, stream, None, None).await
+}
+
+/// Opens one connection's stream, for a client whose ALPN is [`TCP_ALPN`](crate::TCP_ALPN).
+pub async fn open_forwarded(client: Client) -> io::Result<Stream> {
+    let mut session = client
+        .session()
+        .await
+        .map_err(|reason| match client.path_error() {
+            Some(cause) => io::Error::other(format!("{reason}: {cause}")),
+            None => io::Error::other(reason),
+        })?;
+    // A connection that waits for a stream takes one of the next session's, if that comes first.
+    let (send, recv) = loop {
+        session = tokio::select! {
+            biased;
+            opened = session.open_bi() => break opened.map_err(io::Error::other)?,
+            next = client.session_after(&session) => next,
+        };
+    };
+    // An empty write announces the stream, for services that speak first.
+    _ = session.with_connection(|connection| connection.write(send.id(), &[]));
+    Ok((send, recv))
 }

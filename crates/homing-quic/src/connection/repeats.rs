@@ -14,7 +14,12 @@ impl Connection {
         probe: &PathFrames,
     ) -> Repeat {
         let copies = self.config.move_copies.saturating_sub(1);
-        if !repeated || copies == 0 || self.is_crowded(now) || self.paths.is_bridged(route) {
+        if !repeated
+            || copies == 0
+            || self.is_crowded(now)
+            || self.is_patient()
+            || self.paths.is_bridged(route)
+        {
             return Repeat::default();
         }
         let schedule = if self.paths.is_server() && !probe.repeated {

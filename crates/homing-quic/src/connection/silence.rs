@@ -6,7 +6,7 @@ use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
 use crate::recovery::{Delivery, Fate, SentFrame, Settled};
 use crate::ways::Ways;
-use crate::ways::flow::{Reading, VERY_SLOW_PACKET};
+use crate::ways::flow::Reading;
 use crate::wire::retry::RETRY_REQUEST;
 use crate::{Load, Path, ResetToken, Space, Time};
 
@@ -14,6 +14,8 @@ use crate::{Load, Path, ResetToken, Space, Time};
 const FULL_FRAME: u16 = 1100;
 /// What jitter and delayed acknowledgements add to a steady path's round trip.
 const STEADY_MARGIN: Duration = Duration::from_millis(15);
+/// They do not explain a full packet's taking this much longer than a small one.
+const VERY_SLOW_PACKET: Duration = Duration::from_millis(50);
 
 impl Connection {
     /// Client: `Event::Silent` has been raised, and `Event::Heard` has not followed.
@@ -22,7 +24,7 @@ impl Connection {
         self.closing.is_none() && paths.is_some_and(ClientPaths::is_silent)
     }
 
-    /// Client: it has moved within a network on which a whole search has just found nothing.
+    /// Client: it has moved within a network on which a search has just found nothing.
     pub(crate) fn is_patient(&self) -> bool {
         self.paths.as_client().is_some_and(ClientPaths::is_patient)
     }

@@ -172,9 +172,7 @@ impl Connection {
                 contents
             });
         }
-        if probe.padded {
-            datagram.pad_to = MIN_DATAGRAM;
-        }
+        datagram.pad_to = datagram.pad_to.max(self.least_len(&probe));
         let len = self.seal(now, active.route, true, datagram)?;
         self.note_challenge(now, &probe);
         if !self.confirmed {
@@ -261,6 +259,14 @@ impl Connection {
             100
         };
         self.recovery.may_send_bulk(now, percent)
+    }
+
+    fn least_len(&self, probe: &PathFrames) -> usize {
+        match probe.padded {
+            true => MIN_DATAGRAM,
+            false if probe.with_ids && !self.paths.is_server() => MIN_DATAGRAM / 2,
+            false => 0,
+        }
     }
 
     fn size_limit(&self, now: Time, plan: Plan, probe: &PathFrames) -> usize {
@@ -394,7 +400,7 @@ impl Connection {
     ) -> Option<Transmit> {
         let id = self.peer_ids.get(to.id)?;
         let mut datagram = Datagram::new(buffer, MIN_DATAGRAM.min(to.allowance));
-        datagram.pad_to = if probe.padded { MIN_DATAGRAM } else { 0 };
+        datagram.pad_to = self.least_len(probe);
         self.draft(&mut datagram, Space::Data, &id, |session, out| {
             probe.write(out);
             if probe.with_ack {

@@ -161,7 +161,7 @@ impl PathFrames {
             out.try_varints(&[kind::PING]);
         }
         // The request must show even if data fills the packet, and no packet may be empty.
-        if self.padded && (self.with_ids || self.is_empty()) {
+        if self.with_ids || (self.padded && self.is_empty()) {
             out.try_varints(&[kind::PADDING]);
         }
     }

@@ -163,3 +163,29 @@ fn a_dead_zone_with_a_standby_costs_few_packets_and_no_kept_id() {
     assert!(fleet.sent - before < 420, "{}", fleet.sent - before);
     assert_eq!(fleet.first().stats().spare_ids, 18);
 }
+
+#[test]
+fn only_a_move_within_a_network_that_was_searched_in_vain_is_patient() {
+    let sent_after_move = |network| {
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|_, _| true);
+        fleet.write(200);
+        fleet.run(2000);
+        let before = fleet.sent;
+        fleet.dialer.path_lost(fleet.now, WIFI);
+        fleet.dialer.migrate(
+            fleet.now,
+            Path {
+                network,
+                ..path(CELL)
+            },
+        );
+        fleet.run(5000);
+        let sent = fleet.sent - before;
+        fleet.loses = Box::new(|_, _| false);
+        assert!(flows_within(&mut fleet, 2200));
+        sent
+    };
+    assert!(sent_after_move(WIFI) < 10);
+    assert!(sent_after_move(CELL) > 20);
+}

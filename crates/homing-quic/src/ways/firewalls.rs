@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::flow::{Fault, Flow, Reading, SLOW_PACKET, VERY_SLOW_PACKET};
+use super::flow::{Fault, Flow, Reading, SLOW_PACKET};
 use crate::{Kind, Time};
 
 const MOST_NETWORKS: usize = 16;
@@ -20,6 +20,8 @@ const RETRY_GAPS: (Duration, Duration) = (Duration::from_secs(1), Duration::from
 const TERMS: (Duration, Duration) = (Duration::from_secs(60), Duration::from_secs(1920));
 /// If TCP proves no faster, the link itself is slow. That is believed for this long.
 const SLOW_LINK_TERM: Duration = Duration::from_secs(600);
+/// So it is if no full packet was quick in this many bytes.
+const SURE_AFTER_BYTES: u64 = 24_000;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Udp {
@@ -48,7 +50,6 @@ struct Network {
     /// The rate that UDP was barred for, until TCP has been measured.
     rate_to_beat: Option<u64>,
     slow_until: Time,
-    is_very_slow: bool,
 }
 
 #[derive(Default)]
@@ -130,8 +131,10 @@ impl Firewalls {
         }
         // A slow link with a short queue loses packets too, but a firewall passes single ones at speed.
         let each = reading.time_of_full_packet;
-        network.is_very_slow = each.map_or(network.is_very_slow, |it| it >= VERY_SLOW_PACKET);
-        let is_slow = network.is_very_slow || each >= Some(SLOW_PACKET) || now < network.slow_until;
+        if each >= Some(2 * SLOW_PACKET) && reading.upload.delivered() >= SURE_AFTER_BYTES {
+            network.slow_until = now + SLOW_LINK_TERM;
+        }
+        let is_slow = each >= Some(SLOW_PACKET) || now < network.slow_until;
         match fault.filter(|_| reading.path.has_tcp && (is_barred || !is_slow)) {
             _ if is_barred && now < network.trials.due => {}
             Some(fault) => {

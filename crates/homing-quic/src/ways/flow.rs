@@ -19,10 +19,10 @@ const LONG_FLOW: u64 = 128;
 const POLICED_RATE: u64 = 64_000;
 const POLICED_LOSS_PART: u64 = 8;
 const POLICED_LOSS: u64 = 9600;
+/// A sender that has found a policer's rate loses little, so a download that stays slow for this long needs no loss.
+const LASTING_SECONDS: u64 = 10;
 /// A link that takes longer than this over a full packet is slow of itself.
 pub(super) const SLOW_PACKET: Duration = Duration::from_millis(15);
-/// No jitter or delayed acknowledgement explains this much.
-pub(crate) const VERY_SLOW_PACKET: Duration = Duration::from_millis(50);
 /// A transfer has ended if it has paused for this long.
 const PAUSE: Duration = Duration::from_secs(1);
 /// Until it has brought this much it may be messages or padding, and data that fills no datagram ends it too.
@@ -65,6 +65,8 @@ pub(super) struct Flow {
     /// What is left of the larger of those, and when there last was one.
     bytes_left: u64,
     last_transfer: Time,
+    /// Since when its sender has had more to send.
+    full_since: Time,
 }
 
 #[derive(Default)]
@@ -83,8 +85,9 @@ impl Flow {
         if port == self.port && len >= MIN_DATAGRAM {
             download.meter.on_delivered(len as u16);
             download.last_full = Some(now);
-        } else if len > LONGEST_ACK && !download.is_bulk() {
-            download.last_full = None;
+        } else if len > LONGEST_ACK {
+            self.full_since = now;
+            download.last_full = download.last_full.filter(|_| download.is_bulk());
         }
     }
 
@@ -105,17 +108,22 @@ impl Flow {
         let mut fault = (self.cuts >= CUTS).then_some(Fault::Cut);
         for (meter, before) in meters.into_iter().zip(&mut self.before) {
             if has_paused {
+                self.full_since = now;
                 *before = (meter.delivered(), meter.lost());
             }
             let delivered = meter.delivered().saturating_sub(before.0);
             let lost = meter.lost().saturating_sub(before.1);
+            let lasted = (now - self.full_since).as_secs();
+            let is_lasting = !reading.upload.is_uploading()
+                && lasted >= LASTING_SECONDS
+                && delivered < POLICED_RATE * lasted;
             let is_lossy = lost > POLICED_LOSS.max((delivered + lost) / POLICED_LOSS_PART);
             // A port that goes on delivering, and yet loses most, need not wait for its rate to be known.
             let is_plain =
                 (POLICED_LOSS..lost).contains(&delivered) && now >= self.since + SHORT_LIFE;
             let slow = meter.rate().filter(|rate| (1..POLICED_RATE).contains(rate));
             let policed = slow
-                .filter(|_| is_lossy || is_on_trial)
+                .filter(|_| is_lossy || is_lasting || is_on_trial)
                 .or(is_plain.then_some(POLICED_RATE / 4));
             fault = fault.or(policed.map(|rate| Fault::Policed { rate }));
         }

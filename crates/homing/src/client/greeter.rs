@@ -42,14 +42,6 @@ impl Client {
     }
 }
 
-impl Greeter {
-    /// Stops greeting, and leaves the last session that it greeted open.
-    pub fn detach(self) {
-        let entries = &mut self.hub.state.lock().core.greeters.0;
-        entries.retain(|it| it.number != self.number);
-    }
-}
-
 impl Greeters {
     pub fn greet(&mut self, dialer: &mut Dialer) {
         let Some(entry) = self.0.first_mut().filter(|_| dialer.current().is_none()) else {

@@ -19,9 +19,6 @@ const UNRESPONSIVE_AFTER: Duration = Duration::from_secs(3);
 /// A standby path sends these tries from new ports, and after them one try in so many.
 const TRIES_FROM_NEW_PORTS: Range<u8> = 4..9;
 const TRIES_PER_PORT: u8 = 16;
-/// A patient leg pads one try in so many to ask for IDs, unless it has very few.
-const PATIENT_TRIES: u8 = 8;
-const FEW_IDS: u32 = 8;
 
 #[derive(Debug)]
 pub(super) struct Leg {
@@ -63,7 +60,7 @@ pub(super) struct Leg {
     /// It is a further port whose challenge takes no copies of messages.
     pub is_bare: bool,
     /// A search of its network had just found nothing, and it has not answered either. The fleet may
-    /// be full, so it sends no copies, and few packets of the size that is shed first.
+    /// be full, so it sends no copies, and no packets of the size that is shed first.
     pub is_patient: bool,
     /// When the first challenge since its last answer was due.
     pub tried_at: Time,
@@ -371,14 +368,13 @@ impl Leg {
         self.open_challenge = Some(context.now);
         // A full fleet would shed a padded check, whose silence would then be taken for death.
         probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
-        probe.with_ids &= !self.is_patient
-            || self.tries % PATIENT_TRIES == PATIENT_TRIES - 1
-            || context.ids.spare() < FEW_IDS;
         let tests_width = self.is_test_due(context) && !self.owes_test;
         if tests_width {
             self.width.tests.on_sent(context.now);
         }
-        probe.padded = probe.with_ids || !context.homing || tests_width;
+        // A full packet would be shed first, and half of one pays for the IDs.
+        let may_be_shed = self.is_patient || context.crowded;
+        probe.padded = (probe.with_ids && !may_be_shed) || !context.homing || tests_width;
         let data = (context.key).challenge(context.now, purpose, (self.local, probe.padded));
         let is_test = probe.padded && !probe.with_ids;
         probe.challenge = Some(if is_test { data | WANTS_NO_IDS } else { data });

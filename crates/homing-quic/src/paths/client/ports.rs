@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use super::leg::Leg;
-use super::search::{QUICK_ROUNDS, SILENCE, STANDBY_ROUND, Search};
+use super::search::{SILENCE, STANDBY_ROUND, Search};
 use super::{ClientPaths, Kind, Path, is_on};
 use crate::Time;
 use crate::paths::width::{Tests, Width};
@@ -25,7 +25,7 @@ const QUICK_PORTS: usize = 2;
 const LAST_PORTS: usize = 9;
 /// A port has failed if the server answers by some other way this long after it was tried.
 const FAILED_AFTER: Duration = Duration::from_secs(2);
-/// A session that has been turned away, or whose quick rounds found nothing, remembers it this long.
+/// A session that has been turned away, or whose first further ports found nothing, remembers it this long.
 const SHED_FOR: Duration = Duration::from_secs(30);
 const SHED_WAIT: Duration = Duration::from_secs(2);
 /// A patient leg has this long before it is taken to be behind a firewall.
@@ -195,7 +195,7 @@ impl ClientPaths {
             return;
         };
         let (path, since, width) = (leg.path, leg.since, leg.width);
-        if search.rounds >= QUICK_ROUNDS && search.since >= self.last_answer {
+        if search.rounds > 1 + u8::from(context.crowded) && search.since >= self.last_answer {
             self.searched = Some(path.network);
             self.shed_until = context.now + SHED_FOR;
         }

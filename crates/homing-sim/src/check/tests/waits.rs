@@ -146,3 +146,22 @@ fn where_udp_is_blocked_p8_counts_from_the_opening_of_tcp() {
     assert_eq!(broken(true, 230), [Promise::P8]);
     assert_eq!(broken(false, 0), [Promise::P8]);
 }
+
+#[test]
+fn a_dead_node_excuses_a_bridged_packet_only_until_it_can_be_bypassed() {
+    let excuses = |dead: &[Node], after_ms| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(2, 1);
+        run.judge
+            .expect_bridges(2, std::time::Duration::from_secs(3));
+        for &node in dead {
+            run.begin(node, Fault::Dead);
+        }
+        let now = run.wait(after_ms).now;
+        run.judge.faults.hit(Node::Balancer(BRIDGED), now, now)
+    };
+    for (node, ms) in [(Node::Balancer(0), 1000), (Node::Bridge(0), 4000)] {
+        assert!(excuses(&[node], ms) && !excuses(&[node], ms + 1));
+    }
+    assert!(excuses(&[Node::Bridge(0), Node::Bridge(1)], 60_000));
+}
