@@ -302,7 +302,9 @@ impl IssuedIds {
         source: &dyn IdSource,
     ) {
         // The first frame to arrive retires every old ID, so all the new ones travel with it.
-        let renewing = self.retire_by.is_some() && self.has_unsent();
+        let renewing = self.retire_by.is_some()
+            && (self.blocks.iter())
+                .any(|it| it.unsent != 0 && it.first_sequence >= self.retire_prior_to);
         let frame_len = frame_len(self.next_sequence);
         let together = renewing && out.room() >= self.pool as usize * frame_len;
         for block in self.blocks.iter_mut().rev() {

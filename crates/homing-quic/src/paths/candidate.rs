@@ -149,11 +149,15 @@ impl Candidate {
 
     /// An address that has claimed the session gets data as soon as it is validated (P8). If the client
     /// has fallen back on another path meanwhile, that is a copy of what is in flight.
-    pub fn on_answer(&mut self, now: Time, asked: Time) {
+    pub fn on_answer(&mut self, now: Time, asked: Time, arrival: &Arrival) {
         if self.proof.is_none() && self.claim.is_some() {
             self.copier.is_owed = true;
         }
-        if self.proof.is_none_or(|proof| proof.asked < asked) {
+        // A racer's copy may have brought this answer before the address had shown its new ID.
+        let is_own = arrival.route.remote == self.route.remote;
+        let is_news =
+            |it: Proof| it.asked < asked || (it.asked == asked && is_own && it.id != self.id);
+        if self.proof.is_none_or(is_news) {
             self.proof = Some(Proof {
                 asked,
                 answered: now,

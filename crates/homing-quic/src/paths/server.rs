@@ -465,7 +465,7 @@ impl ServerPaths {
             }
             for candidate in &mut self.candidates {
                 if let Some(asked) = context.key.verify(now, data, candidate.route.remote) {
-                    candidate.on_answer(now, asked);
+                    candidate.on_answer(now, asked, arrival);
                 }
             }
         }

@@ -773,13 +773,14 @@ impl ClientPaths {
         if let Some(active) = &mut self.active {
             active.acquire_id(context);
         }
-        // A proof holds for one ID, so a path whose ID was replaced is validated again.
+        // A proof holds for one ID, so a path whose ID was replaced is validated again, unless
+        // it has answered and the response that it owes will do that.
         for leg in [&mut self.next, &mut self.standby]
             .into_iter()
             .flatten()
             .filter(|_| may_move)
         {
-            if leg.acquire_id(context) {
+            if leg.acquire_id(context) && (leg.rtt.is_none() || leg.owed.is_empty()) {
                 let owed = std::mem::take(&mut leg.owed);
                 leg.restart(leg.since, now);
                 leg.owed = owed;
