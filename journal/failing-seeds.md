@@ -31,6 +31,11 @@ A seed that passes after a change proves little, since any change shifts its luc
 | 2700000705 (P4) | A balancer restarted without the new secret. The only other one sealed its heartbeats with that, so the first never heard of it. | Messages to such a balancer are sealed with the old secret. |
 | 2740027493 | A bridge restarted without the new secret. It heard a balancer that still used the old, and dropped the replies of backends that did not. | It waits for a secret that a balancer holds, as a balancer does. |
 | 2740002228 | A narrow rate was recalled from an earlier session. | Mended in congestion control. |
+| 2880015994, 2880026178 | IDs were renewed in mid-move. A racer brought the response first, so the proof was tied to the old ID. | The address's own copy of the response renews the proof. |
+| 2880034274, dense 3840004119 | The answer that validated a path also renewed its ID, and the phone began again. | The response that it owes proves the new ID. |
+| Seen in 2880015994 | While an old ID waited to be sent, every packet repeated all the new ones. | Only an unsent new ID takes the others along. |
+| 2880063316 (P3) | A quorum of balancers was cut off while the third drained. They took it for gone and condemned every backend, but it had started again beyond the cut. | Only a goodbye or a closed port shows that a balancer has left. One that starts again after that, beyond a cut, is still not missed. |
+| Dense 3840028480 (P4) | The only balancer that had heard a paused backend died. The other heard as many workers, but not that one, and seven rotations dropped its key. | It keeps the lost balancer's keys while it knows a worker that it has never heard. |
 
 My first guess for P9 was that the early hello left room for fewer IDs. It left none.
 
@@ -63,6 +68,7 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | 7648 | The backend's clock began when the phone's TCP opened, and not when the backend heard from it. |
 | 35135, d9383, d16807 | The owner was still in doubt, within the heartbeat that P4 allows. |
 | Dense 2730004017 | The session was on its standby, whose firewall dropped the probe, and that did not count as a loss. |
+| Dense 3840000723, 3840007235 and 3840065218 (P2) | The last balancer was paused while the others said goodbye, so it misses them. |
 | 53955 | The move sought a port with handshakes while every balancer was down, and only the session's own packets were watched. |
 | d1132, d14410, d45878 | An idle UDP port's timeout counted as a move, though the session was on TCP. |
 | 2720015633, dense 3800025091 and 3800031395 | The link was full of old pings, which go before a photo. Their progress now counts, as another photo's does. |
@@ -76,3 +82,6 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | bc280bdd | 20,000 from 2720000000 | | P8 2720015633 |
 | Most of the rules above | | 20,000 from 2730000000 | P8 2730004017; P12 2730016799 |
 | The same, with dc1fd8dc | 30,000 from 2740000000 | | P8 2740002228, 2740027493 |
+| db1dce44 | 1,000 from 2760000000 | 30,000 from 2750000000 | None |
+| 5b3b21ba | 1,000 from 2760001000 | | None |
+| 6655a380, with patient phones | 72,000 from 2880000000 | 96,000 from 3840000000 | P2 3840000723, 3840007235, 3840065218; P3 2880063316; P4 3840028480; P8 2880015994, 2880026178, 2880034274, 2880045284, 3840001195, 3840002119, 3840004119, 3840012411, 3840018816; P12 3840084820 |

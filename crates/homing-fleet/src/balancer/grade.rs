@@ -95,8 +95,10 @@ impl Balancer {
     pub(super) fn missed(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
         let has_reached = self.reached_a_backend.is_some();
         self.peers.iter().filter_map(move |(address, it)| {
-            let has_stopped =
-                it.has_drained(now) || has_reached && it.is_closed && it.report.is_none();
+            // One that fell silent while it drained may have been cut off, and have started again.
+            let has_left = it.is_closed || it.report.is_some_and(|it| it.state == State::Stopped);
+            let has_stopped = it.has_drained(now) && has_left
+                || has_reached && it.is_closed && it.report.is_none();
             (!it.is_heard(now) && !has_stopped).then_some(address)
         })
     }

@@ -103,8 +103,12 @@ impl Balancer {
     /// from when it was last `heard`. Holds travel in heartbeats, so they outlast this balancer.
     pub(super) fn hold_keys(&mut self, report: Report, heard: Time) {
         // A balancer's report matters only for workers that this one may not know.
-        let knows_as_many =
-            matches!(report.role, Role::Balancer { workers, .. } if workers <= self.totals.heard);
+        let knows_as_many = matches!(report.role, Role::Balancer { workers, .. } if workers <= self.totals.heard)
+            && self
+                .members
+                .by_address
+                .values()
+                .all(|it| it.report.is_some());
         if knows_as_many && (self.config.new_fleet || heard - self.started > FRESH) {
             return;
         }

@@ -329,7 +329,7 @@ impl FaultLog {
         })
     }
 
-    /// Whether a node was away for all of this time, after a goodbye that these `balancers` have not
+    /// Whether a node was away for all of this time, after a goodbye that these `balancers` have heard, and not
     /// forgotten in a restart. One that stopped while it was silent has said none, and is lost like any other.
     fn has_drained(&self, node: Node, balancers: &[Node], from: Duration, until: Duration) -> bool {
         let deaths = self.during(node, from, from);
@@ -341,11 +341,13 @@ impl FaultLog {
                 use Fault::*;
                 matches!(it.fault, Paused | Cut | Apart | CutFromConfig)
             };
-            let has_restarted =
-                |it: &Node| self.during(*it, at, from).any(|it| it.fault == Fault::Dead);
+            let lacks_goodbye = |it: &Node| {
+                self.during(*it, at, from).any(|it| it.fault == Fault::Dead)
+                    || self.during(*it, at, at).any(is_silence)
+            };
             self.during(node, at, at).any(stopped)
                 && !self.during(node, at, at).any(is_silence)
-                && !balancers.iter().any(has_restarted)
+                && !balancers.iter().any(lacks_goodbye)
         })
     }
 
