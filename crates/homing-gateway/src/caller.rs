@@ -77,10 +77,22 @@ pub(crate) fn is_vouched(name: &str) -> bool {
 
 /// CGI and WSGI services may take any punctuation in a name for `-`.
 pub(crate) fn spelling(name: &str) -> impl Iterator<Item = u8> {
-    name.bytes().map(|byte| match byte.is_ascii_alphanumeric() {
+    name.bytes().map(spell)
+}
+
+pub(crate) fn spell(byte: u8) -> u8 {
+    match byte.is_ascii_alphanumeric() {
         true => byte.to_ascii_lowercase(),
         false => b'-',
-    })
+    }
+}
+
+/// Whether such a service would frame the body by this header, while the gateway does not.
+pub(crate) fn is_misspelt_framing(name: &str) -> bool {
+    let is_misspelt = |it: &&str| spelling(name).eq(it.bytes()) && !name.eq_ignore_ascii_case(it);
+    ["content-length", "transfer-encoding"]
+        .iter()
+        .any(is_misspelt)
 }
 
 pub(crate) fn proxy_header(

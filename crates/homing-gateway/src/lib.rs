@@ -11,6 +11,7 @@ mod http3;
 mod relay;
 mod rewrite;
 mod service;
+mod smuggling;
 mod tab;
 mod tcp;
 mod windows;
@@ -21,5 +22,5 @@ pub use http3::{HTTP3_ALPN, HttpGateway};
 #[doc(hidden)]
 pub use rewrite::{Pulled, Rewriter};
 pub use service::{InvalidService, Service};
-pub use tcp::{TCP_ALPN, TcpGateway};
+pub use tcp::{Outcome, TCP_ALPN, TcpGateway};
 pub use windows::transport_config;

@@ -28,6 +28,8 @@ const STALL_CHECK: Duration = Duration::from_secs(1);
 /// driver may have only this many. Otherwise a stuck service would cost drivers their sessions.
 const DRIVER_STALL: Duration = Duration::from_secs(3);
 const DRIVER_STREAMS: usize = 4;
+/// A phone with this many streams will soon have to wait for one to end.
+const CROWDED_STREAMS: usize = 48;
 
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
@@ -165,6 +167,15 @@ impl Tab {
                 return;
             }
         }
+    }
+
+    /// Whether an upload whose answer is unwanted is kept after standing still for so long. A gateway's
+    /// client can give up for itself. An app has closed its socket, and its phone needs the stream back.
+    pub fn keeps_unanswered(&self, still: Duration) -> bool {
+        let has_room = |it: &mut Connection| it.lasting_streams() < CROWDED_STREAMS;
+        !self.0.is_drivers
+            || still < DRIVER_STALL
+            || (still < STALL && self.session().with_connection(has_room))
     }
 
     /// How much of an upload to take from its stream. That frees its buffer only once it is empty, so

@@ -19,6 +19,18 @@ pub const TCP_ALPN: &[u8] = b"homing/tcp";
 /// What a connection's task and socket take.
 const CONNECTION_BYTES: usize = 4 << 10;
 
+/// How a connection to a service ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Closed,
+    /// By either end, or with its session.
+    Reset,
+    Unreachable,
+    /// It was not begun, or was given up when it stood still.
+    NoMemory,
+    NotHttp,
+}
+
 #[derive(Clone, Debug)]
 pub struct TcpGateway {
     service: Service,
@@ -61,10 +73,10 @@ impl TcpGateway {
         }
     }
 
-    /// Serves one stream of a courier's session, in a task of its own.
-    pub fn serve_driver(&self, stream: ServiceStream) {
+    /// Serves one stream of a courier's session.
+    pub fn serve_driver(&self, stream: ServiceStream) -> impl Future<Output = Outcome> + use<> {
         let tab = Tab::of_driver(stream.send.session().clone());
-        tokio::spawn((self.clone()).forward(stream.send, stream.recv, Some(stream.driver), tab));
+        (self.clone()).forward(stream.send, stream.recv, Some(stream.driver), tab)
     }
 
     async fn forward(
@@ -73,11 +85,12 @@ impl TcpGateway {
         mut recv: RecvStream,
         driver: Option<Name>,
         tab: Tab,
-    ) {
+    ) -> Outcome {
         // The sender of a whole stream may have left already, trusting it to be passed on.
         if tab.refuses(|it| it.inflow(recv.id()) == Inflow::Open) {
             tracing::debug!("refused a connection for want of memory");
-            return StreamCode::Unreachable.abort(&mut send, &mut recv);
+            StreamCode::Unreachable.abort(&mut send, &mut recv);
+            return Outcome::NoMemory;
         }
         let _charge = tab.charge(CONNECTION_BYTES);
         match self.dial(tab.session(), driver.as_ref()).await {
@@ -86,13 +99,20 @@ impl TcpGateway {
                 let requests = vouched.map(|it| Box::new(Requests::new(it, &tab)));
                 let outcome =
                     relay::relay(tcp, Owner::Service, (send, recv), Some(tab), requests).await;
-                if let Err(error) = outcome {
-                    tracing::debug!(%error, "a forwarded connection broke");
+                let Err(error) = outcome else {
+                    return Outcome::Closed;
+                };
+                tracing::debug!(%error, "a forwarded connection broke");
+                match error.kind() {
+                    io::ErrorKind::OutOfMemory => Outcome::NoMemory,
+                    io::ErrorKind::InvalidData => Outcome::NotHttp,
+                    _ => Outcome::Reset,
                 }
             }
             Err(error) => {
                 tracing::warn!(service = %self.service, %error, "cannot connect to the service");
                 StreamCode::Unreachable.abort(&mut send, &mut recv);
+                Outcome::Unreachable
             }
         }
     }

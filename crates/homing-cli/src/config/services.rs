@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use homing_courier::{Name, ServiceCode, ServiceStream};
+use homing_courier::Name;
 use homing_gateway::TcpGateway;
 use serde::Deserialize;
 
@@ -30,8 +30,8 @@ impl Services {
         self.0.is_empty()
     }
 
-    /// What serves each stream. The PROXY protocol names `public` as its destination.
-    pub fn open(&self, public: SocketAddr) -> Result<impl Fn(ServiceStream) + use<>> {
+    /// The PROXY protocol names `public` as its destination.
+    pub fn open(&self, public: SocketAddr) -> Result<BTreeMap<Name, TcpGateway>> {
         let gateway = |to: &HostPort| to.to_string().parse().map(TcpGateway::new);
         let mut gateways = BTreeMap::new();
         for (ServiceName(name), url) in &self.0 {
@@ -42,16 +42,7 @@ impl Services {
             };
             gateways.insert(name.clone(), gateway);
         }
-        Ok(
-            move |mut stream: ServiceStream| match gateways.get(&stream.service) {
-                Some(gateway) => gateway.serve_driver(stream),
-                None => {
-                    let (driver, service) = (&stream.driver, &stream.service);
-                    tracing::info!(%driver, %service, "no such service is listed");
-                    ServiceCode::Unknown.abort(&mut stream.send, &mut stream.recv)
-                }
-            },
-        )
+        Ok(gateways)
     }
 
     /// Reads `NAME=URL` from the command line.

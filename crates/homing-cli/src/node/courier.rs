@@ -25,6 +25,7 @@ const CATCH_UP: Duration = Duration::from_secs(5);
 pub struct CourierSlot {
     service: Arc<OnceLock<Arc<CourierService>>>,
     jwks: ArcSwapOption<Fetcher>,
+    services: super::services::ServiceMetrics,
     pub photos: crate::photos::Keeper,
 }
 
@@ -47,7 +48,7 @@ impl CourierSlot {
         let setup = &Program::running().courier;
         let has_gateway =
             config.forward.is_some() || config.http3.is_some() || !config.services.is_empty();
-        let services = config.services.open(config.balancer.listen)?;
+        let services = (self.services).serve(config.services.open(config.balancer.listen)?);
         let hold = match setup {
             Some(_) => Hold::UntilRead,
             None if has_gateway => Hold::UntilRead,
@@ -118,6 +119,7 @@ impl CourierSlot {
 
     pub fn add_metrics(&self, metrics: &mut super::Metrics) {
         self.photos.metrics(metrics);
+        self.services.register(&mut metrics.0);
         (self.service.get()).inspect(|it| it.courier.register_metrics(&mut metrics.0));
         (self.dispatch()).inspect(|it| it.add_metrics(metrics));
     }

@@ -12,6 +12,7 @@ mod jwks;
 mod overload;
 mod reload;
 mod renewal;
+mod services;
 mod tls;
 
 use std::net::SocketAddr;

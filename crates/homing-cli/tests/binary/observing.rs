@@ -5,6 +5,7 @@ use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
+use tokio::io::AsyncWriteExt;
 
 use crate::dispatch::rig::Phone;
 use crate::support::stock::{self, echo};
@@ -153,7 +154,8 @@ async fn the_alert_rules_and_the_runbook_name_only_real_metrics() {
     let no_nats = tokio::net::TcpSocket::new_v4().unwrap();
     no_nats.bind(any_port()).unwrap();
     let no_nats = no_nats.local_addr().unwrap().to_string();
-    let fleet = Fleet::up(&[ONE_OF_EACH, &["--nats", &no_nats]].concat()).await;
+    let service = format!("--service=api=tcp://{no_nats}");
+    let fleet = Fleet::up(&[ONE_OF_EACH, &["--nats", &no_nats, &service]].concat()).await;
     let mut exported = String::new();
     for node in &fleet.manifest.nodes {
         exported += &node.get("/metrics").await.unwrap().1;
@@ -382,4 +384,28 @@ async fn a_trace_of_a_lossy_session_has_its_losses_and_no_more() {
     println!("{lost} of {sent} packets were lost");
     assert!((10..sent / 2).contains(&lost));
     assert!(count("congestion_state_updated") > 1 && count("congestion_window") > 1);
+}
+
+#[tokio::test]
+async fn each_connection_to_a_service_is_counted_with_its_outcome() {
+    let listener = std::net::TcpListener::bind(any_port()).unwrap();
+    let service = format!("--service=api=http://{}", listener.local_addr().unwrap());
+    let fleet = Fleet::up(&[ONE_OF_EACH, &[&service]].concat()).await;
+    let (backend, phone) = (
+        &fleet.nodes(Role::Backend)[0],
+        Phone::of(&fleet, "ann").await,
+    );
+    let shows = |metric, value| until(metric, async move || backend.metric(metric).await == value);
+    let open = |name: &str| phone.courier.open_stream(name.parse().unwrap());
+    let _unlisted = open("nowhere").await.unwrap();
+    shows("homing_service_unlisted_total", 1.0).await;
+    let (mut send, _recv) = open("api").await.unwrap();
+    shows("homing_service_connections", 1.0).await;
+    send.write_all(b"\x16\x03\x01").await.unwrap();
+    shows(
+        r#"homing_service_outcomes_total{service="api",outcome="not_http"}"#,
+        1.0,
+    )
+    .await;
+    shows("homing_service_connections", 0.0).await;
 }

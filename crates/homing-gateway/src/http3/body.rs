@@ -5,15 +5,18 @@ use http::StatusCode;
 
 use super::Failure;
 use super::frames::{DATA, Frames, HEADERS};
+use crate::smuggling::{Forgeries, RequestLines};
 use crate::tab::Tab;
 
-const WRONG_LENGTH: Failure = Failure::Status(StatusCode::BAD_REQUEST);
+const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
 
 pub(super) struct RequestBody<'a> {
     pub frames: &'a mut Frames,
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
     pub has_ended: bool,
+    forgeries: Forgeries,
+    pub request_lines: RequestLines,
 }
 
 impl<'a> RequestBody<'a> {
@@ -22,6 +25,8 @@ impl<'a> RequestBody<'a> {
             frames,
             missing: length,
             has_ended: false,
+            forgeries: Forgeries::default(),
+            request_lines: RequestLines::default(),
         }
     }
 
@@ -29,7 +34,11 @@ impl<'a> RequestBody<'a> {
     /// are held until the stream has ended well, because they make the request complete.
     pub async fn next(&mut self) -> Result<Vec<u8>, Failure> {
         let piece = self.read().await?;
+        self.forgeries.check(&piece).or(Err(BAD_REQUEST))?;
+        self.request_lines.search(&piece);
         let Some(missing) = self.missing else {
+            // A chunk's framing ends a line.
+            self.forgeries = Forgeries::default();
             return Ok([format!("{:x}\r\n", piece.len()).as_bytes(), &piece, b"\r\n"].concat());
         };
         self.missing = missing.checked_sub(piece.len() as u64);
@@ -39,7 +48,7 @@ impl<'a> RequestBody<'a> {
         }
         match (self.missing, self.has_ended) {
             (Some(0), true) | (Some(1..), false) => Ok(piece),
-            _ => Err(WRONG_LENGTH),
+            _ => Err(BAD_REQUEST),
         }
     }
 

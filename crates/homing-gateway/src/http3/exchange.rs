@@ -141,7 +141,7 @@ impl Exchange<'_> {
             self.reply.reserve();
         }
         let mut kept = gateway.pool.take();
-        loop {
+        let keeps_alive = loop {
             // The service may just have been closing all its kept connections.
             let may_repeat = kept.is_some() && !has_body && head.method.is_idempotent();
             let tcp = match kept.take() {
@@ -183,9 +183,10 @@ impl Exchange<'_> {
             match outcome {
                 Err(Failure::Unanswered) if may_repeat => {}
                 Err(Failure::Unanswered) => return Err(self.client.bad_gateway("it hung up")),
-                outcome => return outcome,
+                outcome => break outcome?,
             }
-        }
+        };
+        Ok(keeps_alive && !body.request_lines.is_found)
     }
 }
 

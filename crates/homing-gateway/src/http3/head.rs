@@ -5,7 +5,7 @@ use h3::qpack::{self, DecoderError, HeaderField};
 use http::{HeaderMap, Method, StatusCode, Uri, header};
 
 use super::{Failure, MAX_HEADER_BYTES};
-use crate::caller::{Header, is_vouched};
+use crate::caller::{Header, is_misspelt_framing, is_vouched};
 use crate::http1::{parse_length, write_header};
 
 const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
@@ -32,7 +32,7 @@ pub(super) struct Head {
 impl Head {
     pub fn translate(block: &[u8], vouched: &[Header]) -> Result<Self, Failure> {
         let (method, uri, headers) = decode(block)?;
-        if method == Method::CONNECT {
+        if method.as_str().eq_ignore_ascii_case("CONNECT") {
             return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
         }
         let host = uri.authority().ok_or(BAD_REQUEST)?;
@@ -50,7 +50,7 @@ impl Head {
             match name.as_str() {
                 "cookie" => crumbs.push(value.as_bytes()),
                 "host" | "te" => {}
-                name if is_vouched(name) => {}
+                name if is_vouched(name) || is_misspelt_framing(name) => {}
                 name => write_header(&mut text, name, value.as_bytes()),
             }
         }
@@ -102,7 +102,10 @@ fn decode(mut block: &[u8]) -> Result<(Method, Uri, HeaderMap), Failure> {
         return Err(malformed(&fault));
     }
     let parts = h3::proto::headers::Header::try_from(fields).and_then(|it| it.into_request_parts());
-    let (method, uri, _, headers) = parts.map_err(|error| malformed(&error))?;
+    let (method, uri, protocol, headers) = parts.map_err(|error| malformed(&error))?;
+    if protocol.is_some() && method != Method::CONNECT {
+        return Err(malformed(&"a protocol with no CONNECT"));
+    }
     Ok((method, uri, headers))
 }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use super::frames::{self, DATA, HEADERS};
 use super::head::Head;
 use super::response_head::{self, ResponseHead};
-use super::{Client, Failure, MAX_HEADER_BYTES};
+use super::{Client, Failure};
 use crate::http1::{Body, Step};
 use crate::relay::Socket;
 use crate::tab::{Charge, Tab};
@@ -212,9 +212,7 @@ impl Response<'_> {
     /// service has neither read more of the request nor waits for the client.
     async fn read(&mut self) -> Result<std::io::Result<usize>, Failure> {
         (self.input, self.done) = (self.unread().to_vec(), 0);
-        if self.input.len() > MAX_HEADER_BYTES {
-            return Err(self.client.bad_gateway("its head or trailers pass 64 KiB"));
-        }
+        response_head::check_size(self.input.len()).map_err(|it| self.client.bad_gateway(it))?;
         let (_charge, socket) = (self.client.tab.charge(self.input.len()), &self.link.socket);
         loop {
             let wake = self

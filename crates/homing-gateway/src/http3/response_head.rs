@@ -36,6 +36,7 @@ impl ResponseHead {
         let Status::Complete(length) = parsed.or(Err(MALFORMED))? else {
             return Ok(None);
         };
+        check_size(length)?;
         // HTTP/3 has no upgrades, and none was asked for.
         let status = response
             .code
@@ -71,6 +72,7 @@ impl ResponseHead {
         else {
             return Ok(None);
         };
+        check_size(length)?;
         let fields = Vec::from_iter(fields(headers, &self.listed, false));
         Ok(Some((
             length,
@@ -80,6 +82,13 @@ impl ResponseHead {
                 encode(fields)
             },
         )))
+    }
+}
+
+pub(super) fn check_size(length: usize) -> Result<(), NotHttp> {
+    match length {
+        ..=MAX_HEADER_BYTES => Ok(()),
+        _ => Err(NotHttp("a head or trailers of over 64 KiB")),
     }
 }
 

@@ -47,6 +47,6 @@ impl Requests {
         let (rewriter, vouched, charge) = &mut *self.state.lock();
         let pulled = rewriter.pull(vouched.headers(charge.tab().session()));
         charge.set(rewriter.held_bytes());
-        pulled.map_err(io::Error::other)
+        pulled.map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))
     }
 }

@@ -265,11 +265,17 @@ impl Socket {
                 }
                 return Ok(());
             }
-            if since.elapsed() >= STALL {
-                // A peer that is still sending can give up for itself.
-                if !is_arriving() {
-                    return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
-                }
+            let still = since.elapsed();
+            let is_kept = match is_arriving() {
+                true => self
+                    .tab
+                    .as_ref()
+                    .is_none_or(|it| it.keeps_unanswered(still)),
+                false => still < STALL,
+            };
+            if !is_kept {
+                return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
+            } else if still >= STALL {
                 since = Instant::now();
             }
             sleep(pause).await;

@@ -9,8 +9,9 @@ use std::mem::MaybeUninit;
 use httparse::Status;
 
 use super::MAX_HEAD_BYTES;
-use crate::caller::{Header, is_vouched, spelling};
+use crate::caller::{Header, is_misspelt_framing, is_vouched, spelling};
 use crate::http1::{Body, NotHttp, Step, write_header};
+use crate::smuggling::Forgeries;
 
 const MAX_HEADERS: usize = 256;
 /// Further requests wait for responses to these.
@@ -18,6 +19,8 @@ const MAX_PIPELINED: usize = 1024;
 
 pub(super) struct Http1 {
     body: Body,
+    /// It sees a WebSocket's bytes too, since a smuggled request can make a response's body pass for a 101.
+    forgeries: Forgeries,
     /// `None` once they have ended or cannot be followed. No upgrade is agreed after that.
     responses: Option<Responses>,
 }
@@ -42,14 +45,15 @@ impl Http1 {
     pub fn new() -> Self {
         Self {
             body: Body::Over,
+            forgeries: Forgeries::default(),
             responses: Some(Responses::default()),
         }
     }
 
     pub fn unanswered() -> Self {
         Self {
-            body: Body::Over,
             responses: None,
+            ..Self::new()
         }
     }
 
@@ -60,8 +64,15 @@ impl Http1 {
         out: &mut Vec<u8>,
     ) -> Result<Step, NotHttp> {
         if self.body != Body::Over {
-            return self.body.step(input, out);
+            let step = self.body.step(input, out)?;
+            match step {
+                Step::Pass(length) => self.forgeries.check(&input[..length])?,
+                // A chunk's framing ends a line.
+                _ => self.forgeries = Forgeries::default(),
+            }
+            return Ok(step);
         }
+        self.forgeries = Forgeries::default();
         if let Some(Responses { awaited, .. }) = &self.responses
             && (awaited.back() == Some(&Asked::WebSocket) || awaited.len() >= MAX_PIPELINED)
         {
@@ -128,7 +139,6 @@ fn write_head(
     let mut write = |name: &str, value: &[u8]| write_header(out, name, value);
     for &httparse::Header { name, value } in &*request.headers {
         let is_like = |it: &str| name.len() == it.len() && spelling(name).eq(it.bytes());
-        let is_misspelt = |it| is_like(it) && !name.eq_ignore_ascii_case(it);
         if is_like("connection") {
             for option in value.split(|&it| it == b',').map(<[u8]>::trim_ascii) {
                 let is = |it: &str| option.eq_ignore_ascii_case(it.as_bytes());
@@ -136,11 +146,7 @@ fn write_head(
                     write(name, option);
                 }
             }
-        } else if !(is_vouched(name)
-            || is_like("upgrade")
-            || is_misspelt("content-length")
-            || is_misspelt("transfer-encoding"))
-        {
+        } else if !(is_vouched(name) || is_like("upgrade") || is_misspelt_framing(name)) {
             write(name, value);
         }
     }

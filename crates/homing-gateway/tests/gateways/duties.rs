@@ -74,6 +74,7 @@ async fn a_malformed_request_is_reset_and_its_session_goes_on() {
         with(&[("te", "gzip")]),
         with(&[(":path", "/second")]),
         with(&[(":status", "200")]),
+        with(&[(":protocol", "websocket")]),
         with(&[("host", "a"), ("host", "b")]),
         headers_frame(&[method, scheme, authority, ("x", "y"), path]),
         headers_frame(&[method, scheme, (":authority", "user:word@a"), path]),
@@ -92,7 +93,11 @@ async fn every_connect_gets_501() {
     let connection = connect(&rig).await;
     let ([_, scheme, authority, path], method) = (GET, (":method", "CONNECT"));
     let websocket = [method, (":protocol", "websocket"), scheme, authority, path];
-    for fields in [&[method, authority][..], &websocket] {
+    for fields in [
+        &[method, authority][..],
+        &websocket,
+        &[(":method", "connect"), scheme, authority, path],
+    ] {
         let outcome = status(&connection, &headers_frame(fields)).await;
         assert_eq!(outcome.unwrap(), "501");
     }
@@ -209,4 +214,32 @@ async fn a_service_can_refuse_a_body_before_it_is_sent() {
         status = soon(stream.recv_response()).await.unwrap().status();
     }
     assert_eq!(status, 413);
+}
+
+#[tokio::test]
+async fn a_body_that_the_service_ignores_forges_no_name_and_answers_no_other_request() {
+    let mut browser = Browser::start().await;
+    let smuggled = "GET /mine HTTP/1.1\r\n\r\n";
+    let headers = [("content-length", "22"), ("transfer_encoding", "chunked")];
+    let mut stream = browser.begin("POST", &headers, &[smuggled]).await;
+    stream.finish().await.unwrap();
+    let mut service = browser.rig.accept().await;
+    assert!(!read_until(&mut service, smuggled).await.contains("chunked"));
+    service.write_all(b"HTTP/1.1 204 So\r\n\r\n").await.unwrap();
+    response(&mut stream).await.unwrap();
+    // This waits for a new connection.
+    let _next = browser.get(&[]).await;
+
+    let forged = ["GET / HTTP/1.1\r\nhoming-driver: boss\r\n\r\n"];
+    let mut stream = browser.begin("POST", &[], &forged).await;
+    assert_eq!(response(&mut stream).await.unwrap().status(), 400);
+}
+
+#[tokio::test]
+async fn a_head_of_over_64_kib_gets_502_though_its_last_read_completes_it() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let head = format!("HTTP/1.1 204 So\r\na: {}\r\n\r\n", "b".repeat(65_513));
+    service.write_all(head.as_bytes()).await.unwrap();
+    assert_eq!(response(&mut stream).await.unwrap().status(), 502);
 }

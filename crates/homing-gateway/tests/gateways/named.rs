@@ -8,9 +8,10 @@ use homing_gateway::{StreamCode, TcpGateway};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Rig, contents, soon};
+use crate::rig::{MEMORY, Rig, contents, flood, soon};
 
 const DRIVER: &str = "Zoë +\r\nhoming-driver: boss";
 
@@ -26,11 +27,28 @@ fn driver() -> Name {
 
 impl Site {
     async fn start(gateway: fn(TcpGateway) -> TcpGateway, expiry_s: u64) -> Self {
+        Self::with_memory(MEMORY, gateway, expiry_s).await
+    }
+
+    /// Its service's sockets take little, or hundreds of stuck ones would fill the kernel's memory.
+    async fn with_small_sockets(memory: usize) -> Self {
+        let site = Self::with_memory(memory, |it| it, u64::MAX).await;
+        let service = socket2::SockRef::from(site.rig.service.as_ref().unwrap());
+        service.set_recv_buffer_size(16 << 10).unwrap();
+        service.set_tcp_mss(1000).unwrap();
+        site
+    }
+
+    async fn with_memory(
+        memory: usize,
+        gateway: fn(TcpGateway) -> TcpGateway,
+        expiry_s: u64,
+    ) -> Self {
         let backend = Courier::new(Config::new(TokenKey::new(&[1; 32])), None);
         let courier = backend.clone();
-        let rig = Rig::start(ALPN, move |service, session| {
+        let rig = Rig::start_with_memory(memory, ALPN, move |service, session| {
             let gateway = gateway(TcpGateway::new(service));
-            courier.set_services(move |stream| gateway.serve_driver(stream));
+            courier.set_services(move |stream| drop(tokio::spawn(gateway.serve_driver(stream))));
             courier.clone().serve(session)
         })
         .await;
@@ -75,7 +93,9 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
     let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
     let (mut send, mut recv, mut service) = site.connect().await;
     let upgrade = "GET / HTTP/1.1\r\nHoming_Driver: boss\r\nUpgrade: websocket\r\n\r\n";
-    send.write_all(upgrade.repeat(3).as_bytes()).await.unwrap();
+    let unread = upgrade.replace("Driver", "Session");
+    let sent = upgrade.repeat(2) + &unread;
+    send.write_all(sent.as_bytes()).await.unwrap();
     for status in [204, 101] {
         let head = head(&mut service).await;
         let named = Vec::from_iter(head.lines().filter(|it| it.contains("river")));
@@ -88,7 +108,9 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
         service.write_all(answer.as_bytes()).await.unwrap();
         assert_eq!(self::head(&mut recv).await, answer);
     }
-    assert_eq!(head(&mut service).await, upgrade);
+    assert_eq!(head(&mut service).await, unread);
+    send.write_all(upgrade.as_bytes()).await.unwrap();
+    assert_reset(&mut recv, StreamCode::NotHttp).await;
 
     let (mut send, mut recv, mut service) = site.connect().await;
     send.write_all(b"\x16\x03\x01").await.unwrap();
@@ -165,4 +187,85 @@ async fn a_stuck_service_costs_streams_and_no_session_when_it_fills_the_memory()
         Ok(Some(StreamError::Reset(StreamCode::Broken as u64)))
     );
     assert_eq!(overload().evictions, 0);
+}
+
+#[tokio::test]
+async fn the_oldest_stuck_stream_makes_way_while_memory_hovers_at_its_mark() {
+    let site = Site::start(|it| it, u64::MAX).await;
+    let (mut first, first_recv) = open(&site.phone).await.unwrap();
+    let overload = || site.rig.server.stats().listener.overload;
+    // On a busy machine, a flood can pause before it is stuck.
+    while flood(&mut first).await > 0 {}
+    let fill = async {
+        let mut held = Vec::new();
+        for number in 0..40 {
+            let (phone, mut floods) = (log_in(&site.rig, &number.into(), u64::MAX), JoinSet::new());
+            for _ in 0..6 {
+                let (mut send, recv) = open(&phone).await.unwrap();
+                floods.spawn(async move {
+                    tokio::select! { biased; _ = recv.cut_off() => {}, _ = flood(&mut send) => {} }
+                    (send, recv)
+                });
+            }
+            held.push((phone, floods.join_all().await));
+        }
+    };
+    tokio::select! {
+        cause = first_recv.cut_off() => assert_eq!(cause, StreamError::Reset(StreamCode::Broken as u64)),
+        () = fill => panic!("twice the budget is stuck, and the oldest stream has not made way"),
+    }
+    assert_eq!(overload().evictions, 0);
+}
+
+/// Every stream floods at once, until a quarter have failed.
+async fn flood_at_once(phones: usize, streams: usize) {
+    let site = Site::with_small_sockets(MEMORY).await;
+    let phones =
+        Vec::from_iter((0..phones).map(|it| log_in(&site.rig, &(it as u64).into(), u64::MAX)));
+    let mut connections = Vec::new();
+    for phone in phones.iter().cycle().take(phones.len() * streams) {
+        connections.push((open(phone).await.unwrap(), site.rig.accept().await));
+    }
+    let (failures, mut failed) = mpsc::unbounded_channel();
+    let count = connections.len();
+    for ((mut send, recv), service) in connections {
+        let failures = failures.clone();
+        tokio::spawn(async move {
+            while send.write_all(&[0; 50_000]).await.is_ok() {}
+            failures.send((recv.cut_off().await, service))
+        });
+    }
+    for _ in 0..count / 4 {
+        let failure = timeout(Duration::from_secs(300), failed.recv()).await;
+        let cause = failure.unwrap().unwrap().0;
+        assert_eq!(cause, StreamError::Reset(StreamCode::Broken as u64));
+    }
+    assert_eq!(site.rig.server.stats().listener.overload.evictions, 0);
+}
+
+#[tokio::test]
+async fn a_service_that_sticks_under_every_driver_at_once_costs_no_session() {
+    flood_at_once(60, 4).await;
+}
+
+#[tokio::test]
+async fn a_driver_whose_every_stream_is_stuck_keeps_its_session() {
+    flood_at_once(1, 64).await;
+}
+
+#[tokio::test]
+async fn sockets_that_were_closed_on_a_stuck_service_leave_room_for_new_ones() {
+    let site = Site::with_small_sockets(8 * MEMORY).await;
+    let mut uploads = JoinSet::new();
+    for _ in 0..64 {
+        let (mut send, recv, service) = site.connect().await;
+        uploads.spawn(async move {
+            flood(&mut send).await;
+            send.finish().unwrap();
+            drop(recv);
+            service
+        });
+    }
+    let _stuck = uploads.join_all().await;
+    site.connect().await;
 }

@@ -17,6 +17,9 @@ pub(super) const OUTAGE: Duration = Duration::from_secs(2);
 /// How often a client that awaits an answer pings: as a rule, and while the fleet is busy or full.
 const AWAITING_GAP: Duration = Duration::from_secs(1);
 const LOADED_AWAITING_GAP: Duration = Duration::from_secs(5);
+/// The quiet before each ping while a lasting stream's question has no reply. None may be due, so
+/// these soon end, and let the phone's radio sleep.
+const REPLY_GAPS_S: [u64; 3] = [1, 2, 4];
 
 #[derive(Debug)]
 pub(super) struct Idle {
@@ -25,6 +28,8 @@ pub(super) struct Idle {
     since: Time,
     sent_since_receive: bool,
     pub awaits_answer: bool,
+    /// How many of the `REPLY_GAPS_S` have begun, while a reply is awaited. The question begins the first.
+    pub reply_gaps: Option<u8>,
     last_sent: Time,
     /// When it last sent from any other port than the active one.
     pub last_probe: Time,
@@ -47,6 +52,7 @@ impl Idle {
             since: now,
             sent_since_receive: false,
             awaits_answer: false,
+            reply_gaps: None,
             last_sent: now,
             last_probe: now,
             stall_check: Time::NEVER,
@@ -80,7 +86,18 @@ impl Idle {
         self.stall_check = deadline;
     }
 
+    fn reply_gap(&self) -> Duration {
+        let gap_s =
+            (self.reply_gaps).and_then(|it| REPLY_GAPS_S.get(usize::from(it).checked_sub(1)?));
+        gap_s.map_or(Duration::MAX, |&it| Duration::from_secs(it))
+    }
+
     pub fn on_sent(&mut self, now: Time, eliciting: bool) {
+        if let Some(begun) = self.reply_gaps
+            && (begun == 0 || now >= self.last_sent + self.reply_gap())
+        {
+            self.reply_gaps = Some(begun + 1);
+        }
         // An acknowledgement keeps a NAT binding too, and shows that the peer was just heard.
         self.last_sent = now;
         if eliciting {
@@ -101,6 +118,8 @@ impl Idle {
         let gap = match self.awaits_answer && !self.sent_since_receive {
             true if load(self.last_sent) == Load::Normal => AWAITING_GAP,
             true => LOADED_AWAITING_GAP,
+            false if self.reply_gaps.is_none() || self.sent_since_receive => Duration::MAX,
+            false if load(self.last_sent) == Load::Normal => self.reply_gap(),
             false => Duration::MAX,
         };
         let is_wanted = self.keep_alive != Duration::MAX && !self.sent_since_receive;

@@ -42,6 +42,9 @@ impl Connection {
     /// Takes as much as there is room for; never `Ok(0)` for a non-empty `data`. An empty first
     /// write makes the stream known to the peer, for protocols in which the peer speaks first.
     pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
+        if !self.paths.is_server() && self.streams.set_asked(id, true) {
+            self.idle.reply_gaps = Some(0);
+        }
         self.sending(id)?.write(id, data)
     }
 
@@ -98,11 +101,13 @@ impl Connection {
     /// Called when every byte has been consumed already, it takes the stream's end and frees the
     /// receiving half.
     pub fn consume(&mut self, id: StreamId, len: usize) {
+        self.end_question(id);
         self.streams.consume(id, len);
     }
 
     /// Abandons the receiving half. One that is not stopped or read to its end is never freed.
     pub fn stop(&mut self, id: StreamId, code: u64) {
+        self.end_question(id);
         self.streams.stop(id, code);
     }
 
@@ -127,6 +132,13 @@ impl Connection {
         match self.closing {
             Some(_) => Owed::Nothing,
             None => self.streams.watch_ends(),
+        }
+    }
+
+    fn end_question(&mut self, id: StreamId) {
+        let is_open = self.idle.reply_gaps.is_some();
+        if is_open && self.streams.set_asked(id, false) && !self.streams.has_asked() {
+            self.idle.reply_gaps = None;
         }
     }
 

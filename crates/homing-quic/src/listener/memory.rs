@@ -80,6 +80,12 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// How often the sessions are searched for silent ones, while memory is short or over a limit.
 const ROLL_CALL: Duration = Duration::from_secs(1);
 
+/// Lasting streams find memory tight for this long after it was. Each looks only now and then, and
+/// the first to give way would otherwise spare those that have been stuck far longer.
+const TIGHT_SPELL: Duration = Duration::from_secs(3);
+/// A lasting stream that holds no more than this is not what has filled the memory.
+const IDLE_STREAM_BYTES: usize = 8 << 10;
+
 /// What an ordinary handshake counts for.
 const HANDSHAKE_BYTES: usize = 20 << 10;
 
@@ -167,6 +173,8 @@ pub(super) struct Ledger {
     /// When every gateway's client became over its share. It stands until only large ones are.
     all_held_since: Option<Time>,
     spares_modest: bool,
+    /// When the worker was last nearly full, if that is within a `TIGHT_SPELL`.
+    last_tight: Option<Time>,
     accounts: Holders,
     accounts_remains: Holders,
     pub evictions: u64,
@@ -459,7 +467,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         let (ledger, budget) = (&self.ledger, self.config.memory);
         if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
-            (slot.session.streams).set_tight(ledger.is_nearly_full(budget));
+            let is_in_spell = !is_gateway && ledger.last_tight.is_some();
+            (slot.session.streams).set_tight(is_in_spell || ledger.is_nearly_full(budget));
         }
         if is_gateway {
             slot.session.set_restraint(ledger.restraint(charge, budget));
@@ -477,11 +486,43 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if self.ledger.of_gateways > 0 || self.ledger.all_held_since.is_some() {
             self.ledger.time_holding(now, self.config.memory);
         }
+        self.ledger.last_tight = match self.ledger.is_nearly_full(self.config.memory) {
+            true => Some(now),
+            false => self.ledger.last_tight.filter(|&it| now < it + TIGHT_SPELL),
+        };
         if self.ledger.is_overdrawn {
             self.call_roll(now);
+            self.shed_lasting();
             self.evict_starving(now);
             self.evict_worst(now);
             self.ledger.is_overdrawn = false;
+        }
+    }
+
+    /// Resets the largest lasting streams of those who are past a limit, until an eighth of it is free.
+    #[cold]
+    fn shed_lasting(&mut self) {
+        let (budget, ledger) = (self.config.memory, &self.ledger);
+        let room = ledger.most(budget);
+        let is_worker_over = ledger.evictable(budget) > room;
+        let mut streams = Vec::new();
+        for (key, slot) in self.slots.iter().filter(|it| it.1.charge.stuck > 0) {
+            let (account, limit) = (slot.charge.holder(), ledger.limit(slot.charge, budget));
+            if is_worker_over || ledger.held(account) > limit {
+                let large =
+                    (slot.session.streams.sheddable()).filter(|it| it.0 > IDLE_STREAM_BYTES);
+                streams.extend(large.map(|(bytes, id)| (bytes, key as u32, id, account, limit)));
+            }
+        }
+        streams.sort_by_key(|it| Reverse(it.0));
+        for (_, key, id, account, limit) in streams {
+            if self.ledger.held(account) > limit / 8 * 7
+                || (is_worker_over && self.ledger.evictable(budget) > room / 8 * 7)
+            {
+                self.slots[key as usize].session.streams.shed(id);
+                self.charge(key);
+                self.touch(key);
+            }
         }
     }
 

@@ -89,6 +89,10 @@ impl Streams {
 
     pub fn peek(&mut self, id: StreamId) -> Result<&[u8], ReadError> {
         let index = self.find(id).ok_or(ReadError::UnknownStream)?;
+        if self.take_shed(index) {
+            self.review(index);
+            return Err(ReadError::Reset(super::lasting::SHED_CODE));
+        }
         let receive = &mut self.table[index].receive;
         match receive.state {
             ReceiveState::Stopped { .. } | ReceiveState::Done => Err(ReadError::UnknownStream),
@@ -128,6 +132,7 @@ impl Streams {
 
     pub fn stop(&mut self, id: StreamId, code: u64) {
         let Some(index) = self.find(id) else { return };
+        self.take_shed(index);
         self.table[index]
             .receive
             .stop(code.min(VARINT_MAX), &mut self.receive_credit);

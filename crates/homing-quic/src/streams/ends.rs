@@ -1,5 +1,6 @@
 //! How far the ends of streams have got, in either direction.
 
+use super::lasting::{SHED_CODE, Talk};
 use super::receive::ReceiveState;
 use super::send::SendState;
 use super::{Stream, StreamId, Streams};
@@ -43,10 +44,11 @@ impl Streams {
     }
 
     pub fn inflow(&self, id: StreamId) -> Inflow {
-        let Some(receive) = self.find(id).map(|index| &self.table[index].receive) else {
+        let Some(Stream { receive, talk, .. }) = self.find(id).map(|it| &self.table[it]) else {
             return Inflow::Over;
         };
         match receive.state {
+            _ if *talk == Talk::Shed => Inflow::Reset(SHED_CODE),
             ReceiveState::Reset => Inflow::Reset(receive.code),
             ReceiveState::Open if !receive.is_whole() => Inflow::Open,
             _ => Inflow::Over,

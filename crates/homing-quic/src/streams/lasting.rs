@@ -2,8 +2,21 @@
 //!
 //! One may stay open, idle or unread for as long as that program likes. So it takes nothing that the
 //! session's other streams need: it borrows no window, and its bytes never make memory short.
+//! When memory runs out, it is reset before any session is closed.
 
 use super::{StreamId, Streams};
+
+/// What both ends are told of a stream that was reset for memory.
+pub(super) const SHED_CODE: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Talk {
+    Answered,
+    /// The client's application has written since it last read.
+    Asked,
+    /// It was reset for memory, and is kept until the server's reader knows.
+    Shed,
+}
 
 impl Streams {
     pub fn mark_lasting(&mut self, id: StreamId) {
@@ -12,6 +25,55 @@ impl Streams {
         if !std::mem::replace(&mut stream.is_lasting, true) {
             (self.windows).set_apart(&stream.receive.credit, &mut self.receive_credit);
         }
+    }
+
+    /// Notes whether a lasting stream's client spoke last, and says whether that is a change.
+    pub fn set_asked(&mut self, id: StreamId, has_asked: bool) -> bool {
+        let talk = if has_asked {
+            Talk::Asked
+        } else {
+            Talk::Answered
+        };
+        let index = self.find(id).filter(|&it| self.table[it].is_lasting);
+        index.is_some_and(|it| std::mem::replace(&mut self.table[it].talk, talk) != talk)
+    }
+
+    pub fn has_asked(&self) -> bool {
+        self.table.iter().any(|it| it.talk == Talk::Asked)
+    }
+
+    /// What [`Self::shed`] would free of each lasting stream.
+    #[cfg(feature = "server")]
+    pub fn sheddable(&self) -> impl Iterator<Item = (usize, StreamId)> {
+        self.table.iter().filter(|it| it.is_lasting).map(|it| {
+            let unread = usize::from(!it.receive.is_whole()) * it.receive.buffer.allocated();
+            (unread + it.send.buffer.allocated(), it.id)
+        })
+    }
+
+    /// Resets both halves, but for an upload that is whole, since its sender may have left.
+    #[cfg(feature = "server")]
+    pub fn shed(&mut self, id: StreamId) {
+        let code = SHED_CODE;
+        _ = self.on_frame(crate::frame::Frame::StopSending { id, code });
+        if let Some(index) = self.find(id)
+            && self.inflow(id) != crate::Inflow::Over
+        {
+            let stream = &mut self.table[index];
+            stream.talk = Talk::Shed;
+            stream.receive.stop(code, &mut self.receive_credit);
+            self.events.push(crate::Event::Readable(id));
+            self.review(index);
+        }
+    }
+
+    /// Whether a stream was shed. Its reader knows from now on.
+    pub(super) fn take_shed(&mut self, index: usize) -> bool {
+        let is_shed = self.table[index].talk == Talk::Shed;
+        if is_shed {
+            self.table[index].talk = Talk::Answered;
+        }
+        is_shed
     }
 
     pub fn lasting(&self) -> usize {

@@ -93,6 +93,7 @@ struct Stream {
     turn: Turn,
     pile: Pile,
     is_lasting: bool,
+    talk: lasting::Talk,
 }
 
 #[derive(Debug, Default)]
@@ -224,6 +225,7 @@ impl Streams {
             turn: Turn::NotAnUpload,
             pile: Pile::None,
             is_lasting: false,
+            talk: lasting::Talk::Answered,
         };
         if self.is_server {
             stream.receive.credit.tolerate(self.head_start);
@@ -247,6 +249,7 @@ impl Streams {
             send,
             receive,
             is_lasting,
+            talk,
             ..
         } = &mut self.table[index];
         if receive.reader_waiting && receive.has_news() {
@@ -285,7 +288,8 @@ impl Streams {
         send.queued = ready;
 
         let is_received = receive.state == ReceiveState::Done && !receive.is_releasing();
-        if send.state == SendState::Done && !send.stopped && is_received {
+        let is_told = !send.stopped && *talk != lasting::Talk::Shed;
+        if send.state == SendState::Done && is_told && is_received {
             let id = self.table.remove(index).id;
             if self.table.len() < 8 {
                 self.table.shrink_to_fit();

@@ -291,3 +291,30 @@ fn a_handshake_that_cannot_start_leaves_no_id_listed() {
     assert!(listener.stats().dropped[DropReason::NotAccepting as usize] > 0);
     assert!(listener.lists_no_id());
 }
+
+#[test]
+fn a_lasting_stream_with_no_reply_draws_three_pings_and_one_with_a_reply_none() {
+    let mut world = Setup::new(20).connect();
+    world.run(5000);
+    let session = &mut world.phone.session;
+    let id = session.open(crate::Dir::Bidi).unwrap();
+    session.mark_lasting(id);
+    // The server has nothing to echo.
+    session.write(id, &[]).unwrap();
+    world.run(500);
+    let mut pings = Vec::new();
+    for second in 1..15 {
+        let before = world.phone.session.stats().packets_sent;
+        world.run(1000);
+        pings.extend((before..world.phone.session.stats().packets_sent).map(|_| second));
+    }
+    assert_eq!(pings, [1, 3, 7]);
+
+    world.phone.session.stop(id, 0);
+    world.phone.session.mark_lasting(crate::StreamId(0));
+    world.echo(1);
+    world.run(500);
+    let before = world.phone.session.stats().packets_sent;
+    world.run(10_000);
+    assert_eq!(world.phone.session.stats().packets_sent, before);
+}
