@@ -59,7 +59,7 @@ impl TlsStream {
     pub fn set_corked(&self, is_corked: bool) {
         if self.is_corked.swap(is_corked, Relaxed) != is_corked {
             #[cfg(any(target_os = "linux", target_os = "android"))]
-            let _ = SockRef::from(&self.tcp).set_tcp_cork(is_corked);
+            let _ = cork(SockRef::from(&self.tcp), is_corked);
         }
     }
 
@@ -136,6 +136,13 @@ fn ensure_low(tcp: &TcpStream) -> io::Result<()> {
 #[cfg(not(unix))]
 fn ensure_low(_: &TcpStream) -> io::Result<()> {
     Ok(())
+}
+
+/// A socket is not writable while half of `MOST_UNSENT` is unsent. So a part of a larger segment, as on
+/// the way to a local proxy, would wait 200 ms for bytes that wait for it.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn cork(socket: SockRef<'_>, is_corked: bool) -> io::Result<()> {
+    socket.set_tcp_cork(is_corked && socket.tcp_mss()? < MOST_UNSENT / 2)
 }
 
 #[cfg(any(target_os = "linux", target_os = "android"))]

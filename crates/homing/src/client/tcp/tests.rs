@@ -105,3 +105,20 @@ fn a_proxy_is_read_as_the_phones_write_it() {
     let refusal = socks.hop_to("fleet.example:443").err().unwrap().to_string();
     assert!(refusal.contains("proxy.example") && !refusal.contains("secret"));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_part_of_a_segment_is_held_back_where_that_could_fill_the_socket() {
+    let (bridges, accept) = strict_server();
+    let server = std::thread::spawn(accept);
+    bridges.awaits_upgrade.store(true, Relaxed);
+    let opened = bridges
+        .open(Arc::new(DefaultRoute), Vec::new())
+        .await
+        .unwrap();
+    let stream = opened.datagrams.stream();
+    stream.set_corked(true);
+    let socket = SockRef::from(&stream.tcp);
+    assert_eq!(socket.tcp_cork().unwrap(), socket.tcp_mss().unwrap() < 4096);
+    server.join().unwrap();
+}
