@@ -5,8 +5,10 @@ starts each admitted container with runc, with its own arguments and files, on a
 """
 
 import base64
+import gzip
 import json
 import os
+import tarfile
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +47,17 @@ def try_the_package() -> None:
     )
 
 
+def try_the_layer() -> None:
+    """A runtime gives a new volume the owner of the folder that it covers."""
+    layer = max(Path("oci/blobs/sha256").iterdir(), key=lambda it: it.stat().st_size)
+    with tarfile.open(layer) as files:
+        owned = [it.name for it in files if it.uid]
+        end = files.offset
+    expect(owned == ["var/lib/homing"], f"the image's user owns {owned}")
+    rest = gzip.decompress(layer.read_bytes())[end:]
+    expect(rest.startswith(bytes(1024)), "the image's layer has no end")
+
+
 def start_cluster() -> None:
     Path("kubeconfig").write_text(KUBECONFIG)
     Path("tokens").write_text("trial,admin,1,system:masters\n")
@@ -77,7 +90,8 @@ def start_cluster() -> None:
 
 def install_chart() -> list[Object]:
     """Follows the manual, and gives the pods."""
-    Path("settings.toml").write_text(f"""
+    # Some editors begin a file with a byte order mark.
+    Path("settings.toml").write_text(f"""\ufeff
         [courier]
         photos = "s3://photos"
         ledger = "{Ledger().url()}"
@@ -160,6 +174,7 @@ def main() -> None:
         json.loads(Path("image/config.json").read_text())["process"]["user"]["uid"],
         "the image runs as root",
     )
+    try_the_layer()
     start_cluster()
     pods: list[Object] = [
         pod | {"ip": f"127.0.1.{n}"} for n, pod in enumerate(install_chart(), 1)

@@ -8,4 +8,4 @@ stringData:
     fleet.balancers = ["{{ .Release.Name }}-balancers:4434"]
     fleet.backend_network = {{ required "Set `podNetwork` to the cluster's pod network." .Values.podNetwork | quote }}
     fleet.quorum = {{ div .Values.balancer.replicas 2 | add1 }}
-    {{- .Values.settings | nindent 4 }}
+    {{- .Values.settings | trimPrefix "\ufeff" | nindent 4 }}
