@@ -19,6 +19,8 @@ const CALM: Duration = Duration::from_secs(600);
 /// One for a backend.
 #[derive(Default)]
 pub(super) struct Packing {
+    /// This follows the backend's share, which no move changes. What it holds falls as it packs.
+    is_on: bool,
     /// The first so many workers are in use.
     in_use: usize,
     /// When that many were last needed.
@@ -63,13 +65,19 @@ impl Worker {
         let pressed = is_pressed.then(|| self.part.pressed.unwrap_or(now));
         let fill = fill.get().min(self.server.max_sessions.div_ceil(2).max(1));
         let mut heartbeat = self.heartbeat();
-        let (workers, sessions) = (usize::from(heartbeat.worker_count()), heartbeat.sessions());
+        let workers = usize::from(heartbeat.worker_count());
+        let weight = usize::from(self.config.weight) * workers;
+        let share = (heartbeat.ready_pool(now))
+            .map(|pool| pool.share(weight as u64).min(pool.sessions.into()) as usize);
+        let sessions = heartbeat.sessions().max(share.unwrap_or(0));
         // The weights of those in use must fit in their field.
-        let by_weight = (usize::from(self.config.weight) * workers).div_ceil(u16::MAX.into());
+        let by_weight = weight.div_ceil(u16::MAX.into());
         let need = sessions.div_ceil(fill).max(by_weight);
-        let in_use = heartbeat.packing.review(now, workers, need, pressed);
-        let few = FEW * if self.part.scale.is_some() { 1 } else { 2 };
-        let is_packed = sessions >= few && heartbeat.are_all_running(now);
+        let packing = &mut heartbeat.packing;
+        let in_use = packing.review(now, workers, need, pressed);
+        let few = FEW * if packing.is_on { 1 } else { 2 };
+        packing.is_on = share.map_or(packing.is_on, |it| it >= few);
+        let is_packed = packing.is_on && heartbeat.are_all_running(now);
         drop(heartbeat);
         let scale = is_packed.then_some((workers * usize::from(self.place < in_use), in_use));
         self.part = Part { pressed, scale };

@@ -97,6 +97,24 @@ fn a_backend_spreads_few_sessions_and_packs_many_under_the_same_weight() {
     assert_eq!(add(2).0, [133, 133, 133, 0]);
 }
 
+/// If it went by what it holds, packing would send most of that away, and so undo itself.
+#[test]
+fn a_backend_packs_by_its_share_before_it_holds_any_session() {
+    let mut rig = Rig::new(1, 5);
+    (0..4).for_each(|it| rig.workers[it].life = Life::Killed);
+    rig.workers[4].core.set_weight(rig.now, 20);
+    for _ in 0..6 {
+        rig.run(secs(1));
+        rig.connect(200);
+        rig.phones.iter_mut().for_each(|it| it.every = None);
+    }
+    rig.start_packed_siblings(4, 800);
+    rig.run(secs(3));
+    let weights = Vec::from_iter(rig.workers.iter().map(|it| it.core.report().weight));
+    assert_eq!(loads(&rig), [0, 0, 0, 0, 1200]);
+    assert_eq!(weights, [200, 200, 0, 0, 20]);
+}
+
 #[test]
 fn a_fleet_that_is_all_cordoned_keeps_its_phones_and_takes_more() {
     let mut rig = Rig::busy(1, 2, 20);
