@@ -5,7 +5,7 @@
 //! |---|---|
 //! | P1 | A byte that is not the one written, or an update that is missing or repeated. |
 //! | P2 | A late close, unless the phone first lost a packet or its path, or met a failed balancer. |
-//! | P3 | The end of a session that no death, long silence or lost coverage excuses, and that the application did not choose. |
+//! | P3 | The end of a session that no death, long silence or lost coverage excuses, and that the application did not choose. One may make way if its successor has been welcomed, no photo is cut off, and its owner has run for a minute. |
 //! | P4 | Three packets, 500 ms apart, that healthy nodes took and did not answer. On the virtual clock, also any wrong routing decision. |
 //! | P5 | An ID issued twice, or two IDs in a row of one session that agree in 7 of their 16 hidden bytes. |
 //! | P6 | A datagram that takes the bytes sent to an unvalidated address past 3 times the bytes from it. |
@@ -87,6 +87,8 @@ pub struct Judge {
     last_end_was_in_reach: bool,
     /// If it was on a stopping backend, until when its photos could use the grace period.
     last_end_usable_until: Option<Duration>,
+    /// It made way for another, which P3 allows only once it is idle.
+    last_end_made_way: bool,
     uploads: Uploads,
     /// When the load ends. Later pings only keep the sessions talking, and are not timed.
     load_end: Option<Duration>,
@@ -217,7 +219,7 @@ impl Judge {
     }
 
     /// A connection ended, whether or not it ever finished its handshake.
-    pub fn session_ended(&mut self, at: Duration, id: SessionId, ending: Ending) {
+    pub fn session_ended(&mut self, at: Duration, id: SessionId, mut ending: Ending) {
         let phone = &mut self.phones[id.phone as usize];
         if let Some((session, Some(handover))) = phone.watch(id.serial)
             && !handover.outlives(at, session, &self.faults)
@@ -230,6 +232,13 @@ impl Judge {
             .position(|session| session.serial == id.serial)
         {
             let session = phone.sessions.remove(index);
+            self.last_end_made_way = ending == Ending::Drained
+                && session.may_make_way(at, &self.faults)
+                && (phone.sessions.iter()).any(|it| it.serial > id.serial && it.owner.is_some());
+            if self.last_end_made_way {
+                self.results.sessions.made_way += 1;
+                ending = Ending::Left;
+            }
             if session.owner.is_some() && phone.sessions.iter().all(|other| other.owner.is_none()) {
                 phone.offline_since = Some(at);
                 session.judge_gap(at, &self.faults, &mut self.results);
@@ -422,7 +431,12 @@ impl Judge {
     }
 
     /// A photo that had begun on the session that has just ended is sent again from its start.
-    pub fn photo_restarted(&mut self, phone: u32, delivery: &Name) {
+    pub fn photo_restarted(&mut self, at: Duration, phone: u32, delivery: &Name) {
+        if self.last_end_made_way {
+            let number = self.phones[phone as usize].number;
+            let describe = || format!("phone {number} cut off photo {delivery} to make way");
+            self.results.check(Promise::P3, at, false, describe);
+        }
         (self.uploads).cut_short(phone, delivery, self.last_end_usable_until);
         self.results.photos.restarted += 1;
         self.results.photos.restarted_in_reach += u64::from(self.last_end_was_in_reach);

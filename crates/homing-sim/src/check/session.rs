@@ -315,6 +315,16 @@ impl Session {
             }
     }
 
+    /// Whether its owner lives, and has run for long enough to ask that it make way.
+    pub fn may_make_way(&self, at: Duration, faults: &FaultLog) -> bool {
+        let (Some(owner), Some(since)) = (self.owner, at.checked_sub(EXCESS_BORNE)) else {
+            return false;
+        };
+        let mut lately = faults.during(Node::Backend(owner), since, at);
+        !faults.lost(owner, self.opened, at)
+            && !lately.any(|it| it.fault == Fault::Dead && it.until > since)
+    }
+
     pub fn judge_end(
         &self,
         at: Duration,
@@ -340,9 +350,6 @@ impl Session {
             // A session that the application left has not ended, even if its owner was lost.
             results.sessions.ended_with_owner += u64::from(*ending != Ending::Left);
             self.judge_close(at, true, faults, results);
-        } else if *ending == Ending::Drained && at >= EXCESS_BORNE {
-            // The phone closed it, with its work done and its successor welcomed.
-            results.sessions.made_way += 1;
         } else if *ending == Ending::Left {
             // P3 calls this a choice, and not an ending.
         } else if matches!(ending, Ending::OutOfIds | Ending::OutOfIdsWithAPath) {

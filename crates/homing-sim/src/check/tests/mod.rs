@@ -185,7 +185,7 @@ fn a_gap_after_a_stop_is_put_down_to_the_phone_only_if_it_could_not_be_told_in_t
         }
         run.now = exit;
         run.begin(OWNER, Fault::Dead).send(PING).end(Ending::Reset);
-        run.judge.photo_restarted(0, &1u64.into());
+        run.judge.photo_restarted(run.now, 0, &1u64.into());
         let results = run.results();
         assert_eq!(results.sessions.gaps_after_stop, 1);
         let avoidable = results.avoidable_gaps.0.len() as u64;
@@ -218,7 +218,7 @@ fn a_restarted_photo_is_a_fault_if_the_grace_period_left_it_the_time_that_it_nee
         run.judge.photo_began(run.now, 0, &photo);
         run.wait(exits - begins);
         run.begin(OWNER, Fault::Dead).end(Ending::Reset);
-        run.judge.photo_restarted(0, &photo);
+        run.judge.photo_restarted(run.now, 0, &photo);
         run.wait(300);
         run.judge.photo_began(run.now, 0, &photo);
         run.wait(takes);
@@ -269,6 +269,30 @@ fn p3_catches_an_end_that_no_death_excuses() {
     };
     assert_eq!(dark(121_000), []);
     assert_eq!(dark(119_000), [Promise::P3]);
+}
+
+#[test]
+fn p3_lets_a_session_make_way_only_for_a_successor_and_with_no_photo_cut_off() {
+    let broken = |owners_age: u64, has_successor, cuts_a_photo| {
+        let (mut run, id) = (Run::new(), |serial| SessionId { serial, ..PHONE });
+        run.end(Ending::Left).begin(OWNER, Fault::Dead).wait(5000);
+        run.judge.fault_ended(run.now, OWNER, Fault::Dead);
+        run.wait(1000);
+        run.judge.session_started(run.now, id(1), 3);
+        run.wait(owners_age - 1000);
+        if has_successor {
+            run.judge.session_started(run.now, id(2), 4);
+        }
+        run.judge.session_ended(run.now, id(1), Ending::Drained);
+        if cuts_a_photo {
+            run.judge.photo_restarted(run.now, 0, &"1".parse().unwrap());
+        }
+        run.broken()
+    };
+    assert_eq!(broken(60_000, true, false), []);
+    assert_eq!(broken(58_000, true, false), [Promise::P3]);
+    assert_eq!(broken(60_000, false, false), [Promise::P3]);
+    assert_eq!(broken(60_000, true, true), [Promise::P3]);
 }
 
 #[test]

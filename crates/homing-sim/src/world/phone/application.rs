@@ -258,7 +258,7 @@ impl Phone {
                     stage.judge.photo_resumed(phone, &id.delivery, part);
                 }
             }
-            PhoneEvent::ItemCutOff(id) => stage.judge.photo_restarted(phone, &id.delivery),
+            PhoneEvent::ItemCutOff(id) => stage.judge.photo_restarted(at, phone, &id.delivery),
             PhoneEvent::ItemDone(photo, Ok(())) => {
                 stage.judge.photo_confirmed(at, phone, &photo.id.delivery);
                 let taken = Duration::from_micros(photo.ticket);
