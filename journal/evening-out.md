@@ -38,6 +38,14 @@ since only 1% land there. It fills from new sessions, and harms nobody meanwhile
 A move ends a session's streams, so the application says how many streams a session may have open and still count as idle. The courier says two and forwarding none.
 A server that says nothing is never disturbed, which keeps programs of the last release as they were. A session with a lasting stream to a service is therefore never moved.
 
+## With packing
+
+A backend first packed its workers by the sessions that it held: on at 1,000, and off under 500. Packing leaves fifteen of sixteen workers with no share, and their sessions land all over the fleet.
+So it fell under 500 and unpacked, while it pushed the others over 1,000. With eight such backends and 8,000 phones, a fleet that was within 5% swung between 498 and 1,351, and came to rest only after eight minutes and 9,600 moves.
+A backend now packs by its share, which no move changes. Equal backends pack together, and a new one is packed before its first session.
+
+A longer wait before unpacking would have ended the loop but not the swing. A weight that fades with the sessions held feeds back on itself too. Neither was built.
+
 ## Zones
 
 A balancer that preferred each near worker under its share would send a whole storm to the last such worker. So room is judged for the zone as a whole, and ends at 2% over,

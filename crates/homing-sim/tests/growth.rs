@@ -11,6 +11,8 @@ fn couriers_move_to_new_backends_with_no_broken_promise_and_no_restarted_photo()
     let report = play(&scenario).unwrap();
     assert_eq!(report.exit_code(), 0, "{report}");
     assert!((600..900).contains(&report.sessions.started), "{report}");
+    let false_alarms = report.groups["drivers"].false_alarms;
+    assert!(false_alarms < report.sessions.made_way / 10, "{report}");
 }
 
 #[test]

@@ -237,6 +237,10 @@ impl Judge {
                 && (phone.sessions.iter()).any(|it| it.serial > id.serial && it.owner.is_some());
             if self.last_end_made_way {
                 self.results.sessions.made_way += 1;
+                // Its successor's handshake was asked for.
+                let alarms = u64::from(session.alarmed_after.is_some());
+                let group = self.results.group(phone.group);
+                group.false_alarms = group.false_alarms.saturating_sub(alarms);
                 ending = Ending::Left;
             }
             if session.owner.is_some() && phone.sessions.iter().all(|other| other.owner.is_none()) {
