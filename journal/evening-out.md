@@ -43,6 +43,7 @@ A server that says nothing is never disturbed, which keeps programs of the last 
 A backend first packed its workers by the sessions that it held: on at 1,000, and off under 500. Packing leaves fifteen of sixteen workers with no share, and their sessions land all over the fleet.
 So it fell under 500 and unpacked, while it pushed the others over 1,000. With eight such backends and 8,000 phones, a fleet that was within 5% swung between 498 and 1,351, and came to rest only after eight minutes and 9,600 moves.
 A backend now packs by its share, which no move changes. Equal backends pack together, and a new one is packed before its first session.
+The same fleet then stayed between 907 and 1,096, and was at rest within four minutes, after 7,613 moves of the 7,500 that packing needs. They came at up to 120 a second, against 75. Each figure is from one run.
 
 A longer wait before unpacking would have ended the loop but not the swing. A weight that fades with the sessions held feeds back on itself too. Neither was built.
 
