@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
 use crate::database::worker::{Queue, Shared};
-use crate::script::{Operation, Script};
+use crate::script::{Operation, Results, Script};
 use crate::{Error, Head, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
 
 #[derive(Clone, Debug)]
@@ -103,8 +103,9 @@ impl Ledger {
 
     /// Runs the operation in its driver's part, or in the first part if it has no driver.
     pub async fn run<T: Operation>(&self, operation: &T) -> Result<T::Output, Error> {
-        let part = operation.driver().map_or(0, |driver| self.part_of(driver));
-        self.run_on(part, operation).await
+        let script = Script::of(operation);
+        let part = self.part_of(script.drivers.first());
+        Ok(operation.read(&mut self.transact(part, script).await?))
     }
 
     /// Runs the operation in one part, which refuses drivers that are not its own.
@@ -113,10 +114,14 @@ impl Ledger {
         part: usize,
         operation: &T,
     ) -> Result<T::Output, Error> {
+        Ok(operation.read(&mut self.transact(part, Script::of(operation)).await?))
+    }
+
+    async fn transact(&self, part: usize, script: Script) -> Result<Results, Error> {
         let began = std::time::Instant::now();
-        let results = self.parts[part].run(Script::of(operation)).await;
+        let results = self.parts[part].run(script).await;
         self.shared.metrics.count(began.elapsed(), results.is_err());
-        Ok(operation.read(&mut results?))
+        results
     }
 
     pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
@@ -138,14 +143,14 @@ impl Ledger {
     /// Runs any number of operations, in few commits, and gives their outputs in the same order.
     /// After an error, any of them may have been committed.
     pub async fn run_all<T: Operation>(&self, operations: Vec<T>) -> Result<Vec<T::Output>, Error> {
+        let driver = |operation| Script::of(operation).drivers.first().copied();
+        let drivers: Vec<_> = operations.iter().map(driver).collect();
         let mut sorted: Vec<_> = operations.into_iter().enumerate().collect();
         // Drivers are locked in the order of their fingerprints.
-        sorted.sort_by_cached_key(|(_, operation)| {
-            operation.driver().map(crate::script::fingerprint)
-        });
+        sorted.sort_by_key(|(position, _)| drivers[*position]);
         let mut shares: Vec<Vec<_>> = self.parts.iter().map(|_| Vec::new()).collect();
         for (position, operation) in sorted {
-            let part = operation.driver().map_or(0, |driver| self.part_of(driver));
+            let part = self.part_of(drivers[position].as_ref());
             shares[part].push((position, operation));
         }
         let mut outputs = Vec::new();
@@ -164,7 +169,7 @@ impl Ledger {
     /// part that gives the driver's receipts.
     pub async fn revoke(&self, revoke: &Revoke) -> Result<Revoked, Error> {
         let revoked = self.run_on(0, revoke).await?;
-        let part = self.part_of(&revoke.driver);
+        let part = Part::of_driver(&revoke.driver, self.parts()).index;
         if part != 0 {
             let copy = Revoke::from(revoked.standing.clone());
             // The list has it already, so no failure here means that nothing was committed.
@@ -173,7 +178,7 @@ impl Ledger {
         Ok(revoked)
     }
 
-    fn part_of(&self, driver: &str) -> usize {
-        Part::of_driver(driver, self.parts()).index
+    fn part_of(&self, driver: Option<&[u8; 16]>) -> usize {
+        driver.map_or(0, |it| Part::of_fingerprint(it, self.parts()).index)
     }
 }

@@ -41,7 +41,11 @@ impl Model {
     /// Commits the operation when the ledger's clock shows `now_us`.
     pub fn run<T: Operation>(&mut self, now_us: u64, operation: &T) -> T::Output {
         let rows = sqlite::transact(&mut self.0, &Script::of(operation), now_us);
-        operation.read(&mut Results::new(rows.expect("the rules are valid SQL")))
+        let mut results = Results::new(rows.expect("the rules are valid SQL"));
+        let output = operation.read(&mut results);
+        // In a batch, the next operation would take them for its own.
+        assert!(results.is_empty(), "an operation has left rows unread");
+        output
     }
 }
 

@@ -14,15 +14,9 @@ pub trait Operation {
     #[doc(hidden)]
     fn write(&self, script: &mut Script);
 
-    /// Takes the rows of each statement that `write` added.
+    /// Takes the rows of each statement that `write` added, and that [gives any](Statement::gives_rows).
     #[doc(hidden)]
     fn read(&self, results: &mut Results) -> Self::Output;
-
-    /// The driver whose part of a split ledger runs this. Without one, the first part does.
-    #[doc(hidden)]
-    fn driver(&self) -> Option<&str> {
-        None
-    }
 }
 
 /// One transaction of several operations. In a split ledger they must belong to one part.
@@ -38,13 +32,9 @@ impl<T: Operation> Operation for Vec<T> {
             .map(|operation| operation.read(results))
             .collect()
     }
-
-    fn driver(&self) -> Option<&str> {
-        self.first()?.driver()
-    }
 }
 
-/// One transaction of two operations, in the first one's part.
+/// One transaction of two operations.
 impl<A: Operation, B: Operation> Operation for (A, B) {
     type Output = (A::Output, B::Output);
 
@@ -55,10 +45,6 @@ impl<A: Operation, B: Operation> Operation for (A, B) {
 
     fn read(&self, results: &mut Results) -> Self::Output {
         (self.0.read(results), self.1.read(results))
-    }
-
-    fn driver(&self) -> Option<&str> {
-        self.0.driver()
     }
 }
 
@@ -119,6 +105,21 @@ pub struct Statement {
     pub values: Vec<(&'static str, Value)>,
 }
 
+impl Statement {
+    /// Keeps those of the values that `sql` names.
+    pub(crate) fn new(sql: &'static str, values: &[(&'static str, Value)]) -> Self {
+        let goes_on =
+            |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphanumeric() || c == '_');
+        let is_named = |name| !sql.split(name).skip(1).all(goes_on);
+        let values = values.iter().filter(|it| is_named(it.0)).cloned().collect();
+        Self { sql, values }
+    }
+
+    pub(crate) fn gives_rows(&self) -> bool {
+        self.sql.starts_with("SELECT") || self.sql.contains("RETURNING")
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Script {
     pub(crate) statements: Vec<Statement>,
@@ -136,28 +137,35 @@ impl Script {
         operation.write(&mut script);
         script
     }
+
+    /// How many of its statements give rows.
+    pub(crate) fn results(&self) -> usize {
+        self.statements.iter().filter(|it| it.gives_rows()).count()
+    }
 }
 
-/// Adds a statement to a script: `sql!(script, "SELECT :a", a = 1)`.
+/// Adds statements to a script, and their values: `sql!(script, "SELECT :a", "SELECT :a + :b", a = 1, b = 2)`.
 macro_rules! sql {
-    ($script:expr, $sql:expr $(, $name:ident = $value:expr)* $(,)?) => {
-        $script.statements.push($crate::script::Statement {
-            sql: $sql,
-            values: vec![$((concat!(":", stringify!($name)), $value.into())),*],
-        })
-    };
+    ($script:expr $(, $sql:literal)+ $(, $name:ident = $value:expr)* $(,)?) => {{
+        let values = [$((concat!(":", stringify!($name)), $value.into())),*];
+        $($script.statements.push($crate::script::Statement::new($sql, &values));)+
+    }};
 }
 pub(crate) use sql;
 
 pub type Rows = Vec<Vec<Value>>;
 
-/// The rows of each statement, in order. Their shape follows from our own SQL.
+/// The rows of each statement that gives any, in order. Their shape follows from our own SQL.
 #[derive(Debug)]
 pub struct Results(std::vec::IntoIter<Rows>);
 
 impl Results {
     pub(crate) fn new(statements: Vec<Rows>) -> Self {
         Self(statements.into_iter())
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.as_slice().is_empty()
     }
 
     pub(crate) fn rows(&mut self) -> impl Iterator<Item = Row> + use<> {
@@ -172,10 +180,6 @@ impl Results {
     pub(crate) fn one(&mut self) -> Row {
         self.optional()
             .expect("a statement that always gives a row")
-    }
-
-    pub(crate) fn skip(&mut self, statements: usize) {
-        self.0.by_ref().take(statements).for_each(drop);
     }
 }
 

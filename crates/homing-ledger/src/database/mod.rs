@@ -30,6 +30,6 @@ pub(crate) trait Database: Send + 'static {
     /// Makes the tables, unless they exist. It needs no connection, and leaves none.
     async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error>;
 
-    /// Gives each statement's rows, once the commit is sure to last.
+    /// Gives the rows of each statement that gives any, once the commit is sure to last.
     async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error>;
 }

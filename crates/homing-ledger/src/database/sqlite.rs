@@ -169,10 +169,13 @@ pub(crate) fn transact(
     now_us: u64,
 ) -> rusqlite::Result<Vec<Rows>> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    let rows = (script.statements.iter()).map(|statement| execute(&transaction, statement, now_us));
-    let rows = rows.collect::<Result<_, _>>()?;
+    let mut results = Vec::new();
+    for statement in &script.statements {
+        let rows = execute(&transaction, statement, now_us)?;
+        results.extend(statement.gives_rows().then_some(rows));
+    }
     transaction.commit()?;
-    Ok(rows)
+    Ok(results)
 }
 
 fn execute(connection: &Connection, statement: &Statement, now_us: u64) -> rusqlite::Result<Rows> {

@@ -186,7 +186,7 @@ impl<D: Database> Worker<D> {
                     );
                 }
                 Task::Run(script) => {
-                    callers.push((script.statements.len(), answer));
+                    callers.push((script.results(), answer));
                     whole.must_last |= script.must_last;
                     let start = whole.statements.len();
                     whole.ends.extend(script.ends.iter().map(|end| start + end));
@@ -199,8 +199,8 @@ impl<D: Database> Worker<D> {
             return;
         }
         let mut outcome = self.transact(whole).await.map(Vec::into_iter);
-        for (statements, answer) in callers {
-            let rows = outcome.as_mut().map(|rows| rows.take(statements).collect());
+        for (results, answer) in callers {
+            let rows = outcome.as_mut().map(|rows| rows.take(results).collect());
             let _ = answer.send(rows.map_err(|error| error.clone()));
         }
     }
@@ -235,7 +235,7 @@ impl<D: Database> Worker<D> {
             return self.database.transact(&script).await;
         }
         let memory = self.memory.expect("connected first");
-        let (process, asked) = (memory.process, script.statements.len());
+        let (process, asked) = (memory.process, script.results());
         let witness = Witness { process };
         witness.write(&mut script);
         let mut rows = self.database.transact(&script).await?;

@@ -30,8 +30,7 @@ pub(super) fn barred_at(key: &str) -> u64 {
 #[derive(Clone, Debug)]
 pub struct Bar(pub PhotoKey);
 
-/// Two statements, of which the second has a row if the key is still needed. An erased photo's row
-/// refuses claims by itself, so its key takes no row in `barred`.
+/// An erased photo's row refuses claims by itself, so its key takes no row in `barred`.
 ///
 /// Only a row stops an [`Import`](crate::Import), so even an old key gets one for a while.
 pub(super) fn bar(script: &mut Script, at: &PhotoKey, until_age: u64) {
@@ -48,13 +47,6 @@ pub(super) fn bar(script: &mut Script, at: &PhotoKey, until_age: u64) {
         delivery = &at.item,
         key = &at.key,
     );
-    sql!(
-        script,
-        "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
-        driver = &at.driver,
-        delivery = &at.item,
-        key = &at.key,
-    );
 }
 
 impl Operation for Bar {
@@ -65,23 +57,17 @@ impl Operation for Bar {
         bar(script, &self.0, barred_at(&self.0.key));
         sql!(
             script,
+            "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
             "UPDATE head SET age = age + 1, aged_us = :now WHERE abs(:now - aged_us) >= :least",
+            "DELETE FROM barred WHERE until_age <= (SELECT age FROM head WHERE aged_us = :now)",
+            driver = &self.0.driver,
+            delivery = &self.0.item,
+            key = &self.0.key,
             least = AGE_US,
-        );
-        sql!(
-            script,
-            "DELETE FROM barred WHERE until_age <= (SELECT age FROM head WHERE aged_us = :now)"
         );
     }
 
     fn read(&self, results: &mut Results) -> bool {
-        results.skip(2);
-        let is_needed = results.optional().is_some();
-        results.skip(2);
-        !is_needed
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.0.driver)
+        results.optional().is_none()
     }
 }

@@ -81,10 +81,6 @@ impl Operation for AddPiece {
         sql!(
             script,
             "UPDATE drivers SET day = :now / 86400000000, day_bytes = 0 WHERE id = :id AND day <> :now / 86400000000",
-            id = id.clone(),
-        );
-        sql!(
-            script,
             "UPDATE drivers SET verdict = CASE
                  WHEN EXISTS (SELECT 1 FROM drafts WHERE driver = :driver AND number = :number AND ended = 1) THEN 2
                  WHEN :start > 0 AND NOT EXISTS (SELECT 1 FROM pieces WHERE driver = :driver AND number = :number
@@ -96,7 +92,15 @@ impl Operation for AddPiece {
                  WHEN :charge > :stored_limit - stored_bytes OR :charge > :daily_limit - day_bytes THEN 4
                  ELSE 1 END
              WHERE id = :id RETURNING verdict",
-            id = id.clone(),
+            "UPDATE drivers SET stored_bytes = stored_bytes + :charge, day_bytes = day_bytes + :charge
+             WHERE id = :id AND verdict = 1",
+            "INSERT INTO drafts (driver, number, delivery, bytes, at_us, due_us)
+             SELECT :driver, :number, :delivery, :reach, :now, :now + :lasts FROM drivers WHERE id = :id AND verdict = 1
+             ON CONFLICT (driver, number) DO UPDATE SET at_us = excluded.at_us, due_us = excluded.due_us,
+                 bytes = CASE WHEN excluded.bytes > drafts.bytes THEN excluded.bytes ELSE drafts.bytes END",
+            "INSERT INTO pieces (driver, number, start, bytes, object, day)
+             SELECT :driver, :number, :start, :bytes, :key, day FROM drivers WHERE id = :id AND verdict = 1",
+            id = id,
             driver = driver,
             number = wide(number),
             start = piece.start,
@@ -106,53 +110,19 @@ impl Operation for AddPiece {
             charge = Quota::charge(piece.bytes),
             stored_limit = self.quota.stored_bytes,
             daily_limit = self.quota.daily_bytes,
-        );
-        sql!(
-            script,
-            "UPDATE drivers SET stored_bytes = stored_bytes + :charge, day_bytes = day_bytes + :charge
-             WHERE id = :id AND verdict = 1",
-            id = id.clone(),
-            charge = Quota::charge(piece.bytes),
-        );
-        sql!(
-            script,
-            "INSERT INTO drafts (driver, number, delivery, bytes, at_us, due_us)
-             SELECT :driver, :number, :delivery, :reach, :now, :now + :lasts FROM drivers WHERE id = :id AND verdict = 1
-             ON CONFLICT (driver, number) DO UPDATE SET at_us = excluded.at_us, due_us = excluded.due_us,
-                 bytes = CASE WHEN excluded.bytes > drafts.bytes THEN excluded.bytes ELSE drafts.bytes END",
-            id = id.clone(),
-            driver = driver,
-            number = wide(number),
             delivery = &self.item,
             reach = piece.start + piece.bytes,
             lasts = LASTS_US,
-        );
-        sql!(
-            script,
-            "INSERT INTO pieces (driver, number, start, bytes, object, day)
-             SELECT :driver, :number, :start, :bytes, :key, day FROM drivers WHERE id = :id AND verdict = 1",
-            id = id,
-            driver = driver,
-            number = wide(number),
-            start = piece.start,
             bytes = piece.bytes,
-            key = &piece.key,
         );
     }
 
     fn read(&self, results: &mut Results) -> Added {
-        results.skip(2);
-        let verdict = results.one().int();
-        results.skip(3);
-        match verdict {
+        match results.one().int() {
             2 => Added::Lost,
             4 => Added::Refused,
             _ => Added::Recorded,
         }
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.draft.driver)
     }
 }
 
@@ -192,10 +162,6 @@ impl Operation for ReadDraft {
     fn read(&self, results: &mut Results) -> Vec<Piece> {
         read_pieces(results)
     }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.0.driver)
-    }
 }
 
 /// Bars a draft's pieces, and frees their share of the quota. Gives them, so that their bytes can be deleted.
@@ -216,28 +182,18 @@ impl Operation for EndDraft {
                  day_bytes = day_bytes - (SELECT coalesce(sum(bytes + :overhead), 0) FROM pieces
                      WHERE driver = :driver AND number = :number AND pieces.day = drivers.day)
              WHERE id = :id AND EXISTS (SELECT 1 FROM drafts WHERE driver = :driver AND number = :number AND ended = 0)",
+            "UPDATE drafts SET ended = 1, due_us = :now + :wait WHERE driver = :driver AND number = :number AND ended = 0",
             id = id,
             driver = driver,
             number = wide(*number),
             overhead = Quota::charge(0),
-        );
-        sql!(
-            script,
-            "UPDATE drafts SET ended = 1, due_us = :now + :wait WHERE driver = :driver AND number = :number AND ended = 0",
-            driver = driver,
-            number = wide(*number),
             wait = SECOND_LOOK_US,
         );
         select_pieces(script, &self.0, true);
     }
 
     fn read(&self, results: &mut Results) -> Vec<Piece> {
-        results.skip(3);
         read_pieces(results)
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.0.driver)
     }
 }
 
@@ -250,22 +206,17 @@ impl Operation for ForgetDraft {
 
     fn write(&self, script: &mut Script) {
         lock_driver(script, &self.0.driver);
-        for statement in [
+        sql!(
+            script,
             "DELETE FROM pieces WHERE driver = :driver AND number = :number
              AND EXISTS (SELECT 1 FROM drafts WHERE driver = :driver AND number = :number AND ended = 1)",
             "DELETE FROM drafts WHERE driver = :driver AND number = :number AND ended = 1",
-        ] {
-            sql!(script, statement, driver = &self.0.driver, number = wide(self.0.number));
-        }
+            driver = &self.0.driver,
+            number = wide(self.0.number),
+        );
     }
 
-    fn read(&self, results: &mut Results) {
-        results.skip(3);
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.0.driver)
-    }
+    fn read(&self, _: &mut Results) {}
 }
 
 /// Gives one of a part's drafts that is abandoned, or ended a while ago. No other caller gets it for an hour.

@@ -37,7 +37,7 @@ pub struct Origin {
     pub note: Vec<u8>,
 }
 
-/// One statement, which gives the delivery's photo an event if the driver's verdict is 1.
+/// Gives the delivery's photo an event if the driver's verdict is 1.
 pub(super) fn announce(
     script: &mut Script,
     id: Value,
@@ -141,10 +141,10 @@ impl Operation for NumberEvents {
 
     fn write(&self, script: &mut Script) {
         script.must_last = true;
-        sql!(script, "UPDATE relay SET numbered = numbered");
-        // A restored ledger would give numbers that its epoch has used already.
         sql!(
             script,
+            "UPDATE relay SET numbered = numbered",
+            // A restored ledger would give numbers that its epoch has used already.
             "INSERT INTO events (number, epoch, pending_id, backend_number,
                                  driver, delivery, digest, bytes, object, at_us, backend, note)
              SELECT (SELECT numbered FROM relay) + row_number() OVER (ORDER BY id), (SELECT epoch FROM head), id,
@@ -152,28 +152,22 @@ impl Operation for NumberEvents {
                         + row_number() OVER (PARTITION BY backend ORDER BY id),
                     driver, delivery, digest, bytes, object, at_us, backend, note
              FROM (SELECT * FROM pending ORDER BY id LIMIT :limit) AS oldest
-             WHERE (SELECT state FROM head) <> 2", limit = self.limit.min(10_000),
-        );
-        sql!(
-            script,
+             WHERE (SELECT state FROM head) <> 2",
             "INSERT INTO origins (backend, numbered)
              SELECT backend, max(backend_number) FROM events WHERE number > (SELECT numbered FROM relay) GROUP BY backend
              ON CONFLICT (backend) DO UPDATE SET numbered = excluded.numbered",
-        );
-        // The bound and `IS TRUE` keep PostgreSQL from joining the tables, which is quadratic in a
-        // backlog that its statistics have yet to see.
-        sql!(script, "DELETE FROM pending
+            // The bound and `IS TRUE` keep PostgreSQL from joining the tables, which is quadratic in a
+            // backlog that its statistics have yet to see.
+            "DELETE FROM pending
              WHERE id <= (SELECT max(pending_id) FROM events WHERE number > (SELECT numbered FROM relay))
-               AND (id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay) LIMIT 10000)) IS TRUE",);
-        sql!(
-            script,
-            "UPDATE relay SET numbered = coalesce((SELECT max(number) FROM events), numbered)"
+               AND (id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay) LIMIT 10000)) IS TRUE",
+            "UPDATE relay SET numbered = coalesce((SELECT max(number) FROM events), numbered)",
+            limit = self.limit.min(10_000),
         );
         select_cursor(script);
     }
 
     fn read(&self, results: &mut Results) -> EventCursor {
-        results.skip(5);
         read_cursor(results)
     }
 }
@@ -248,26 +242,15 @@ impl Operation for TrimEvents {
     fn write(&self, script: &mut Script) {
         sql!(
             script,
-            "UPDATE relay SET trimmed = trimmed RETURNING trimmed"
-        );
-        // An event that has not been published stays, however old it is.
-        sql!(
-            script,
+            "UPDATE relay SET trimmed = trimmed RETURNING trimmed",
+            // An event that has not been published stays, however old it is.
             "UPDATE relay SET trimmed = coalesce(
                  (SELECT min(number) - 1 FROM events
                   WHERE number > trimmed AND number <= trimmed + :limit AND (at_us >= :before OR number > published)),
                  CASE WHEN published < trimmed + :limit THEN published ELSE trimmed + :limit END)
              RETURNING trimmed",
-            before = self.before_us,
-            limit = self.limit.min(u32::MAX.into()),
-        );
-        sql!(
-            script,
-            "DELETE FROM events WHERE number <= (SELECT trimmed FROM relay)"
-        );
-        // A fleet with no dispatch never has a relay, so nothing else would remove its events.
-        sql!(
-            script,
+            "DELETE FROM events WHERE number <= (SELECT trimmed FROM relay)",
+            // A fleet with no dispatch never has a relay, so nothing else would remove its events.
             "DELETE FROM pending WHERE (SELECT version FROM relay) = 0 AND at_us < :before
                  AND id IN (SELECT id FROM pending ORDER BY id LIMIT :limit)
              RETURNING 1",
@@ -278,7 +261,6 @@ impl Operation for TrimEvents {
 
     fn read(&self, results: &mut Results) -> u64 {
         let (before, after) = (results.one().count(), results.one().count());
-        results.skip(1);
         after - before + results.rows().count() as u64
     }
 }

@@ -138,16 +138,12 @@ pub(crate) fn found(id: LedgerId, part: Part) -> Script {
         script,
         "INSERT INTO head (format, id, part, parts, label, label_written, bucket, endpoints)
          VALUES (:format, :id, :part, :parts, :none, :none, :none, :none)",
+        "INSERT INTO relay (note) VALUES (:none)",
         format = FORMAT,
         id = &id.0[..],
         part = part.index as u64,
         parts = part.of as u64,
         none = &b""[..],
-    );
-    sql!(
-        script,
-        "INSERT INTO relay (note) VALUES (:none)",
-        none = &b""[..]
     );
     script
 }
@@ -170,9 +166,7 @@ impl Operation for SetSite {
         );
     }
 
-    fn read(&self, results: &mut Results) {
-        results.skip(1);
-    }
+    fn read(&self, _: &mut Results) {}
 }
 
 /// Changes the state, unless it is [`State::Restored`], and gives the state that then holds. Run it
@@ -205,10 +199,10 @@ impl Operation for AcceptLoss {
     type Output = u64;
 
     fn write(&self, script: &mut Script) {
-        sql!(script, "UPDATE leases SET applied = 0");
-        // The clock keeps two restores of one backup from getting the same epoch.
         sql!(
             script,
+            "UPDATE leases SET applied = 0",
+            // The clock keeps two restores of one backup from getting the same epoch.
             "UPDATE head SET state = 0,
                  epoch = CASE WHEN :now / 1000000 > epoch THEN :now / 1000000 ELSE epoch + 1 END
              RETURNING epoch",
@@ -216,7 +210,6 @@ impl Operation for AcceptLoss {
     }
 
     fn read(&self, results: &mut Results) -> u64 {
-        results.skip(1);
         results.one().count()
     }
 }

@@ -52,7 +52,8 @@ impl Operation for Keep {
              ON CONFLICT (driver, slot) DO UPDATE
              SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
              WHERE excluded.sequence > kept.sequence OR kept.expires_us <= :now",
-            driver = driver.clone(),
+            "SELECT sequence FROM kept WHERE driver = :driver AND slot = :slot AND expires_us > :now",
+            driver = driver,
             slot = wide(self.id.slot),
             sequence = wide(self.id.sequence),
             has_key = self.id.has_key,
@@ -61,25 +62,14 @@ impl Operation for Keep {
             max_updates = MAX_UPDATES,
             room = MAX_BYTES.saturating_sub(self.body.len() as u64),
         );
-        sql!(
-            script,
-            "SELECT sequence FROM kept WHERE driver = :driver AND slot = :slot AND expires_us > :now",
-            driver = driver,
-            slot = wide(self.id.slot),
-        );
     }
 
     fn read(&self, results: &mut Results) -> Kept {
-        results.skip(2);
         match results.optional().map(|mut row| row.wide()) {
             Some(standing) if standing == self.id.sequence => Kept::Yes,
             Some(standing) if standing > self.id.sequence => Kept::Superseded,
             _ => Kept::Full,
         }
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.driver)
     }
 }
 
@@ -124,7 +114,6 @@ impl Operation for Collect {
     }
 
     fn read(&self, results: &mut Results) -> KeptPage {
-        results.skip(self.answered.len());
         let updates = Vec::from_iter(results.rows().map(|mut row| {
             let id = KeptId {
                 sequence: row.wide(),
@@ -137,10 +126,6 @@ impl Operation for Collect {
             more: updates.iter().map(|it| it.1.len() as u64).sum::<u64>() > PAGE_BYTES,
             updates,
         }
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.driver)
     }
 }
 
@@ -159,7 +144,5 @@ impl Operation for ClearExpired {
         );
     }
 
-    fn read(&self, results: &mut Results) {
-        results.skip(1);
-    }
+    fn read(&self, _: &mut Results) {}
 }

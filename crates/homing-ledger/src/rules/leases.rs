@@ -75,13 +75,7 @@ impl Operation for Renew {
         sql!(
             script,
             "SELECT :queue WHERE NOT EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 0 AND note = :note)",
-            queue = QUEUE,
-            backend = wide(self.backend),
-            note = i64::from(self.note),
-        );
-        // Renewals are counted from the clock, so that a lease that was forgotten repeats no count.
-        sql!(
-            script,
+            // Renewals are counted from the clock, so that a lease that was forgotten repeats no count.
             "INSERT INTO leases (backend, name, state, note, owes_events, renewals, joined, at_us, applied)
              SELECT :backend, :name, 0, :note, :owes, :now, 0, :now, CASE epoch WHEN :epoch THEN :revision ELSE 0 END
              FROM head WHERE true
@@ -90,9 +84,10 @@ impl Operation for Renew {
                  joined = CASE leases.state WHEN 0 THEN leases.joined ELSE 0 END,
                  changed = CASE WHEN leases.state = 0 AND leases.note = :note THEN leases.changed ELSE 0 END
              WHERE leases.state <> 2",
+            queue = QUEUE,
             backend = wide(self.backend),
-            name = &self.name,
             note = i64::from(self.note),
+            name = &self.name,
             owes = self.publishes,
             epoch = self.epoch,
             revision = self.revision,
@@ -118,7 +113,7 @@ impl Operation for Renew {
     }
 
     fn read(&self, results: &mut Results) -> Renewed {
-        results.skip(4);
+        let _queue = results.optional();
         let mut row = results.one();
         Renewed {
             ledger: LedgerId(row.bytes().try_into().unwrap_or_default()),
@@ -149,17 +144,15 @@ impl Operation for Goodbye {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
-        sql!(script, "SELECT :queue", queue = QUEUE);
         sql!(
             script,
+            "SELECT :queue",
             "DELETE FROM leases WHERE state <> 0 AND owes_events = 0 AND at_us < :now - :remembered",
-            remembered = REMEMBERED_US
-        );
-        sql!(
-            script,
             "INSERT INTO leases (backend, name, state, renewals, joined, at_us, owes_events)
              VALUES (:backend, :none, 2, 0, 0, :now, :owes)
              ON CONFLICT (backend) DO UPDATE SET state = 2, at_us = excluded.at_us, owes_events = :owes, changed = 0",
+            queue = QUEUE,
+            remembered = REMEMBERED_US,
             backend = wide(self.backend),
             none = &b""[..],
             owes = self.owes_events,
@@ -168,7 +161,7 @@ impl Operation for Goodbye {
     }
 
     fn read(&self, results: &mut Results) {
-        results.skip(5);
+        let _queue = results.optional();
     }
 }
 
@@ -180,12 +173,11 @@ pub struct Announced {
 }
 
 impl From<&Lease> for Announced {
-    fn from(
-        &Lease {
-            backend, joined, ..
-        }: &Lease,
-    ) -> Self {
-        Self { backend, joined }
+    fn from(lease: &Lease) -> Self {
+        Self {
+            backend: lease.backend,
+            joined: lease.joined,
+        }
     }
 }
 
@@ -203,9 +195,7 @@ impl Operation for Announced {
         number_change(script, self.backend);
     }
 
-    fn read(&self, results: &mut Results) {
-        results.skip(3);
-    }
+    fn read(&self, _: &mut Results) {}
 }
 
 /// Ends a lease, if it has not been renewed since it was seen. Gives `true` if the lease has lapsed
@@ -235,7 +225,6 @@ impl Operation for Lapse {
     }
 
     fn read(&self, results: &mut Results) -> bool {
-        results.skip(3);
         results.optional().is_some()
     }
 }
@@ -246,10 +235,6 @@ fn number_change(script: &mut Script, backend: u64) {
     sql!(
         script,
         "UPDATE head SET roll = roll + 1 WHERE EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND changed = 0)",
-        backend = wide(backend),
-    );
-    sql!(
-        script,
         "UPDATE leases SET changed = (SELECT roll FROM head),
              joined = CASE joined WHEN 0 THEN (SELECT roll FROM head) ELSE joined END
          WHERE backend = :backend AND changed = 0",

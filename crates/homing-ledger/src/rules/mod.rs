@@ -23,8 +23,7 @@ pub(crate) fn schema(serial: &str) -> String {
     include_str!("schema.sql").replace("SERIAL", serial)
 }
 
-/// Makes every other transaction about this driver wait. It is one statement, and returns the
-/// driver's key in the table `drivers`.
+/// Makes every other transaction about this driver wait. Returns the driver's key in the table `drivers`.
 fn lock_driver(script: &mut Script, driver: &str) -> Value {
     let id = fingerprint(driver);
     script.drivers.push(id);

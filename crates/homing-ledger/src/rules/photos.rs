@@ -92,10 +92,6 @@ impl Operation for Get {
     fn read(&self, results: &mut Results) -> Option<Photo> {
         results.optional().map(Photo::from_row)
     }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.driver)
-    }
 }
 
 /// Gives a page of photos, erased ones included. One driver's come in the order of their
@@ -167,10 +163,6 @@ impl Operation for List {
     fn read(&self, results: &mut Results) -> Vec<Photo> {
         results.rows().map(Photo::from_row).collect()
     }
-
-    fn driver(&self) -> Option<&str> {
-        self.driver.as_deref()
-    }
 }
 
 /// Erases the delivery's photo if it has this key, and frees its share of the quota. The key's
@@ -223,14 +215,7 @@ impl Operation for Erase {
     }
 
     fn read(&self, results: &mut Results) -> bool {
-        results.skip(1);
-        let erased = results.optional().is_some();
-        results.skip(3);
-        erased
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.photo.driver)
+        results.optional().is_some()
     }
 }
 
@@ -255,6 +240,9 @@ impl Operation for Import {
             "UPDATE drivers SET verdict = 1, stored_bytes = stored_bytes + :stored WHERE id = :id
              AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
              AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery)",
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased, extras)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased, :extras
+             FROM drivers WHERE id = :id AND verdict = 1",
             id = id.clone(),
             stored = if photo.erased {
                 0
@@ -262,15 +250,6 @@ impl Operation for Import {
                 Quota::charge(photo.bytes)
             },
             key_id = &fingerprint(&photo.key)[..],
-            driver = &photo.driver,
-            delivery = &photo.item,
-        );
-        sql!(
-            script,
-            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased, extras)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased, :extras
-             FROM drivers WHERE id = :id AND verdict = 1",
-            id = id.clone(),
             driver = &photo.driver,
             delivery = &photo.item,
             digest = photo.digest.as_ref().map_or(&[][..], |digest| digest),
@@ -287,12 +266,7 @@ impl Operation for Import {
     }
 
     fn read(&self, results: &mut Results) -> Option<Photo> {
-        results.skip(3 + usize::from(self.announce));
         results.optional().map(Photo::from_row)
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.photo.driver)
     }
 }
 
@@ -304,8 +278,7 @@ fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], n
         "UPDATE drivers SET verdict = 1 WHERE id = :id AND (SELECT age FROM head) < :barred_at
          AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
          AND EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key
-                     AND erased = 0 AND digest = :digest)
-         RETURNING 1",
+                     AND erased = 0 AND digest = :digest)",
         id = id,
         key_id = &fingerprint(new_key)[..],
 barred_at = barred_at(new_key),
@@ -347,13 +320,7 @@ impl Operation for SetDigest {
         }
     }
 
-    fn read(&self, results: &mut Results) {
-        results.skip(3 + usize::from(self.announce.is_some()));
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.photo.driver)
-    }
+    fn read(&self, _: &mut Results) {}
 }
 
 /// Gives a photo whose bytes are missing or damaged the key of a good copy, bars the old key, and
@@ -389,11 +356,6 @@ impl Operation for ReplaceKey {
     }
 
     fn read(&self, results: &mut Results) -> Option<Photo> {
-        results.skip(6);
         results.optional().map(Photo::from_row)
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.old.driver)
     }
 }

@@ -141,9 +141,7 @@ impl Operation for Claim {
     }
 
     fn read(&self, results: &mut Results) -> Claimed {
-        results.skip(1);
         let verdict = results.one().int();
-        results.skip(2);
         match (verdict, results.optional().map(Photo::from_row)) {
             (1, Some(photo)) => Claimed::New(photo),
             (2, _) => Claimed::WrongStore,
@@ -157,9 +155,5 @@ impl Operation for Claim {
             (6, _) => Claimed::OverQuota,
             (state, _) => Claimed::Closed(State::from_column(state - 10)),
         }
-    }
-
-    fn driver(&self) -> Option<&str> {
-        Some(&self.driver)
     }
 }

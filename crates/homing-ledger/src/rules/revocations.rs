@@ -54,11 +54,7 @@ impl Operation for Revoke {
         sql!(
             script,
             "INSERT INTO drivers (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET verdict = 0",
-            id = &fingerprint(&self.driver)[..],
-        );
-        sql!(script, "UPDATE head SET revision = revision + 1");
-        sql!(
-            script,
+            "UPDATE head SET revision = revision + 1",
             "INSERT INTO revocations (driver, sequence, until_s, revision)
              SELECT :driver, CASE WHEN :pick = 1 THEN :now + :zero ELSE :sequence END, :until, revision FROM head WHERE true
              ON CONFLICT (driver) DO UPDATE SET until_s = excluded.until_s, revision = excluded.revision,
@@ -66,6 +62,8 @@ impl Operation for Revoke {
                             THEN revocations.sequence + 1 ELSE excluded.sequence END
              WHERE (:pick = 1 AND revocations.sequence < :highest AND excluded.until_s >= revocations.until_s)
                 OR (:pick = 0 AND (excluded.sequence, excluded.until_s) > (revocations.sequence, revocations.until_s))",
+            "SELECT sequence, until_s, revision FROM revocations WHERE driver = :driver",
+            id = &fingerprint(&self.driver)[..],
             driver = &self.driver,
             pick = self.sequence.is_none(),
             zero = wide(0),
@@ -73,15 +71,9 @@ impl Operation for Revoke {
             sequence = wide(self.sequence.unwrap_or(0)),
             until = wide(self.until_s),
         );
-        sql!(
-            script,
-            "SELECT sequence, until_s, revision FROM revocations WHERE driver = :driver",
-            driver = &self.driver
-        );
     }
 
     fn read(&self, results: &mut Results) -> Revoked {
-        results.skip(3);
         let mut row = results.one();
         let standing = Revocation {
             driver: self.driver.clone(),
@@ -125,9 +117,9 @@ impl Operation for ReadRevocations {
 
     fn write(&self, script: &mut Script) {
         // The head is read first, so that the page has all that its revision covers.
-        sql!(script, "SELECT revision, epoch FROM head");
         sql!(
             script,
+            "SELECT revision, epoch FROM head",
             "SELECT driver, sequence, until_s, revision FROM revocations
              WHERE revision > (SELECT CASE WHEN epoch = :epoch THEN :after ELSE 0 END FROM head)
              ORDER BY revision LIMIT :limit",

@@ -132,10 +132,8 @@ impl Session {
         script: &Script,
     ) -> Result<Vec<Rows>, Failure> {
         let (mut text, mut check) = (format!("BEGIN; {preface};"), String::new());
-        let [write_something, durability] = [WRITE_SOMETHING, DURABILITY].map(|sql| Statement {
-            sql,
-            values: Vec::new(),
-        });
+        let [write_something, durability] =
+            [WRITE_SOMETHING, DURABILITY].map(|sql| Statement::new(sql, &[]));
         for statement in script.statements.iter().chain([&write_something]) {
             self.prepare(statement, &mut text);
         }
@@ -143,7 +141,7 @@ impl Session {
         let mut wanted = Vec::new();
         for (index, statement) in script.statements.iter().enumerate() {
             self.execute(statement, &mut text);
-            wanted.push(true);
+            wanted.push(statement.gives_rows());
             if script.ends.contains(&(index + 1)) {
                 text.push_str("COMMIT AND CHAIN;");
                 wanted.push(false);
