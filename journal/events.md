@@ -92,7 +92,7 @@ The price shows in `zone-cut-ignored`. The pings that used to be confirmed and l
 
 ## How it is checked
 
-`events/simulation/` runs the real queue, publisher, relay and NATS client on a virtual clock. The modelled servers speak NATS's protocol, and hang up in the middle of a batch, fall silent, lose their cluster, hold messages up,
+`events/tests/` runs the real queue, publisher, relay and NATS client on a virtual clock. The modelled servers speak NATS's protocol, and hang up in the middle of a batch, fall silent, lose their cluster, hold messages up,
 deny drivers, lose their leader and lose acknowledgements. The ledger is its real SQL, in two parts, behind links that lose requests and answers. 6,000 seeds passed, and the tests play 24.
 Eight faults planted in the models are each caught by the expected rule. So was each of 14 faults put into the real code by hand:
 

@@ -72,7 +72,7 @@ Two of the faults are traps for an implementer. A backend that joins must take t
 The first version of `answers.pml` held in 35 million states and was worthless. An `else` in a nested `if` could never run, so hardly any backend admitted a driver. Only a planted fault that went uncaught showed it, and that was after the code had been written.
 The mended model found nothing wrong with the rules. Three serving backends were not explored.
 
-The simulation in `src/simulation/` runs the real agent and lease, the ledger's real SQL and the phone's real memory, against a modelled NATS. It does not run the asynchronous shell, so the choice between a driver's sessions on one backend is tested only with real processes.
+The simulation in `src/tests/` runs the real agent and lease, the ledger's real SQL and the phone's real memory, against a modelled NATS. It does not run the asynchronous shell, so the choice between a driver's sessions on one backend is tested only with real processes.
 
 Twelve faults are planted around the agents, and each must break its own rule. Seven more were made by hand in the agent's source. Two of those survived the 40 seeds that CI runs:
 taking any roll for a fresh one, and serving for a term from a renewal's answer. Each now has a story that catches it.

@@ -21,10 +21,10 @@ mod publisher;
 mod queries;
 mod request;
 mod service;
-#[cfg(test)]
-mod simulation;
 mod subject;
 mod switchboard;
+#[cfg(test)]
+mod tests;
 
 pub use events::{StreamReport, Streams};
 pub use follower::{Follower, Hold};

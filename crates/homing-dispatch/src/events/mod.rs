@@ -9,9 +9,9 @@ mod message;
 mod photos;
 mod publisher;
 mod queue;
-#[cfg(test)]
-mod simulation;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
