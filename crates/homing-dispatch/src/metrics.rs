@@ -44,12 +44,11 @@ impl Dispatch {
         let answers = Verdict::ALL.map(|it| (it.name(), shared.answers[it as usize].load(Relaxed)));
         let help = "Answers to dispatchers";
         metrics.counters("dispatch_answers", help, "result", answers);
-        let queued_bytes = shared.outbox.letters.lock().bytes + events.queued_bytes;
+        let queued_bytes = shared.outbox.bytes() + events.queued_bytes;
         let help = "What waits to be published";
         metrics.gauge("dispatch_queued_bytes", help, queued_bytes);
-        let requests = shared.outbox.letters.lock().dropped;
         let dropped = [
-            ("request", requests),
+            ("request", shared.outbox.dropped()),
             ("oversized", shared.client.oversized()),
             ("incoming", shared.overruns.load(Relaxed)),
         ];

@@ -6,52 +6,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-const MAX_LANE_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 16 << 20;
 /// No update is begun while this much waits for NATS.
 const CROWDED_BYTES: usize = 512 << 10;
-
-pub trait Weigh {
-    /// About how much memory it holds.
-    fn weight(&self) -> usize;
-}
-
-/// A queue that drops its oldest items when it is full.
-pub struct Lane<T> {
-    items: VecDeque<T>,
-    pub bytes: usize,
-    pub dropped: u64,
-}
-
-impl<T> Default for Lane<T> {
-    fn default() -> Self {
-        Self {
-            items: VecDeque::new(),
-            bytes: 0,
-            dropped: 0,
-        }
-    }
-}
-
-impl<T: Weigh> Lane<T> {
-    pub fn put(&mut self, item: T) {
-        self.bytes += item.weight();
-        self.items.push_back(item);
-        self.trim();
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        let item = self.items.pop_front()?;
-        self.bytes -= item.weight();
-        Some(item)
-    }
-
-    fn trim(&mut self) {
-        while self.bytes > MAX_LANE_BYTES {
-            self.pop();
-            self.dropped += 1;
-        }
-    }
-}
 
 /// An answer to a dispatcher, or mail to other backends.
 pub struct Letter {
@@ -68,9 +25,8 @@ impl Letter {
             payload: payload.into(),
         }
     }
-}
 
-impl Weigh for Letter {
+    /// About how much memory it holds.
     fn weight(&self) -> usize {
         self.payload.len() + 512
     }
@@ -79,20 +35,42 @@ impl Weigh for Letter {
 /// Letters are written once and forgotten, since whoever awaits one tries again.
 #[derive(Default)]
 pub struct Outbox {
-    pub letters: Mutex<Lane<Letter>>,
+    queue: Mutex<Queue>,
     filled: Notify,
     emptied: Notify,
 }
 
+#[derive(Default)]
+struct Queue {
+    letters: VecDeque<Letter>,
+    bytes: usize,
+    dropped: u64,
+}
+
+impl Queue {
+    fn pop(&mut self) -> Option<Letter> {
+        let letter = self.letters.pop_front()?;
+        self.bytes -= letter.weight();
+        Some(letter)
+    }
+}
+
 impl Outbox {
+    /// Drops the oldest letters if it is full.
     pub fn put(&self, letter: Letter) {
-        self.letters.lock().put(letter);
+        let mut queue = self.queue.lock();
+        queue.bytes += letter.weight();
+        queue.letters.push_back(letter);
+        while queue.bytes > MAX_BYTES {
+            queue.pop();
+            queue.dropped += 1;
+        }
         self.filled.notify_one();
     }
 
     pub async fn take(&self) -> Letter {
         loop {
-            if let Some(letter) = self.letters.lock().pop() {
+            if let Some(letter) = self.queue.lock().pop() {
                 self.emptied.notify_one();
                 return letter;
             }
@@ -108,6 +86,10 @@ impl Outbox {
     }
 
     pub fn bytes(&self) -> usize {
-        self.letters.lock().bytes
+        self.queue.lock().bytes
+    }
+
+    pub fn dropped(&self) -> u64 {
+        self.queue.lock().dropped
     }
 }

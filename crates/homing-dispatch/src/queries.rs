@@ -87,41 +87,29 @@ pub fn enforce(courier: &Courier, revocation: &Revocation) {
 }
 
 async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
-    match query {
+    let mut error = None;
+    let note = |it| error = Some(it);
+    let outcome = match query {
         Query::Renew(renew) => {
             let renewed = within(RENEWAL_LIMIT, ledger.run(&renew)).await;
-            let error = renewed.as_ref().err().cloned();
-            (Outcome::Renewed(renewed.ok()), error)
-        }
-        Query::Lapse(quiet) => (Outcome::Changed, ledger.run(&Lapse(quiet)).await.err()),
-        Query::Announced(end) => (Outcome::Changed, ledger.run(&end).await.err()),
-        Query::ClearExpired => (
-            Outcome::Changed,
-            ledger.run_everywhere(&ClearExpired).await.err(),
-        ),
-        Query::Keep(keep, push) => {
-            let kept = ledger.run(&keep).await;
-            (Outcome::Kept(kept.as_ref().ok().copied(), push), kept.err())
-        }
-        Query::Collect(mailboxes) => (
-            Outcome::Collected(ledger.run_all(mailboxes).await.ok()),
-            None,
-        ),
-        Query::Mend(revocation) => {
-            let revoked = ledger.revoke(&revocation.into()).await;
-            (
-                Outcome::Mended(revoked.as_ref().ok().cloned()),
-                revoked.err(),
-            )
+            Outcome::Renewed(renewed.map_err(note).ok())
         }
         Query::Revoke(revoke, reply) => {
-            let revoked = ledger.revoke(&revoke).await;
-            (
-                Outcome::Revoked(revoked.as_ref().ok().cloned(), reply),
-                revoked.err(),
-            )
+            Outcome::Revoked(ledger.revoke(&revoke).await.map_err(note).ok(), reply)
         }
-    }
+        Query::Mend(revocation) => Outcome::Mended(ledger.revoke(&revocation.into()).await.ok()),
+        Query::Keep(keep, push) => Outcome::Kept(ledger.run(&keep).await.ok(), push),
+        Query::Collect(mailboxes) => Outcome::Collected(ledger.run_all(mailboxes).await.ok()),
+        Query::Lapse(quiet) => changed(ledger.run(&Lapse(quiet)).await),
+        Query::Announced(end) => changed(ledger.run(&end).await),
+        Query::ClearExpired => changed(ledger.run_everywhere(&ClearExpired).await),
+    };
+    (outcome, error)
+}
+
+/// If such a query fails, a later renewal has it made again.
+fn changed<T>(_: Result<T, Error>) -> Outcome {
+    Outcome::Changed
 }
 
 async fn within<T>(

@@ -117,7 +117,7 @@ pub struct Stats {
     pub buffered_bytes: u64,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Health {
     /// The store that photos may go to.
     pub accepted: watch::Sender<Option<Accepted>>,
@@ -137,14 +137,8 @@ impl Health {
     pub fn new() -> Self {
         let unchecked = Cause::Unchecked.because("the store has not been checked yet");
         Self {
-            accepted: watch::Sender::new(None),
             trouble: watch::Sender::new(Some(unchecked)),
-            suspicion: watch::Sender::new(()),
-            is_emptying: false.into(),
-            stored: AtomicU64::new(0),
-            conflicts: AtomicU64::new(0),
-            refusals: AtomicU64::new(0),
-            failures: AtomicU64::new(0),
+            ..Self::default()
         }
     }
 

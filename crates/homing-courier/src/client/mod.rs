@@ -381,17 +381,13 @@ impl CourierClient {
     }
 
     async fn ask<T>(&self, command: impl FnOnce(Reply<T>) -> Command) -> Result<T, ClientError> {
-        let (reply, outcome) = oneshot::channel();
-        self.send(command(reply)).await?;
-        outcome.await.map_err(|_| ClientError::ShutDown)?
-    }
-
-    async fn send(&self, command: Command) -> Result<(), ClientError> {
         if self.0.gate.is_shut() {
             return Err(ClientError::ShutDown);
         }
-        let sent = self.0.commands.send(command).await;
-        sent.map_err(|_| ClientError::ShutDown)
+        let (reply, outcome) = oneshot::channel();
+        // A command that finds no task is dropped, and its reply with it.
+        _ = self.0.commands.send(command(reply)).await;
+        outcome.await.map_err(|_| ClientError::ShutDown)?
     }
 }
 

@@ -290,16 +290,11 @@ impl<H: Host> Agent<H> {
             let lapsed =
                 whole_roll(&call).map(|roll| self.beyond(roll, |it| call.answered.contains(it)));
             let is_spread = lapsed.is_some() && all_heard(&call);
-            for push in &call.kept {
-                self.tell(
-                    push,
-                    if is_spread {
-                        Verdict::Kept
-                    } else {
-                        Verdict::Unknown
-                    },
-                );
-            }
+            let verdict = match is_spread {
+                true => Verdict::Kept,
+                false => Verdict::Unknown,
+            };
+            call.kept.iter().for_each(|push| self.tell(push, verdict));
             let pushes = call.pushes.into_values().flatten();
             match lapsed {
                 Some(lapsed) => {

@@ -125,19 +125,14 @@ impl<H: Host> Agent<H> {
 
     fn committed(&mut self, now: Duration, revoked: Option<Revoked>, reply: Option<String>) {
         self.revoking.committing -= 1;
-        let Some(Revoked {
-            standing,
-            revision,
-            superseded,
-            ..
-        }) = revoked
-        else {
+        let Some(revoked) = revoked else {
             return self.host.answer(reply.as_deref(), Verdict::Unknown.into());
         };
+        let standing = revoked.standing;
         if self.lease.revocations.merge_saved(now, &standing) {
             self.host.enforce(&standing);
         }
-        if superseded {
+        if revoked.superseded {
             let answer = Answer::numbered(Verdict::Superseded, Some(standing.sequence));
             return self.host.answer(reply.as_deref(), answer);
         }
@@ -146,7 +141,7 @@ impl<H: Host> Agent<H> {
         self.revoking.committed.extend(reply.map(|reply| Committed {
             reply,
             revocation: standing,
-            revision,
+            revision: revoked.revision,
             at: now,
             call,
         }));

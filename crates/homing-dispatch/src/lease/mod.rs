@@ -78,6 +78,7 @@ pub struct News {
     pub to_announce: Vec<homing_ledger::Lease>,
 }
 
+#[derive(Default)]
 pub struct Lease {
     pub revocations: Revocations,
     /// The next renewal, which holds how much of the ledger is known.
@@ -108,7 +109,6 @@ impl Lease {
     /// `name` tells people which backend this is, and `publishes` whether it has events to publish.
     pub fn new(backend: BackendId, name: String, publishes: bool) -> Self {
         Self {
-            revocations: Revocations::default(),
             renew: Renew {
                 backend: backend.0,
                 name,
@@ -116,23 +116,9 @@ impl Lease {
                 quiet_us: QUIET.as_micros() as u64,
                 ..Renew::default()
             },
-            joined: None,
-            roll: Roll::default(),
-            roll_asked_at: None,
-            least_applied: 0,
             is_leader: true,
-            ends: Ends::default(),
-            watch: Watch::default(),
-            reach: ReachHistory::default(),
-            began_at: None,
-            tried_at: None,
-            is_renewing: false,
-            is_urgent: false,
-            in_touch_since: None,
-            is_caught_up: false,
-            mending: 0,
             clear_at: CLEAR_EVERY,
-            due: Vec::new(),
+            ..Self::default()
         }
     }
 

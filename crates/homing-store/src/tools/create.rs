@@ -90,7 +90,7 @@ impl PhotoStore {
             Some(Mismatch::NoLabel) if store.shelf.folder().is_some_and(|it| !it.root.is_dir()) => {
                 return Err(Mismatch::NoLabel.into());
             }
-            Some(Mismatch::OtherLedger(_)) if store.has_receipts().await? => {
+            Some(Mismatch::OtherLedger(_)) if store.has_receipts_since(0).await? => {
                 return Err(io::Error::other(
                     "the ledger has another store's receipts: correct courier.ledger or courier.photos, or name an empty database",
                 ));
@@ -165,10 +165,6 @@ impl Inner {
         }
     }
 
-    async fn has_receipts(&self) -> io::Result<bool> {
-        self.has_receipts_since(0).await
-    }
-
     async fn has_receipts_since(&self, since_us: u64) -> io::Result<bool> {
         let first = List {
             since_us,
@@ -217,7 +213,7 @@ impl Inner {
         let is_here = site.bucket == label::bucket_of(&self.location);
         let was_relabelled = *found == Mismatch::EarlierRelease && self.shelf.folder().is_none();
         let was_cut_short = head.state == State::Importing;
-        if (is_here && (was_relabelled || was_cut_short)) || !self.has_receipts().await? {
+        if (is_here && (was_relabelled || was_cut_short)) || !self.has_receipts_since(0).await? {
             return Ok(());
         }
         Err(io::Error::other(

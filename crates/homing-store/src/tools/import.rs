@@ -36,12 +36,8 @@ impl PhotoStore {
         mut report: impl FnMut(PathBuf, io::Result<Imported>),
     ) -> io::Result<()> {
         let (store, named) = (&*self.0, folder.join(NAMED).canonicalize()?);
-        if (store.shelf.folder()).is_some_and(|it| {
-            it.root
-                .join(NAMED)
-                .canonicalize()
-                .is_ok_and(|it| it == named)
-        }) {
+        let own = store.shelf.folder().map(|it| it.root.join(NAMED));
+        if own.and_then(|it| it.canonicalize().ok()) == Some(named) {
             let remedy = "this is the store itself: point courier.photos at the new store";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, remedy));
         }
@@ -103,11 +99,7 @@ impl Inner {
         let (mut read, mut all) = (ReadRevocations { after: 0, epoch: 0 }, Vec::new());
         loop {
             let page = self.run(&read).await?;
-            all.extend(page.revocations.into_iter().map(|it| Revoke {
-                driver: it.driver,
-                sequence: Some(it.sequence),
-                until_s: it.until_s,
-            }));
+            all.extend(page.revocations.into_iter().map(Revoke::from));
             if !page.more {
                 return Ok(all);
             }

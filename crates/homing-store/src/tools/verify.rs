@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future};
+use futures_util::{Stream, StreamExt, TryStreamExt, future};
 use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReadDraft, ReplaceKey};
 
 use super::earlier::{self, Found};
@@ -54,10 +54,7 @@ impl PhotoStore {
             .shelf
             .list(&driver.map_or(PIECES.into(), layout::pieces_of));
         let strays = pieces.map(async |piece| store.clear_stray_piece(piece?).await);
-        let strays = strays
-            .buffer_unordered(AT_ONCE)
-            .filter_map(|it| future::ready(it.transpose()));
-        strays.map(&mut report).count().await;
+        report_all(strays, &mut report).await;
 
         let written = store
             .shelf
@@ -75,25 +72,32 @@ impl PhotoStore {
             }
             _ => Ok(None),
         });
-        let findings = findings.buffer_unordered(AT_ONCE);
-        let findings = findings.filter_map(|it| future::ready(it.transpose()));
-        findings.map(&mut report).count().await;
+        report_all(findings, &mut report).await;
 
         let rows = store
             .rows(selection)
             .try_filter(|it| future::ready(!it.erased));
         let findings = rows.map(async |row| store.examine(row?).await);
-        let mut whole = 0;
-        let tally = |finding: io::Result<Option<Finding>>| match finding.transpose() {
-            Some(finding) => report(finding),
-            None => whole += 1,
-        };
-        findings.buffer_unordered(AT_ONCE).map(tally).count().await;
+        let whole = report_all(findings, &mut report).await;
         match store.look().await? == accepted {
             true => Ok(whole),
             false => Err(io::Error::other("the store was replaced meanwhile")),
         }
     }
+}
+
+/// Runs the checks, and says how many found nothing to report.
+async fn report_all(
+    checks: impl Stream<Item: Future<Output = io::Result<Option<Finding>>>>,
+    mut report: impl FnMut(io::Result<Finding>),
+) -> u64 {
+    let mut sound = 0;
+    let tally = |finding: io::Result<Option<Finding>>| match finding.transpose() {
+        Some(finding) => report(finding),
+        None => sound += 1,
+    };
+    checks.buffer_unordered(AT_ONCE).map(tally).count().await;
+    sound
 }
 
 impl Inner {
