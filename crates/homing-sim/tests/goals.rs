@@ -15,6 +15,16 @@ const OPEN: &[(&str, &str, f64)] = &[
         "traffic.bytes_in",
         17_400_000.0,
     ),
+    (
+        "tcp/first-minutes",
+        "groups.without_photos.update_delay_ms.p99",
+        5000.0,
+    ),
+    (
+        "tcp/first-minutes",
+        "groups.downloading.update_delay_ms.p99",
+        500.0,
+    ),
     ("tcp/crowd", "tcp_share", 0.8),
     ("fades/large-update", "update_delay_ms.p99", 500.0),
 ];
@@ -53,7 +63,7 @@ scenarios! {
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
     fades: [far_standby, lossy_downlink, worse_standby],
-    tcp: [blocked_start, both_ways, bridge_faults, cut_flows, large_photo],
+    tcp: [blocked_start, both_ways, bridge_faults, cut_flows, first_minutes, large_photo],
     tcp: [all_day, crowd, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
 }
 
