@@ -102,7 +102,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             {
                 let is_flooded =
                     self.unproven >= FLOOD.min(self.affordable_handshakes().div_ceil(4));
-                if is_flooded && self.credit.is_limited() && !self.knocks.is_repeat(&name) {
+                if is_flooded && self.credit.is_limited() && !self.first_tries.is_repeat(&name) {
                     return Err(DropReason::Overloaded);
                 }
                 let lobby = self.lobby.as_mut().filter(|_| is_long);

@@ -100,6 +100,9 @@ impl<U: Copy + Default> Credit<U> {
         let Some(limit) = &mut self.limit else { return };
         let seconds = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         let error = (1.0 - pressure).max(-1.0);
+        if !is_work_waiting || self.room > 0.0 {
+            self.last_easy = now;
+        }
         if error < 0.5 {
             self.last_queued = now;
         }
@@ -123,9 +126,6 @@ impl<U: Copy + Default> Credit<U> {
         let live = self.loans.iter().filter(|it| now < it.lapses);
         let lent: f64 = live.map(|it| f64::from(it.bytes)).sum();
         self.room = *limit * (1.0 + error) - lent;
-        if !is_work_waiting {
-            self.last_easy = now;
-        }
         if now - self.last_easy >= HARDSHIP || (error < 0.0 && is_believed) {
             self.last_needed = now;
         }
@@ -171,13 +171,15 @@ mod tests {
 
     #[test]
     fn a_steady_trickle_of_work_keeps_no_limit_once_the_queue_has_gone() {
-        for jobs_a_second in [1.0, 3.0, 20.0, 150.0] {
+        for jobs_a_second in [1.0, 3.0, 20.0, 300.0] {
             let (mut credit, mut random) = (Credit::<()>::default(), StdRng::seed_from_u64(1));
             let mut waiting = 0;
             credit.begin(Time::ZERO, 0.0);
             for step in 0..4000 {
                 let now = Time::ZERO + 5 * MS * step;
-                waiting += u32::from(random.random_bool(jobs_a_second / 200.0));
+                waiting += (0..5)
+                    .filter(|_| random.random_bool(jobs_a_second / 1000.0))
+                    .count();
                 credit.step(now, (0.0, true), waiting > 0, |()| None);
                 while waiting > 0 && credit.has_room(now) {
                     credit.lend(now, None, UPLOAD_BYTES);

@@ -326,9 +326,15 @@ mod tests {
 
     #[test]
     fn a_worker_that_sheds_every_large_datagram_says_that_it_is_busy() {
-        let mut gauge = Gauge::default();
-        gauge.on_arrival(&[0; 100]);
-        assert!(gauge.on_own_queue(Time::ZERO, SIEVED_QUEUE, false) && !gauge.is_full());
+        let mut worker = Worker::default();
+        for step in 0..1000 {
+            let now = Time::ZERO + FRESH + 5 * MS * step;
+            worker.gauge.on_arrival(&[0; 100]);
+            if worker.gauge.on_own_queue(now, SIEVED_QUEUE, false) {
+                worker.credit.begin(now, 0.0);
+            }
+            assert_eq!(worker.step(now), Load::Busy);
+        }
     }
 
     #[test]

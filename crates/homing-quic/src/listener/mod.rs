@@ -6,8 +6,8 @@ mod credit;
 mod deferral;
 mod directory;
 mod doubt;
+mod first_tries;
 mod gauge;
-mod knocks;
 mod lobby;
 mod local_issuer;
 mod lookahead;
@@ -31,8 +31,8 @@ pub use self::appointments::Appointments;
 use self::credit::Credit;
 use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
+use self::first_tries::FirstTries;
 use self::gauge::Gauge;
-use self::knocks::Knocks;
 use self::lobby::Lobby;
 pub use self::local_issuer::LocalIssuer;
 use self::memory::{Charge, Ledger};
@@ -157,7 +157,7 @@ pub struct Listener<I: ?Sized> {
     proven_handshakes: Shares,
     sessions: Shares,
     lobby: Option<Lobby>,
-    knocks: Knocks,
+    first_tries: FirstTries,
     ledger: Ledger,
     turns: Turns,
     deferred: Deferred,
@@ -196,7 +196,7 @@ impl<I: IdIssuer> Listener<I> {
             proven_handshakes: Shares::default(),
             sessions: Shares::default(),
             lobby: None,
-            knocks: Knocks::new(rng.next_u64()),
+            first_tries: FirstTries::new(rng.next_u64()),
             ledger: Ledger::default(),
             turns: Turns::default(),
             gauge: Gauge::default(),

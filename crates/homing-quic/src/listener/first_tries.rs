@@ -13,13 +13,13 @@ use super::HandshakeName;
 /// A worker can take about this many first packets in the time that a client needs to repeat one.
 const PLACES: usize = 1 << 16;
 
-pub(super) struct Knocks {
+pub(super) struct FirstTries {
     key: u64,
     /// A part of each name's hash, at a place that the rest gives. It is empty until a flood.
     marks: Vec<u16>,
 }
 
-impl Knocks {
+impl FirstTries {
     pub fn new(key: u64) -> Self {
         Self {
             key,
