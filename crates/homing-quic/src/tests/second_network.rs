@@ -135,9 +135,9 @@ fn a_phone_with_two_networks_gets_into_a_flooded_fleet_that_answers_only_repeats
         let mut fleet = Fleet::dial();
         fleet.dialer.set_standby(fleet.now, path(CELL));
         // A first flight has two datagrams.
-        let knocks = RefCell::new(HashMap::new());
+        let tries = RefCell::new(HashMap::new());
         fleet.loses_up = Box::new(move |port, _| {
-            let count = *(knocks.borrow_mut().entry(port))
+            let count = *(tries.borrow_mut().entry(port))
                 .and_modify(|it| *it += 1)
                 .or_insert(1);
             count <= 2 || path_of(port) == dead
