@@ -36,6 +36,10 @@ A seed that passes after a change proves little, since any change shifts its luc
 | Seen in 2880015994 | While an old ID waited to be sent, every packet repeated all the new ones. | Only an unsent new ID takes the others along. |
 | 2880063316 (P3) | A quorum of balancers was cut off while the third drained. They took it for gone and condemned every backend, but it had started again beyond the cut. | Only a goodbye or a closed port shows that a balancer has left. One that starts again after that, beyond a cut, is still not missed. |
 | Dense 3840028480 (P4) | The only balancer that had heard a paused backend died. The other heard as many workers, but not that one, and seven rotations dropped its key. | It keeps the lost balancer's keys while it knows a worker that it has never heard. |
+| 2880045284, dense 3840001195 and 3840002119 | A patient phone did not ask for IDs, so its one answer brought none. | A move always asks. |
+| 2720015633, dense 3800025091 and 3800031395 | A photo waited behind old pings. | [Open](bugs/photo-pauses-after-a-move.md) |
+| Dense 2780010488 (P4) | By the fleet's log, the old secret was retired while a backend that no running balancer had heard was cut off. | Open |
+| 2790005609 (P3) | In a cut with no quorum, a doubted session spent every ID on its last search. A hard move came before the answers, and ended it. | Open |
 
 My first guess for P9 was that the early hello left room for fewer IDs. It left none.
 
@@ -71,7 +75,7 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | Dense 3840000723, 3840007235 and 3840065218 (P2) | The last balancer was paused while the others said goodbye, so it misses them. |
 | 53955 | The move sought a port with handshakes while every balancer was down, and only the session's own packets were watched. |
 | d1132, d14410, d45878 | An idle UDP port's timeout counted as a move, though the session was on TCP. |
-| 2720015633, dense 3800025091 and 3800031395 | The link was full of old pings, which go before a photo. Their progress now counts, as another photo's does. |
+| Dense 3840018816 and 3840012411 | Over 16 paths had been silent, so P9 allowed a lack of IDs. Another session's handshake had reset that count, and a move to TCP never counted as lacking an ID. |
 
 ## Every range that was run
 
@@ -85,3 +89,6 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | db1dce44 | 1,000 from 2760000000 | 30,000 from 2750000000 | None |
 | 5b3b21ba | 1,000 from 2760001000 | | None |
 | 6655a380, with patient phones | 72,000 from 2880000000 | 96,000 from 3840000000 | P2 3840000723, 3840007235, 3840065218; P3 2880063316; P4 3840028480; P8 2880015994, 2880026178, 2880034274, 2880045284, 3840001195, 3840002119, 3840004119, 3840012411, 3840018816; P12 3840084820 |
+| The same | 25,000 from 2770000000 | | None |
+| The same, with the rules for renewals and drains | | 20,000 from 2780000000 | P4 2780010488 |
+| With every rule above | 10,000 from 2790000000 | 10,000 from 2791000000 | P3 2790005609 |

@@ -1,6 +1,6 @@
 # A photo pauses for too long after a move to a long path
 
-Status: fixed
+Status: partly fixed
 
 About one random scenario in 12,000 broke P8, nearly always on a path of over 400 ms. Two causes are mended, and `scenarios/deterministic/drawn/` keeps their scenarios.
 
@@ -11,3 +11,6 @@ About one random scenario in 12,000 broke P8, nearly always on a path of over 40
 its reduced window, while the backend holds the acknowledgement until its next challenge.
 
 **Last fix.** A silent path is left for one that has answered a small challenge, a switch repeats the last acknowledgement, and the first repairs wait for no window ([the seeds](../failing-seeds.md)).
+
+**Still open.** A new session sends its old pings at the priority of messages, so a photo waits behind them. `a_photo_goes_on_beside_old_pings` in homing-sim is expected to fail.
+To count those pings as the photo's progress was tried in the checker and taken back, since P8 gives no such excuse. They would have to share the window.

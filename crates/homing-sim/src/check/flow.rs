@@ -19,16 +19,12 @@ use super::{Loss, Millis, NewPath, Node, Note, Promise, Results};
 /// allowed beyond that, where it comes to more than P8 allows a message.
 const REPAIR_ALLOWANCE: Duration = Duration::from_millis(150);
 
-const FULL_FRAME: usize = 1100;
-
 /// A session's photos.
 #[derive(Default)]
 pub(super) struct Flow {
     /// Those that the backend does not have whole.
     photos: Vec<Photo>,
     newest: Option<StreamId>,
-    /// The unacknowledged packets that are full of old pings. Photos wait behind those (P11).
-    backlog: Vec<u64>,
     /// When one of them last advanced.
     advanced: Duration,
     /// When a packet was last lost, or the fleet last held uploads back.
@@ -98,12 +94,6 @@ impl Flow {
         }
     }
 
-    /// The phone sent packet `number` with so many bytes of pings.
-    pub fn on_pings_sent(&mut self, number: u64, bytes: usize) {
-        self.backlog
-            .extend((bytes >= FULL_FRAME && !self.photos.is_empty()).then_some(number));
-    }
-
     pub fn on_given_up(&mut self, stream: StreamId) {
         self.photos.retain(|photo| photo.stream != stream);
         self.moved.take_if(|_| self.photos.is_empty());
@@ -162,11 +152,7 @@ impl Flow {
             moved.rtt = moved.rtt.max(rtt);
         }
         let advances = self.photos.iter_mut().filter_map(|it| it.advance(ack));
-        let backlog = self.backlog.extract_if(.., |it| *it <= ack.largest);
-        let arrived = backlog.filter(|it| ack.ranges().any(|range| range.contains(it)));
-        let (sent, path) = advances
-            .max()
-            .or(arrived.last().map(|_| (Duration::ZERO, 0)))?;
+        let (sent, path) = advances.max()?;
         self.photos.retain(|it| it.end != Some(it.delivered));
         // After two round trips both ends have switched.
         let is_over = |it: Move| path_of(path) == it.path.path && sent >= it.began + 2 * it.rtt;

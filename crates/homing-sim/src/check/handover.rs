@@ -276,7 +276,12 @@ impl Handover {
         };
         let class = results.handovers.entry(key).or_default();
         class.count += 1;
-        let held = !self.needs_tcp && self.first_sent.unwrap_or(at) > self.began + AT_ONCE;
+        let could_send = if self.needs_tcp {
+            self.tcp_opened
+        } else {
+            Some(self.began)
+        };
+        let held = could_send.is_some_and(|it| self.first_sent.unwrap_or(at) > it + AT_ONCE);
         class.waited_for_id += u64::from(held && self.kind != MoveKind::Rebind);
         if outcome == Outcome::NextMove && in_time {
             class.overtaken += 1;

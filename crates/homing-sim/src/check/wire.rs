@@ -113,8 +113,6 @@ impl Judge {
                         let bytes = offset..offset + data.len() as u64;
                         let flow = session.flow.get_or_insert_default();
                         flow.on_sent((number, &note), (id, bytes, fin));
-                    } else if let Some(flow) = &mut session.flow {
-                        flow.on_pings_sent(number, data.len());
                     }
                 }
                 Frame::ResetStream { id, .. } => {
@@ -360,7 +358,8 @@ impl Judge {
         // An older or a standby path that answers does not make the paths that the phone moves to
         // less silent. Until a move's probe its address is not in use, so a packet came by another.
         let is_on_new_path = handover.map_or(!is_in_gap, |it| it.reached_phone(at, &note));
-        if is_on_new_path && !note.is_stateless {
+        // A handshake's packet may be another session's, and brings no IDs.
+        if is_on_new_path && !note.is_stateless && !is_long_header(datagram) {
             session.silent_moves = 0;
         }
         let Some(keys) = keys.connection(id).filter(|_| note.read_on_arrival) else {
