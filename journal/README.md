@@ -17,6 +17,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [copies-by-the-standby](copies-by-the-standby.md) | Copies by the standby path |
 | [narrow-and-changing-links](narrow-and-changing-links.md) | Links that grow longer, reorder, or are narrow |
 | [what-a-move-leaves-in-flight](what-a-move-leaves-in-flight.md) | What a move leaves in flight |
+| [a-bad-radio](a-bad-radio.md) | Telling a bad radio from congestion |
+| [one-clock-for-late-data](one-clock-for-late-data.md) | One clock for late data |
 | [early-hello](early-hello.md) | The hello goes with the handshake's last flight |
 | [one-list-of-ways](one-list-of-ways.md) | One list of ways, one budget, and when to take TCP |
 | [leaving-a-poor-path](leaving-a-poor-path.md) | Leaving a poor path |
@@ -43,6 +45,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [flood-at-one-id](flood-at-one-id.md) | The guard against replays of one session |
 | [direct-return](direct-return.md) | What it is worth to reply straight to the phone |
 | [routers](routers.md) | A router that drops a failed balancer |
+| [evening-out](evening-out.md) | Evening out the load |
+| [following-a-driver](following-a-driver.md) | Explaining one driver's bad afternoon |
 | [operating](operating.md) | The settings, commands and signals |
 | [doubts](doubts.md) | What a phone does with a balancer's doubt |
 | [quorum](quorum.md) | A stated quorum in place of a census |
@@ -53,6 +57,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 
 | Entry | Subject |
 |---|---|
+| [credit](credit.md) | One credit for all that can wait |
 | [overload](overload.md) | What keeps a saturated link saturated |
 | [clearing-a-full-link](clearing-a-full-link.md) | Clearing such a link sooner |
 | [returns-before-newcomers](returns-before-newcomers.md) | The order of work when a carrier comes back |
@@ -69,6 +74,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [library](library.md) | The shape of the Rust library |
 | [way-to-the-fleet](way-to-the-fleet.md) | A client that resolves names and makes its own sockets |
 | [phone-bindings](phone-bindings.md) | The library for Kotlin and Swift |
+| [named-services](named-services.md) | Named services |
+| [phone-packages](phone-packages.md) | Packages for the phones, and sockets to named services |
 | [gateways](gateways.md) | HTTP/3 and TCP forwarding |
 | [courier-state-machines](courier-state-machines.md) | The courier without I/O |
 | [work-across-sessions](work-across-sessions.md) | Carrying pings, updates and photos from one session to the next |
@@ -112,6 +119,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 |---|---|
 | [backend-cost](backend-cost.md) | What a backend's packets cost |
 | [cold-sessions](cold-sessions.md) | Loading a session that is not in the cache |
+| [bundles](bundles.md) | Bundles in the tunnel |
+| [fewer-workers](fewer-workers.md) | How many workers a backend uses |
+| [keeping-step](keeping-step.md) | Waking in step, and what else was tried for fewer cores |
+| [figures-before-credit](figures-before-credit.md) | Figures from before credit and bundles |
 | [fewer-cores](fewer-cores.md) | What a whole fleet costs, and ways past the socket |
 | [balancer-packet-path](balancer-packet-path.md) | How packets get in and out of a balancer |
 | [balancer-rig](balancer-rig.md) | Measuring balancers without a network card |
@@ -131,6 +142,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
 | [one-rig](one-rig.md) | One rig for real processes |
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
+| [failing-seeds](failing-seeds.md) | Why one random scenario in 2,500 broke a promise |
 | [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
 
 ## Past runs

@@ -101,6 +101,15 @@ That is 41,500 receipts a second from 2,000 backends. **This is a plan, and has 
 one test machine has. Eight parts take 5,200 a second each, which is under the 8,300 that one part has shown. Parts share nothing on a receipt's path, two carried twice the load for twice the cores, and hashing spread 600 drivers evenly in a test.
 Each part then has 2,000 connections. The trial ran 4,150 a second over 2,000 connections on 2.5 cores, at 1.4 times the cost of 400.
 
-The first part also renews 2,000 leases a second. **2,000 backends that all join within one second still stall it,** though a renewal now carries only the roll's changes: a quiet run at 5,200 a second gave no result in 125 s.
-On eight busy cores, at 200 a second, over 1,000 sessions waited for the lock manager, statements timed out, and the backends reconnected. Later samples showed hundreds waiting for one row. That looks like the busy drivers' trap on the head's row,
-which every join locks. The next step is to queue joins in the same way. So 2,000 backends are unproven.
+## Two thousand backends that join at once
+
+The first part also renews 2,000 leases a second, and each join locks the head's row. When all joined within a second, statements timed out, the backends reconnected, and a quiet run gave no result in 125 s.
+
+| Change, each on top of the last | Outcome |
+|---|---|
+| Joins take an advisory lock as they update the head, as busy drivers do | Still no result on a quiet machine, which was 73% idle. The top of the profile was the search of a snapshot for a transaction, since every waiter had one open. |
+| They take it before they write anything | On a busy machine at 200 receipts a second, it recovered after 80 s and 97,200 errors. Sessions waited for the lock manager. |
+| A wait for a lock ends after 0.9 s, and keeps its connection | On the same machine, 3,846 errors, and a p99 of 149 ms from the fifth second on |
+
+Our first guess, that each renewal's scan of all leases was the cost, was wrong. We infer that it was the deadlock detector, which each session runs after waiting for a second. It holds the whole lock manager, and its work
+grows at least with the square of the queue. Only a superuser may raise `deadlock_timeout`, so the waits end first. The two halves of the last change were not measured apart.

@@ -9,7 +9,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
@@ -19,7 +18,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
-- [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
@@ -30,9 +28,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
-- [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
+- [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
-- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 
 ## Proven impossible to fix
@@ -49,6 +46,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 ## Fixed
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
+- [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [`create` on a copy excused receipts that the fleet's store gave for two minutes afterwards](acceptance-excuses-later-receipts.md)
@@ -92,6 +90,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing check` passed nine mistakes](check-passes-what-a-backend-cannot-use.md)
 - [`homing check` and SIGHUP refused a chain that phones accept](check-refuses-a-working-chain.md)
 - [The simulator held a handover to P8 while no balancer was running](checker-misses-a-dead-fleet.md)
+- [The simulator took a dead backend's session for a living one](checker-misses-a-death-in-the-handshake.md)
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
@@ -157,6 +156,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A session that was closed for memory lost the acknowledged bytes that were being read](eviction-drops-acknowledged-bytes.md)
 - [An eviction did not free a session's table of streams, so it went on to close every stranger](eviction-frees-nothing-and-closes-everyone.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
+- [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
@@ -299,6 +299,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
+- [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
@@ -399,6 +400,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that restarted on the small side of a partition ended the large side's sessions](small-side-restart-resets.md)
 - [In mid-upload, `switch_to` leaves a working path for one that cannot carry 1,200 bytes](soft-move-onto-a-narrow-path.md)
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
+- [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
