@@ -113,3 +113,6 @@ The first part also renews 2,000 leases a second, and each join locks the head's
 
 Our first guess, that each renewal's scan of all leases was the cost, was wrong. We infer that it was the deadlock detector, which each session runs after waiting for a second. It holds the whole lock manager, and its work
 grows at least with the square of the queue. Only a superuser may raise `deadlock_timeout`, so the waits end first. The two halves of the last change were not measured apart.
+
+On the quiet machine, 2,000 backends then joined an empty ledger at once, under the 5,200 receipts a second that the first of eight parts would take. Timed from the fifth second, three runs of 20 s had a p99 of 921, 25 and 69 ms,
+on 12 to 13 cores, and every answer was right. The host withheld 46 s of CPU in the first, and 12 to 14 in the others. So the busiest part of the plan has run, though not all eight together.
