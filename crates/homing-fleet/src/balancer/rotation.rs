@@ -117,7 +117,7 @@ impl Balancer {
             self.node.epoch.hold(oldest, until);
         }
         // A worker that has drained has made its own hold.
-        if report.state != State::Stopped {
+        if report.state != State::Stopped || matches!(report.role, Role::Balancer { .. }) {
             self.node.hold_secrets(report.secrets.needed(), until);
         }
     }
