@@ -305,6 +305,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
+- [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
 - [A history of picked sequences let a stray update overtake a sender's own](picked-history-overtakes-own-sequences.md)
 - [A ping over NATS's `max_payload` was lost uncounted, and held up a JetStream stream](ping-over-nats-payload-is-lost.md)

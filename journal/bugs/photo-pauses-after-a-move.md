@@ -1,6 +1,6 @@
 # A photo pauses for too long after a move to a long path
 
-Status: partly fixed
+Status: fixed
 
 About one random scenario in 12,000 broke P8, nearly always on a path of over 400 ms. Two causes are mended, and `scenarios/deterministic/drawn/` keeps their scenarios.
 
@@ -10,7 +10,7 @@ About one random scenario in 12,000 broke P8, nearly always on a path of over 40
 **What that left.** If a NAT loses the answer to a soft move's padded challenge and the old path dies, the photo waits a round trip for a second one. And a photo that begins just after a rebinding can use up
 its reduced window, while the backend holds the acknowledgement until its next challenge.
 
-**Last fix.** A silent path is left for one that has answered a small challenge, a switch repeats the last acknowledgement, and the first repairs wait for no window ([the seeds](../failing-seeds.md)).
+**The next fix.** A silent path is left for one that has answered a small challenge, a switch repeats the last acknowledgement, and the first repairs wait for no window ([the seeds](../failing-seeds.md)).
 
-**Still open.** A new session sends its old pings at the priority of messages, so a photo waits behind them. `a_photo_goes_on_beside_old_pings` in homing-sim is expected to fail.
-To count those pings as the photo's progress was tried in the checker and taken back, since P8 gives no such excuse. They would have to share the window.
+**Old pings.** A new session sent them at the priority of messages, so a photo waited behind them. They now take turns with it, and `a_photo_goes_on_beside_old_pings` in homing-sim shows that.
+To count those pings as the photo's progress was tried in the checker and taken back, since P8 gives no such excuse.

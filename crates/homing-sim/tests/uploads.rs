@@ -22,9 +22,7 @@ fn a_lossy_radio_is_not_taken_for_a_policer() {
     }
 }
 
-/// An open bug: `journal/bugs/photo-pauses-after-a-move.md`.
 #[test]
-#[should_panic(expected = "a photo paused")]
 fn a_photo_goes_on_beside_old_pings() {
     let text = include_str!("../../../scenarios/deterministic/photo-behind-old-pings.toml");
     let report = play(&Scenario::parse("test", text).unwrap()).unwrap();

@@ -92,6 +92,8 @@ struct Stream {
     receive: ReceiveHalf,
     turn: Turn,
     pile: Pile,
+    /// Its writer has had a backlog of messages, which is no more urgent than an upload.
+    has_backlogs: bool,
     is_lasting: bool,
     talk: lasting::Talk,
 }
@@ -224,6 +226,7 @@ impl Streams {
             receive: ReceiveHalf::new(window),
             turn: Turn::NotAnUpload,
             pile: Pile::None,
+            has_backlogs: false,
             is_lasting: false,
             talk: lasting::Talk::Answered,
         };
@@ -244,6 +247,7 @@ impl Streams {
             .send
             .writer_waiting
             .then(|| self.room(index));
+        let priority = self.priority_now(index);
         let Stream {
             id,
             send,
@@ -278,10 +282,8 @@ impl Streams {
         // The session's credit is left out here, so that a stream keeps its turn while that is 0.
         let ready = send.is_ready(u64::MAX);
         if ready && !send.queued {
-            let place = self
-                .queue
-                .partition_point(|&(priority, _)| priority >= send.priority);
-            self.queue.insert(place, (send.priority, *id));
+            let place = self.queue.partition_point(|&(other, _)| other >= priority);
+            self.queue.insert(place, (priority, *id));
         } else if !ready && send.queued {
             self.queue.retain(|(_, queued)| queued != id);
         }

@@ -226,9 +226,9 @@ impl Streams {
 
     /// That of the most urgent bulk data which only congestion control holds back.
     fn bulk_priority(&self) -> Option<i8> {
-        let mut sends = self.ready().map(|(_, index)| &self.table[index].send);
-        let bulk = sends.find(|send| !send.is_small())?;
-        self.download.may_send().then_some(bulk.priority)
+        let mut ready = self.ready();
+        let (turn, _) = ready.find(|&(_, index)| !self.table[index].send.is_small())?;
+        self.download.may_send().then_some(self.queue[turn].0)
     }
 
     /// Messages wait for more urgent bulk data, since they could keep the window too full for it.
@@ -239,7 +239,7 @@ impl Streams {
     }
 
     /// The place in the queue and in the table of each stream that can send now.
-    fn ready(&self) -> impl Iterator<Item = (usize, usize)> {
+    pub(super) fn ready(&self) -> impl Iterator<Item = (usize, usize)> {
         let places = self.queue.iter().enumerate();
         places
             .filter_map(|(turn, &(_, id))| Some((turn, self.find(id)?)))

@@ -109,6 +109,7 @@ impl Streams {
         let Some(index) = self.find(id) else {
             return true;
         };
+        self.table[index].has_backlogs = true;
         let pile = &mut self.table[index].pile;
         *pile = match *pile {
             Pile::None if self.is_busy => Pile::wanted(bytes),
@@ -117,6 +118,18 @@ impl Streams {
         };
         self.control_pending |= matches!(pile, Pile::Wanted(_));
         *pile == Pile::None
+    }
+
+    /// The priority of a stream's next turn. A backlog takes turns with the first upload in the queue.
+    pub(super) fn priority_now(&self, index: usize) -> i8 {
+        let stream = &self.table[index];
+        let own = stream.send.priority;
+        if !stream.has_backlogs || stream.send.is_small() {
+            return own;
+        }
+        let mut ready = self.ready();
+        let upload = ready.find(|&(_, other)| self.table[other].turn != Turn::NotAnUpload);
+        upload.map_or(own, |(place, _)| own.min(self.queue[place].0))
     }
 
     pub(super) fn on_backlog_credit(&mut self, index: usize) {
