@@ -37,9 +37,9 @@ A seed that passes after a change proves little, since any change shifts its luc
 | 2880063316 (P3) | A quorum of balancers was cut off while the third drained. They took it for gone and condemned every backend, but it had started again beyond the cut. | Only a goodbye or a closed port shows that a balancer has left. One that starts again after that, beyond a cut, is still not missed. |
 | Dense 3840028480 (P4) | The only balancer that had heard a paused backend died. The other heard as many workers, but not that one, and seven rotations dropped its key. | It keeps the lost balancer's keys while it knows a worker that it has never heard. |
 | 2880045284, dense 3840001195 and 3840002119 | A patient phone did not ask for IDs, so its one answer brought none. | A move always asks. |
-| 2720015633, dense 3800025091 and 3800031395 | A photo waited behind old pings. | [Open](bugs/photo-pauses-after-a-move.md) |
-| Dense 2780010488 (P4) | By the fleet's log, the old secret was retired while a backend that no running balancer had heard was cut off. | Open |
-| 2790005609 (P3) | In a cut with no quorum, a doubted session spent every ID on its last search. A hard move came before the answers, and ended it. | Open |
+| 2720015633, dense 3800025091 and 3800031395 | A photo waited behind old pings. | A backlog of messages takes turns with the first upload, packet by packet ([the bug](bugs/photo-pauses-after-a-move.md)). |
+| Dense 2780010488 (P4) | The only balancer that had heard a backend drained. The other kept its keys but not its secrets, as it would for a drained worker, and the old secret was retired. | Only a worker makes its own hold as it drains. |
+| 2790005609 (P3) | In a cut with no quorum, a doubted session spent every ID on its last search. A hard move came before the answers, and ended it. Each earlier move had put off its handshakes, which find ports at no cost in IDs, by 8 s. | A move does not put off a dial that a doubt began. The two last rounds share the IDs that are left. |
 
 My first guess for P9 was that the early hello left room for fewer IDs. It left none.
 

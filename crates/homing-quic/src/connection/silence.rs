@@ -98,7 +98,7 @@ impl Connection {
     }
 
     /// Client: challenges from a few more ports of a path, or from many if it is the last search.
-    pub(crate) fn check_ports(&mut self, now: Time, search: (Path, bool), ways: &mut Ways) {
+    pub(crate) fn check_ports(&mut self, now: Time, search: (Path, Option<u8>), ways: &mut Ways) {
         self.with_client_paths(now, |it, context| it.check_ports(search, ways, context));
     }
 

@@ -129,7 +129,7 @@ impl Dialer {
         self.backoff.forgive();
         (self.ways.budget, self.dial_began) = (Budget::default(), Time::NEVER);
         let claim = match self.silent_session().filter(|it| !it.awaits_a_port()) {
-            Some(session) if session.is_patient() => FALSE_ALARM_DELAY,
+            Some(session) if session.is_patient() && !self.is_doubt_heeded => FALSE_ALARM_DELAY,
             Some(_) => FIRST_CLAIM,
             None => Duration::ZERO,
         };

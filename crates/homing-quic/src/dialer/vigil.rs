@@ -77,7 +77,8 @@ impl Vigil {
             silent.check_by(now, port);
         }
         if let Some((path, _)) = shared.or(own).filter(|_| is_doubted || witness.is_some()) {
-            silent.check_ports(now, (path, is_strike), ways);
+            let last_rounds = is_strike.then_some(STRIKES - self.strikes);
+            silent.check_ports(now, (path, last_rounds), ways);
         }
         if now >= self.since + LONGEST_PAUSE {
             self.asked = Some((now, shared.is_some()));

@@ -163,3 +163,46 @@ fn a_move_after_the_last_search_does_not_blame_the_ids_for_a_lost_backend() {
     fleet.await_event(3000, Event::Closed);
     assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
 }
+
+#[test]
+fn a_move_loses_only_a_part_of_the_last_search() {
+    let mut fleet = doubting();
+    fleet.cut_off[0] = true;
+    let finished = fleet.write(200);
+    let mut name = WIFI;
+    let mut hard_move = |fleet: &mut Fleet| {
+        fleet.dialer.path_lost(fleet.now, name);
+        name += 1;
+        fleet.dialer.migrate(fleet.now, path(name));
+    };
+    let spare_ids = |fleet: &Fleet| {
+        let first = fleet.dialer.session(SessionNumber(0));
+        first.map_or(0, |it| it.stats().spare_ids)
+    };
+    fleet.deaf[1] = true;
+    while spare_ids(&fleet) > 8 {
+        hard_move(&mut fleet);
+        fleet.run(300);
+    }
+    assert!(fleet.run_until(12_000, |it| spare_ids(it) < 6).is_some());
+    hard_move(&mut fleet);
+    fleet.cut_off[0] = false;
+    assert!(fleet.await_event(1000, finished).is_some());
+}
+
+#[test]
+fn a_move_does_not_put_off_the_dial_of_a_patient_phone_after_a_doubt() {
+    let mut fleet = doubting();
+    (fleet.cut_off[0], fleet.deaf[1]) = (true, true);
+    fleet.write(200);
+    fleet.run(3000);
+    fleet.deaf[1] = false;
+    let same_network = Path {
+        name: CELL,
+        ..path(WIFI)
+    };
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    fleet.dialer.migrate(fleet.now, same_network);
+    assert!(fleet.first().is_patient());
+    assert!(fleet.run_until(1000, has_second).is_some());
+}

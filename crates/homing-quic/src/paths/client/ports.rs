@@ -144,15 +144,17 @@ impl ClientPaths {
     }
 
     /// Challenges from the ports of this path whose turn it is, since they lead to other balancers.
-    /// The `last` search takes even the IDs that are kept for moves, as it is about to be closed.
+    /// A session that is closed after `last_rounds` more takes even the IDs that are kept for moves.
+    /// Those rounds share them, since a move loses the answers to a whole round.
     pub fn check_ports(
         &mut self,
-        (path, is_last): (Path, bool),
+        (path, last_rounds): (Path, Option<u8>),
         ways: &mut Ways,
         context: &mut Context<'_>,
     ) {
-        for _ in 0..if is_last { LAST_PORTS } else { QUICK_PORTS } {
-            if !is_last {
+        let share = |rounds: u8| (context.ids.spare() as usize).div_ceil(rounds.into());
+        for _ in 0..last_rounds.map_or(QUICK_PORTS, |rounds| share(rounds).min(LAST_PORTS)) {
+            if last_rounds.is_none() {
                 self.try_port(path, ways, context);
             } else if path.has_ports {
                 let port = self.fresh_port(path, ways);
