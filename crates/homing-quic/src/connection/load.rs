@@ -138,6 +138,7 @@ impl Connection {
 
     /// Client: whether [a part](crate::BACKLOG_PART) of a backlog of messages may be written now. A busy
     /// server is asked for credit first, and `Event::Writable` tells when to call again.
+    /// From then on, whatever piles up on this stream takes turns with an upload, despite its priority.
     pub fn take_backlog_credit(&mut self, id: crate::StreamId, bytes: u64) -> bool {
         self.streams.take_backlog_credit(id, bytes)
     }
