@@ -68,6 +68,8 @@ pub(super) struct Leg {
     tries: u8,
     /// A small challenge has just left, and the padded one follows it.
     pub owes_test: bool,
+    /// Its last challenge was small because the fleet was full, so it needs no padded one after it.
+    asked_in_crowd: bool,
     reported_unresponsive: bool,
 }
 
@@ -106,6 +108,7 @@ impl Leg {
             tried_at: now,
             tries: 0,
             owes_test: false,
+            asked_in_crowd: false,
             reported_unresponsive: false,
         }
     }
@@ -184,10 +187,11 @@ impl Leg {
     /// Takes the path frames that concern it. A response may come by any port (RFC 9000 §8.2.3).
     pub fn read(&mut self, arrival: &Arrival, context: &Context<'_>) -> News {
         let now = context.now;
+        let crowded = context.crowded || self.asked_in_crowd;
         let responses = arrival.responses.iter();
         let asked = responses.filter_map(|data| {
             let verify = |padded| context.key.verify(now, data, (self.local, padded));
-            let small = || verify(false).filter(|_| !self.width.needs_proof(context.crowded));
+            let small = || verify(false).filter(|_| !self.width.needs_proof(crowded));
             let full = verify(true).map(|asked| (asked, true));
             full.or_else(|| Some((small()?, false)))
         });
@@ -365,7 +369,7 @@ impl Leg {
     /// Adds a challenge to a packet that is about to leave. Between Homing's ends it is padded only
     /// to test the path's width, or to pay for the IDs that it asks for.
     pub fn ask(&mut self, purpose: Purpose, probe: &mut PathFrames, context: &Context<'_>) {
-        self.open_challenge = Some(context.now);
+        (self.open_challenge, self.asked_in_crowd) = (Some(context.now), context.crowded);
         // A full fleet would shed a padded check, whose silence would then be taken for death.
         probe.with_ids = context.wants_ids() && !(context.crowded && purpose == Purpose::Check);
         let tests_width = self.is_test_due(context) && !self.owes_test;
