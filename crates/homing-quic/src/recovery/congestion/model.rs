@@ -272,6 +272,7 @@ impl Model {
         }
         if self.is_cold() {
             self.search = Search::starting(self.window * SECOND / queue.round());
+            self.tried = self.search.rate();
         }
         if self.is_competing() {
             signs.loss.settle();
