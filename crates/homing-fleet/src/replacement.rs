@@ -11,7 +11,7 @@ use homing_quic::Time;
 use crate::admin::{NodeStatus, Status};
 use crate::epoch::whole_secs;
 use crate::timing::{MEMORY, PHONE_MEMORY};
-use crate::{Fingerprint, Report, Role, SecretUse, Secrets, State};
+use crate::{Fingerprint, Report, Role, SecretUse, Secrets, State, Wait};
 
 /// Until when each secret must be kept, so that a lost worker's phones can be reset. Holds travel in
 /// heartbeats and merge by maximum, as those of epochs do.
@@ -129,6 +129,9 @@ impl Replacement {
                 "the best balancer that answers, {address}, is {}",
                 report.state
             )
+        } else if let Some(wait @ (Wait::NoQuorum | Wait::Behind)) = self.witness.rotation_waits {
+            // It stays ready a little longer, for the router's sake.
+            format!("{address} cannot speak for the fleet: {wait}")
         } else if !self.lack_newest.is_empty() {
             format!(
                 "the new secret has not reached {}: install the file there. {SILENT}",
