@@ -40,6 +40,9 @@ A seed that passes after a change proves little, since any change shifts its luc
 | 2720015633, dense 3800025091 and 3800031395 | A photo waited behind old pings. | A backlog of messages takes turns with the first upload, packet by packet ([the bug](bugs/photo-pauses-after-a-move.md)). |
 | Dense 2780010488 (P4) | The only balancer that had heard a backend drained. The other kept its keys but not its secrets, as it would for a drained worker, and the old secret was retired. | Only a worker makes its own hold as it drains. |
 | 2790005609 (P3) | In a cut with no quorum, a doubted session spent every ID on its last search. A hard move came before the answers, and ended it. Each earlier move had put off its handshakes, which find ports at no cost in IDs, by 8 s. | A move does not put off a dial that a doubt began. The two last rounds share the IDs that are left. |
+| Dense 3920054595 (P4) | A balancer stays ready for 2 s after losing its quorum. In that time it let a secret be retired, though it had never heard one backend. | A replacement waits for a balancer that hears a quorum now, as a rotation does. |
+| Dense 3920013384 (P12) | A loss ended the first window before any rate was noted as tried, so the next transfer was paced at 600 bytes a second. | That window's rate counts as tried. |
+| 2912014139, and by its result dense 3920108173 | A move's challenge was small because the fleet was full. That news expired before the answer, which then did not count. | A challenge is judged by the load when it left. |
 
 My first guess for P9 was that the early hello left room for fewer IDs. It left none.
 
@@ -50,6 +53,9 @@ and now only 10 s after a newer session has connected. A full fleet may answer h
 Those ports now stop at half of the reserve, until a newer session works. No test shows that this is what ended the session at ten times capacity.
 
 No finite pool can do better in every case: each path needs an ID that no other has seen, and only the owner can give more.
+
+To measure the rules for 2790005609, two of four balancers and one of four backends were cut off for 50 s. In each of six runs, 1,000 phones on paths of 400 to 700 ms each made a hard move a second.
+Before, 54 living sessions ended, and afterwards one, which had spent its IDs on over 16 paths. Moves that broke P8 rose from two to five. The one that was traced had waited for a handshake, to spend one of its last IDs.
 
 ### Padding on slow links
 
@@ -77,6 +83,20 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | d1132, d14410, d45878 | An idle UDP port's timeout counted as a move, though the session was on TCP. |
 | Dense 3840018816 and 3840012411 | Over 16 paths had been silent, so P9 allowed a lack of IDs. Another session's handshake had reset that count, and a move to TCP never counted as lacking an ID. |
 
+## Still open
+
+These are from 1b84a629. Each line says what its trace shows, and no fix has confirmed it.
+
+| Seeds | What the trace shows |
+|---|---|
+| 2940003543 (P4) | An attacker's copies overtook packets that waited in TCP for seconds, and the backend did not answer those. The checker knows of overtaking only by the phone's own packets. |
+| 2940014619 (P4) | A bridge was paused, and the phone's network lost half its packets, so no other connection opened. The checker takes the fault as bypassed after a fixed time. |
+| 2912002700 (P8) | After a racer had left many gaps, the phone resent bytes that had arrived. A probe's acknowledgement has room for few ranges. |
+| 2940005036, 2940040778, dense 3920073025 and 3920107523 (P8) | A photo paused for 300 to 400 ms on a narrow link. |
+| 2940044148 (P8) | After a hard move to TCP, the repair of one packet was queued behind 28 kB of new bytes. |
+| Dense 3920001133 (P8) | A rebinding met a challenge on a quicker path, and the backend's time was counted from that challenge. |
+| Dense 3920082900 (P8) | Of a phone's two sessions, the older sent nothing on the new path. |
+
 ## Every range that was run
 
 | Code | Plain | Dense | Failures |
@@ -91,4 +111,6 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | 6655a380, with patient phones | 72,000 from 2880000000 | 96,000 from 3840000000 | P2 3840000723, 3840007235, 3840065218; P3 2880063316; P4 3840028480; P8 2880015994, 2880026178, 2880034274, 2880045284, 3840001195, 3840002119, 3840004119, 3840012411, 3840018816; P12 3840084820 |
 | The same | 25,000 from 2770000000 | | None |
 | The same, with the rules for renewals and drains | | 20,000 from 2780000000 | P4 2780010488 |
-| With every rule above | 10,000 from 2790000000 | 10,000 from 2791000000 | P3 2790005609 |
+| With the rules down to 2880045284 | 10,000 from 2790000000 | 10,000 from 2791000000 | P3 2790005609 |
+| 416e26cc | 1,000 from 2910000000, 18,000 from 2912000000 | 1,000 from 2911000000, 18,000 from 2913000000 | P8 2912002700, 2912014139 |
+| With the rules for 3920054595, 3920013384 and 2912014139 | 2,000 from 2914000000 | 2,000 from 2915000000 | None |
