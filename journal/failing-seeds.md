@@ -114,3 +114,14 @@ These are from 1b84a629. Each line says what its trace shows, and no fix has con
 | With the rules down to 2880045284 | 10,000 from 2790000000 | 10,000 from 2791000000 | P3 2790005609 |
 | 416e26cc | 1,000 from 2910000000, 18,000 from 2912000000 | 1,000 from 2911000000, 18,000 from 2913000000 | P8 2912002700, 2912014139 |
 | With the rules for 3920054595, 3920013384 and 2912014139 | 2,000 from 2914000000 | 2,000 from 2915000000 | None |
+
+## A sweep of 504,000
+
+Pieces 980000 to 980071 ran at 1b84a629, and 20 seeds failed. Twelve were in the first 30 pieces, and are above. The other eight are not traced.
+
+| Promise | Plain | Dense |
+|---|---|---|
+| P3, a reset | | 3920156112 |
+| P4, through a bridge | 2940213222 | 3920203810 |
+| P8 | 2940142367, 2940178288 | 3920126104 |
+| P12 | 2940134830 | 3920170118 |
