@@ -107,3 +107,13 @@ async fn a_folder_that_was_copied_without_its_link_is_refused_until_it_has_one()
     std::os::unix::fs::symlink(alias.join(copy.file_name().unwrap()), &path).unwrap();
     assert_eq!(count(&path).await, 1);
 }
+
+#[tokio::test]
+async fn commands_that_create_one_ledger_at_once_wait_for_each_other() {
+    for _ in 0..50 {
+        let folder = support::new_folder();
+        let makers = [(); 3].map(|()| Ledger::new(Location::File(folder.path().join("ledger"))));
+        let made = futures_util::future::try_join_all(makers.iter().map(Ledger::create));
+        made.await.unwrap();
+    }
+}

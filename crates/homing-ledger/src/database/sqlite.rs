@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
@@ -111,7 +111,7 @@ impl Database for Sqlite {
     async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error> {
         let made =
             connection(&self.path, OpenFlags::SQLITE_OPEN_CREATE).and_then(|mut connection| {
-                connection.pragma_update(None, "journal_mode", "WAL")?;
+                use_log(&connection)?;
                 found(&mut connection, id, part)
             });
         made.map_err(|error| self.explain(error, Error::Unknown))
@@ -145,6 +145,19 @@ fn connection(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
     prepare(&connection);
     Ok(connection)
+}
+
+/// SQLite refuses this at once, with no wait, if another process is doing the same.
+fn use_log(connection: &Connection) -> rusqlite::Result<()> {
+    let began = Instant::now();
+    loop {
+        let outcome = connection.pragma_update(None, "journal_mode", "WAL");
+        let code = outcome.as_ref().err().and_then(|it| it.sqlite_error_code());
+        if code != Some(ErrorCode::DatabaseBusy) || began.elapsed() > Duration::from_secs(3) {
+            return outcome;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 pub(crate) fn prepare(connection: &Connection) {
