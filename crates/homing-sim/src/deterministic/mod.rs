@@ -85,6 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         transport,
         trace: args.trace.is_some(),
         dense: args.dense,
+        ..Settings::default()
     };
     let (title, scenario) = match (&args.file, args.seed) {
         (Some(file), seed) => {

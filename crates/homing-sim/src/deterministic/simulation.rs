@@ -34,6 +34,8 @@ pub struct Settings {
     pub trace: bool,
     /// Seeds draw dense scenarios.
     pub dense: bool,
+    /// The least time between the world's turns, as on a machine that is short of CPU.
+    pub world_turn: Duration,
 }
 
 /// A scenario in progress.
@@ -44,6 +46,8 @@ pub struct Simulation {
     /// The fleet's clock at time 0.
     zero: Duration,
     trace: bool,
+    world_turn: Duration,
+    next_world_turn: Duration,
 }
 
 impl Simulation {
@@ -99,6 +103,8 @@ impl Simulation {
             zero: fleet.clock,
             fleet,
             trace: settings.trace,
+            world_turn: settings.world_turn,
+            next_world_turn: Duration::ZERO,
         })
     }
 
@@ -115,6 +121,7 @@ impl Simulation {
                 self.now(),
                 self.world.next_deadline().unwrap_or(Duration::MAX),
             );
+            let world = world.max(self.next_world_turn);
             let fleet = self.fleet.next_deadline().saturating_sub(self.zero);
             let next = world.min(fleet).min(self.operator.next_deadline()).max(now);
             if next > end {
@@ -208,6 +215,7 @@ impl Simulation {
             self.note(now, format_args!("{task:?}"));
         }
         if world_is_due {
+            self.next_world_turn = now + self.world_turn;
             self.world.advance(now, &mut |source, datagram| {
                 self.fleet.route(source, datagram)
             });

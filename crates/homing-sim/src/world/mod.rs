@@ -7,10 +7,10 @@ mod access;
 mod address;
 mod agenda;
 mod attack;
+mod backlog;
 mod dice;
 mod forecast;
 mod link;
-mod newcomers;
 mod phone;
 mod prefetch;
 mod schedule;
@@ -31,8 +31,8 @@ use homing_courier::Name;
 use homing_quic::{ClientConfig, Connection, Kind, Time};
 
 pub use self::address::{FIRST_VIRTUAL_IP, MAX_SHARDS, shard_of, usual_port};
+use self::backlog::Backlog;
 pub use self::forecast::addresses_handed_out;
-use self::newcomers::Newcomers;
 use self::phone::Phone;
 use self::stage::{Packet, Stage, Task};
 use crate::check::{Judge, Keys, Loss, Note, Origin, Promise, Receipt, Results, SessionId};
@@ -87,7 +87,9 @@ pub struct Shard {
     phones: Vec<Phone>,
     stage: Stage,
     batch: Vec<(Time, Task)>,
-    newcomers: Newcomers,
+    backlog: Backlog,
+    /// A packet counts as late as the oldest task that it has passed, so that lateness cannot hide.
+    behind_since: Time,
     expected_addresses: usize,
 }
 
@@ -106,7 +108,8 @@ impl Shard {
             phones,
             stage,
             batch: Vec::new(),
-            newcomers: Newcomers::default(),
+            backlog: Backlog::default(),
+            behind_since: Time::NEVER,
             expected_addresses: forecast::addresses(&config.scenario, config.shards),
         })
     }
@@ -189,7 +192,8 @@ impl Shard {
         // An attack or a ramp files its next step only as it plays one, so one batch is not all.
         loop {
             while work < WORK_A_CALL
-                && let Some((due, task)) = self.stage.agenda.take_due(self.stage.now)
+                && let Some((due, task)) =
+                    (self.backlog).take(self.stage.now, &mut self.stage.agenda, &self.phones)
             {
                 work += if matches!(task, Task::Connect(_)) {
                     HANDSHAKE_WORK
@@ -201,17 +205,15 @@ impl Shard {
             if batch.is_empty() {
                 break;
             }
+            self.behind_since = self.backlog.oldest_of_sessions();
             prefetch::for_tasks(&batch, &self.phones, &self.stage);
             for (due, task) in batch.drain(..) {
-                let now = self.stage.now;
-                if let Some(task) = self.newcomers.put_off(now, due, task, &self.phones) {
-                    self.play(due, task, router);
-                }
+                self.play(due, task, router);
             }
         }
         self.batch = batch;
         while work < WORK_A_CALL
-            && let Some((due, task)) = self.newcomers.take()
+            && let Some((due, task)) = self.backlog.take_any()
         {
             work += HANDSHAKE_WORK;
             self.play(due, task, router);
@@ -220,7 +222,7 @@ impl Shard {
 
     /// When [`advance`](Self::advance) next has work.
     pub fn next_deadline(&mut self) -> Option<Duration> {
-        let due = self.newcomers.next_due();
+        let due = self.backlog.next_due();
         due.or_else(|| self.stage.agenda.next_due())
             .map(since_start)
     }
@@ -262,7 +264,7 @@ impl Shard {
 
     /// Ends the run.
     pub fn finish(mut self, now: Duration) -> Results {
-        while let Some((due, task)) = self.newcomers.take() {
+        while let Some((due, task)) = self.backlog.take_any() {
             self.stage.agenda.add(due, task);
         }
         schedule::count_backlog(Time::ZERO + now, &self.phones, &mut self.stage);
@@ -313,7 +315,7 @@ impl Shard {
         if self.phones[index].is_newcomer() {
             stage.judge.ran_handshake(at, since_start(due));
         } else {
-            stage.judge.ran(at, since_start(due));
+            stage.judge.ran(at, since_start(due.min(self.behind_since)));
         }
         if self.phones[index].receive(&packet, stage) {
             stage
@@ -329,7 +331,7 @@ impl Shard {
     fn route(&mut self, due: Time, packet: Box<Packet>, router: &mut Router) {
         let (stage, phone) = (&mut self.stage, &self.phones[packet.holder.phone as usize]);
         let (now, at) = (stage.now, stage.at());
-        stage.judge.ran(at, since_start(due));
+        stage.judge.ran(at, since_start(due.min(self.behind_since)));
         if phone.has_path(packet.holder.path) {
             stage.reach_router(
                 packet.address,

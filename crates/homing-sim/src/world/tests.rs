@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use homing_quic::TransportConfig;
 
 use super::*;
-use crate::deterministic::play;
+use crate::deterministic::{Settings, Simulation, play};
 use crate::report::Report;
 
 /// `phones` continues the table of the one group, whose own network is the first that it lists.
@@ -371,6 +371,29 @@ fn a_late_shard_connects_phones_only_once_it_has_caught_up() {
     let results = shard.finish(now);
     assert_eq!(results.handshake_lateness.count(), 20);
     assert_eq!(results.lateness.count(), 500);
+}
+
+#[test]
+fn a_starved_shard_offers_its_load_late_and_its_phones_send_no_more_for_that() {
+    let text = include_str!("../../../../scenarios/deterministic/starved-shard.toml");
+    let scenario = Arc::new(Scenario::parse("test", text).unwrap());
+    let [fed, starved] = [0, 8].map(|turn_ms| {
+        let settings = Settings {
+            world_turn: Duration::from_millis(turn_ms),
+            ..Settings::default()
+        };
+        let simulation = Simulation::new(scenario.clone(), &settings).unwrap();
+        let (results, fleet) = simulation.run().unwrap();
+        Report::new("test", &scenario, results, fleet)
+    });
+    println!("{starved}{:?}", starved.traffic);
+    assert!(starved.offered.lateness_ms.p99 > 1000.0);
+    assert!(starved.offered.late && !fed.offered.late);
+    assert_eq!(starved.false_alarms, 0);
+    assert!(starved.violations.values().all(|&it| it == 0));
+    assert_eq!(starved.photos.confirmed, fed.photos.confirmed);
+    assert!(starved.traffic.handshakes < fed.traffic.handshakes * 11 / 10);
+    assert!(starved.traffic.datagrams_in < fed.traffic.datagrams_in * 11 / 10);
 }
 
 #[test]

@@ -42,7 +42,7 @@ impl Phone {
             Ok(number) => stage.judge.ping_written(stage.at(), self.index, number),
             Err(_) => stage.judge.ping_refused(stage.at(), self.group()),
         }
-        self.drive(stage);
+        self.send_now(stage);
     }
 
     pub fn take_photo(&mut self, size: u64, stage: &mut Stage) {
@@ -54,7 +54,15 @@ impl Phone {
             Name::from(ticket),
             Contents::Test(size),
         ));
-        self.drive(stage);
+        self.send_now(stage);
+    }
+
+    /// A newcomer has nothing to send on. If its answer had been put off, it would only dial a bridge.
+    fn send_now(&mut self, stage: &mut Stage) {
+        match self.is_newcomer() {
+            true => self.update_totals(stage),
+            false => self.drive(stage),
+        }
     }
 
     /// The run is over. Updates that have not come are counted as if they came now.

@@ -166,6 +166,10 @@ impl Phone {
 
     /// Lets the application and the client do all that they can.
     pub fn drive(&mut self, stage: &mut Stage) {
+        // Its timer has been put off, and a session that begins now must not wait for that.
+        if self.timer < stage.now && self.is_newcomer() {
+            self.timer = Time::NEVER;
+        }
         self.run_application(stage);
         let mut buffer = std::mem::take(&mut stage.outgoing);
         loop {
