@@ -82,7 +82,8 @@ impl Control {
             let let_in =
                 |class| lanes().fold(1.0, |least, it| (1.0 - it.tally.shed(class)).min(least));
             let [small, handshake, bulk] = Class::ALL.map(let_in);
-            (self.core).set_shedding(Shed::of_shares(small, handshake.min(bulk)));
+            let is_out_of_quota = lanes().any(|it| it.tally.is_out_of_quota.load(Relaxed));
+            (self.core).set_shedding(Shed::of_shares(small, handshake.min(bulk), is_out_of_quota));
             for input in first
                 .into_iter()
                 .chain(queue.try_iter().take(INPUTS_PER_TURN))

@@ -1,7 +1,7 @@
 //! What became of the packets.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::Discard;
 use homing_udp::{Class, Sent, Shedding};
@@ -132,6 +132,7 @@ pub(crate) struct Tally {
     /// By class, the bits of the share that is turned away.
     shed: [AtomicU32; 3],
     floods_shed: AtomicU32,
+    pub is_out_of_quota: AtomicBool,
 }
 
 impl Tally {

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
@@ -125,7 +126,10 @@ impl PacketThread {
                 PollFd::new(&*self.tunnel.socket, PollFlags::IN),
                 PollFd::new(&lane.waker, PollFlags::IN),
             ];
-            let has_chores = sightings_due.is_some() || self.public.sheds() || self.tunnel.sheds();
+            let has_chores = sightings_due.is_some()
+                || self.public.sheds()
+                || self.tunnel.sheds()
+                || self.public.shedding.is_out_of_quota();
             let [public, tunnel, waker] = match sleeps {
                 0 => match poll(&mut waiting, has_chores.then_some(&timeout)) {
                     Ok(_) | Err(Errno::INTR) => waiting.map(|fd| fd.revents()),
@@ -181,6 +185,7 @@ impl PacketThread {
     fn review_load(&mut self, tally: &Tally) {
         let now = self.shared.now() - Time::ZERO;
         let public_changed = self.public.review_load(now);
+        (tally.is_out_of_quota).store(self.public.shedding.is_out_of_quota(), Relaxed);
         if self.tunnel.review_load(now) || public_changed {
             // Without its sieves the thread still forwards, from longer queues.
             let _ = self
@@ -202,7 +207,8 @@ impl PacketThread {
             };
             tally.set_shedding(&shown.shedding);
         }
-        let is_stale = || self.public.socket.last_wait().is_ok_and(|it| it > STALE);
+        let stale = STALE + self.public.shedding.quota_wait();
+        let is_stale = || self.public.socket.last_wait().is_ok_and(|it| it > stale);
         if public_changed && self.public.sheds() && is_stale() {
             self.drop_backlog(tally);
         }

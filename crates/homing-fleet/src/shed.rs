@@ -14,16 +14,23 @@ pub enum Shed {
     Large,
     /// Moves and small messages too.
     Small,
+    /// Nothing yet, but a CPU quota stands it still for much of the time.
+    OutOfQuota,
 }
 
 impl Shed {
     /// From the shares of senders that it lets in: for small packets, and the least for any kind.
-    pub fn of_shares(small: f32, least: f32) -> Self {
+    pub fn of_shares(small: f32, least: f32, is_out_of_quota: bool) -> Self {
         match () {
             () if small < 1.0 => Self::Small,
             () if least < 1.0 => Self::Large,
+            () if is_out_of_quota => Self::OutOfQuota,
             () => Self::Nothing,
         }
+    }
+
+    pub(crate) fn lets_all_in(self) -> bool {
+        matches!(self, Self::Nothing | Self::OutOfQuota)
     }
 
     /// A worker's probes pass the queue of phones' packets, which shedding keeps short anyway. So the
@@ -31,7 +38,7 @@ impl Shed {
     pub(crate) fn queue(self) -> Duration {
         Duration::from_millis(match self {
             Self::Nothing => 0,
-            Self::Large => 16,
+            Self::Large | Self::OutOfQuota => 16,
             Self::Small => 30,
         })
     }
@@ -47,6 +54,7 @@ impl SharedShed {
     }
 
     pub fn get(&self) -> Shed {
-        [Shed::Nothing, Shed::Large, Shed::Small][usize::from(self.0.load(Relaxed))]
+        [Shed::Nothing, Shed::Large, Shed::Small, Shed::OutOfQuota]
+            [usize::from(self.0.load(Relaxed))]
     }
 }

@@ -68,3 +68,11 @@ fn pings_that_have_piled_up_get_through_and_other_phones_move_in_time() {
     let others = &report.work_by_second["others"];
     assert!(others[6..].iter().all(|it| it.slow_handovers == 0));
 }
+
+#[test]
+fn photos_keep_coming_under_a_cpu_quota() {
+    let text = include_str!("../../../scenarios/deterministic/balancer-under-quota.toml");
+    let report = play(&Scenario::parse("test", text).unwrap()).unwrap();
+    assert_eq!(report.sessions.broken, 0, "{report}");
+    assert!(report.photos.confirmed > 400, "{report}");
+}

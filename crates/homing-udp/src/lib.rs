@@ -8,6 +8,7 @@
 mod beat;
 mod bundle;
 mod hogs;
+mod quota;
 mod recv;
 mod routes;
 mod send;
@@ -18,6 +19,7 @@ mod sys;
 
 pub use beat::{Beat, STEP};
 pub use bundle::unbundle;
+pub use quota::QUOTA_PAUSES;
 pub use recv::{Datagram, Datagrams, Passage, RecvBatch};
 pub use routes::lacks_route;
 pub use send::{Envelope, Room, SendBatch, Sent};

@@ -12,6 +12,7 @@ use std::time::Duration;
 use socket2::SockRef;
 
 use crate::hogs::Hogs;
+use crate::quota::Quota;
 use crate::sieve::{Rank, places};
 use crate::{Framing, Sender, Sieve, Socket};
 
@@ -20,6 +21,8 @@ const LONGEST_PERIOD: Duration = Duration::from_millis(20);
 /// The periods in which it corrects a small difference from its target. A move's later packets come
 /// a round trip after its first, so a quicker correction would swing.
 const CALM_PERIODS: u32 = 8;
+/// The same under a CPU quota, where a period is one of its cycles.
+const CALM_CYCLES: u32 = 3;
 /// The time over which it averages capacity and demand. A share that jumps about cuts exchanges off.
 const MEMORY: Duration = Duration::from_millis(200);
 /// How long a sender that is let in stays in, before others have their turn.
@@ -28,6 +31,8 @@ const TURN: Duration = Duration::from_secs(2);
 const KEPT_FOR_BULK: f32 = 0.2;
 /// A queue that has grown in this many periods in a row is an overload. One period may be a stall.
 const GROWTH_PERIODS: u8 = 2;
+/// Under a CPU quota the wait leaps about, so a queue need only stand, but for longer.
+const STANDING_CYCLES: u8 = 4;
 /// Stalls in a row make a queue grow too, which then clears at once. So in a period that took twice
 /// its length, a balancer's growth counts only from this wait on.
 const WAIT_AFTER_STALLS: Duration = Duration::from_millis(400);
@@ -82,6 +87,7 @@ pub struct Shedding {
     /// By rank, what would arrive if all were let in.
     demand: [Rate; RANKS],
     hogs: Hogs,
+    quota: Quota,
 }
 
 #[derive(Default)]
@@ -140,6 +146,7 @@ impl Shedding {
             capacity: Rate::default(),
             demand: Default::default(),
             hogs: Hogs::default(),
+            quota: Quota::default(),
         }
     }
 
@@ -150,6 +157,17 @@ impl Shedding {
             for_notices: FOR_NOTICES,
             ..Self::new(Duration::from_millis(8))
         }
+    }
+
+    /// How much of a wait a CPU quota explains.
+    pub fn quota_wait(&self) -> Duration {
+        self.quota.wait()
+    }
+
+    /// It spends its quota early in each cycle. Workers must be told, since they probe when their
+    /// packets come, which is while the thread runs, and so they find no queue.
+    pub fn is_out_of_quota(&self) -> bool {
+        self.quota.is_spent()
     }
 
     /// The sieve that the socket should have, if any.
@@ -233,8 +251,15 @@ impl Shedding {
 
     /// Call it after each turn, with how long the last datagram taken had been in the balancer.
     /// It says whether the sieve has changed.
-    pub fn review(&mut self, now: Duration, wait: impl FnOnce() -> Duration) -> bool {
-        if now - self.period.began < self.period_len() {
+    pub fn review(&mut self, now: Duration, wait: impl Fn() -> Duration) -> bool {
+        if !self.wait_after_stalls.is_zero() {
+            self.quota.on_turn(now, &wait);
+        }
+        let is_over = match self.quota.applies() {
+            true => self.quota.ends_cycle(self.period.began),
+            false => now - self.period.began >= self.period_len(),
+        };
+        if !is_over {
             return false;
         }
         let is_idle = self.period.total() == 0;
@@ -246,7 +271,11 @@ impl Shedding {
         };
         let period = std::mem::replace(&mut self.period, next);
         let is_stall = now - period.began > 2 * self.period_len() && wait < self.wait_after_stalls;
-        let grew = wait > self.target && wait > period.first_wait && !is_stall;
+        let (is_rising, proof) = match self.quota.applies() {
+            true => (true, STANDING_CYCLES),
+            false => (wait > period.first_wait && !is_stall, GROWTH_PERIODS),
+        };
+        let grew = wait > self.target + self.quota.wait() && is_rising;
         self.growth = u8::from(grew) * self.growth.saturating_add(1);
         self.measure_capacity(&period);
         let is_flood_found = (self.hogs).review(now, period.total(), self.capacity.get());
@@ -260,7 +289,7 @@ impl Shedding {
         }
 
         let is_news = now - self.changed >= wait + self.period_len() / 2;
-        let is_needed = self.shares != OPEN || self.growth >= GROWTH_PERIODS;
+        let is_needed = self.shares != OPEN || self.growth >= proof;
         if !is_news || !is_needed {
             return false;
         }
@@ -311,7 +340,7 @@ impl Shedding {
     }
 
     fn period_len(&self) -> Duration {
-        self.target.min(LONGEST_PERIOD)
+        self.target.min(LONGEST_PERIOD).max(self.quota.wait())
     }
 
     /// `last` is the period that has just ended.
@@ -322,7 +351,7 @@ impl Shedding {
         // A stall counts for no more than two periods.
         let weight = lasted.min(2 * self.period_len());
         let (kept, seconds) = (kept_after(weight), weight.as_secs_f32());
-        if self.period.first_wait.min(last.first_wait) > self.target / 2 {
+        if self.period.first_wait.min(last.first_wait) > self.target / 2 + self.quota.wait() {
             self.capacity.add(kept, rate * seconds, seconds);
         } else if self.shares == OPEN {
             self.capacity = Rate::default();
@@ -339,7 +368,7 @@ impl Shedding {
         // What it took in this period had arrived over a shorter time, if the queue grew.
         let arrived_over = (lasted + last.first_wait).saturating_sub(wait);
         let arrived_over = arrived_over.max(lasted / 100).as_secs_f32();
-        let is_afresh = self.shares == OPEN || wait > FAR_OFF * self.target;
+        let is_afresh = self.shares == OPEN || wait > FAR_OFF * self.target + 2 * self.quota.wait();
         let kept = f32::from(!is_afresh) * kept_after(now - self.measured);
         self.measured = now;
         let told = [self.told[0], 0.0, self.told[1], 0.0, 0.0];
@@ -356,8 +385,11 @@ impl Shedding {
 
     /// The datagrams a second that would bring this backlog to `target`.
     fn room(&self, backlog: Duration, target: Duration) -> f32 {
-        let calm = CALM_PERIODS * self.period_len();
-        self.capacity.get() * (target + calm).div_duration_f32(backlog + calm)
+        let calm = match self.quota.applies() {
+            true => CALM_CYCLES,
+            false => CALM_PERIODS,
+        } * self.period_len();
+        self.capacity.get() * (target + self.quota.wait() + calm).div_duration_f32(backlog + calm)
     }
 
     /// Sets the shares so that the queue comes to its target, with the most urgent let in first.
@@ -396,7 +428,7 @@ impl Shedding {
             // Rounding must not turn anyone away.
             *share = ((left + kept) / demand * 1.001)
                 .clamp(LEAST_SHARE, (MOST_GROWTH * *share).min(1.0));
-            left = (left - demand).max(0.0);
+            left = (left + kept - demand).max(0.0);
         }
         let [_, handshake, newcomer, ..] = &mut self.shares;
         *newcomer = newcomer.min(*handshake);
@@ -621,6 +653,24 @@ mod tests {
         };
         assert!(!stall(2) && !stall(4) && !stall(10));
         assert!(stall(20));
+    }
+
+    /// The thread runs for 10 ms in each 100, and so forwards ten datagrams in a mean millisecond.
+    #[test]
+    fn under_a_quota_the_work_stays_near_its_peak_and_small_packets_pass() {
+        let mut model = Model::new(0);
+        model.shedding = Shedding::of_balancer();
+        let cycle = |_| {
+            model.run(90, [4, 0, 30], 0);
+            model.run(10, [4, 0, 30], CAPACITY)
+        };
+        let cycles = &Vec::from_iter((0..100).map(cycle))[30..];
+        let mean = |class: usize| cycles.iter().map(|it| it.forwarded[class]).sum::<usize>() / 70;
+        assert!(mean(0) > 390 && mean(2) > 500, "{cycles:?}");
+        assert!(cycles.iter().all(|it| it.longest_wait < 200 * MS));
+        assert!(model.shedding.is_out_of_quota());
+        model.run(2000, [4, 0, 30], CAPACITY);
+        assert!(model.shedding.sieve().is_none() && !model.shedding.is_out_of_quota());
     }
 
     #[test]

@@ -312,7 +312,7 @@ impl Balancer {
     }
 
     fn keeps_up(&self, now: Time) -> bool {
-        !self.is_behind(now) && self.shedding() == Shed::Nothing
+        !self.is_behind(now) && self.shedding().lets_all_in()
     }
 
     /// Call with the secret file's contents whenever they may have changed.

@@ -16,7 +16,6 @@ use super::members::Member;
 use super::peers::in_turn;
 use super::verdict::Ballot;
 use super::{Balancer, TICK};
-use crate::Shed;
 use crate::probe::Probe;
 use crate::timing::{BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
 
@@ -137,7 +136,7 @@ impl Balancer {
         let is_survivor =
             keeps_up && now - self.woke >= UNHEARD && self.has_outlived_the_backends(now);
         // A worker in doubt is routed outside the kernel, which under overload would lose more heartbeats.
-        let late = if self.shedding() == Shed::Nothing {
+        let late = if self.shedding().lets_all_in() {
             NEXT_BEAT
         } else {
             UNHEARD

@@ -126,7 +126,7 @@ impl Worker {
             base.last_timed = sent;
             let delay = base.excess(now, now - sent);
             let delay = delay.saturating_sub(self.queues.own_wait);
-            if shed == Shed::Large {
+            if matches!(shed, Shed::Large | Shed::OutOfQuota) {
                 self.listener.on_large_turned_away(now);
             }
             self.listener

@@ -248,6 +248,7 @@ impl Fleet {
             && self.network.has_more_for(node, clock);
         let shedding = self.network.shedding(node);
         let sieve = shedding.and_then(|it| Some((it.sieve()?, it.pace_of_returns())));
+        let is_out_of_quota = shedding.is_some_and(|it| it.is_out_of_quota());
         let pieces = self.pieces.clone();
         let Some(machine) = self.machine(node) else {
             return;
@@ -262,8 +263,9 @@ impl Fleet {
             return machine.backlog.extend(arrival.filter(|_| has_room));
         }
         if let Process::Balancer(balancer) = process {
-            let shed = sieve.map(|(it, _)| Shed::of_shares(it.shares[0], it.least_share()));
-            balancer.control.set_shedding(shed.unwrap_or_default());
+            let (small, least) =
+                sieve.map_or((1.0, 1.0), |(it, _)| (it.shares[0], it.least_share()));
+            (balancer.control).set_shedding(Shed::of_shares(small, least, is_out_of_quota));
         }
         let (mut outputs, mut decision) = (Vec::new(), None);
         let notice = match (&arrival, &mut *process, sieve) {

@@ -13,6 +13,8 @@ use super::thread::{TURN, Thread};
 use crate::check::Node;
 use crate::scenario::FleetLinks;
 
+const QUOTA_CYCLES_A_SECOND: u32 = 10;
+
 pub(super) struct Network {
     links: FleetLinks,
     /// By time of arrival, and then in the order of sending.
@@ -20,6 +22,8 @@ pub(super) struct Network {
     sent: u64,
     /// When the queue in front of each balancer is next empty.
     busy_until: FxHashMap<Node, Duration>,
+    /// When the latest cycle of each balancer's CPU quota ends, and the datagrams that it has paid for.
+    quotas: FxHashMap<Node, (Duration, u32)>,
     /// The balancers whose own thread is the bottleneck.
     threads: FxHashMap<Node, Thread>,
     /// When a datagram last found a queue over half full.
@@ -33,6 +37,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             sent: 0,
             busy_until: FxHashMap::default(),
+            quotas: FxHashMap::default(),
             threads: FxHashMap::default(),
             last_congested: None,
         }
@@ -67,7 +72,8 @@ impl Network {
             if wait > bottleneck.queue {
                 return;
             }
-            through += wait + Duration::from_secs(1) / bottleneck.packets_a_second;
+            let each = Duration::from_secs(1) / bottleneck.packets_a_second;
+            through += wait + bottleneck.quota.map_or(each, |share| each.mul_f64(share));
             if bottleneck.is_thread {
                 let thread = self.threads.entry(to).or_default();
                 if !thread.takes(now, through, &arrival) {
@@ -75,8 +81,20 @@ impl Network {
                 }
             }
             *busy_until = through;
+            let mut next_turn = now + TURN;
+            if bottleneck.quota.is_some() {
+                let (ends, paid) = self.quotas.entry(to).or_default();
+                if through >= *ends {
+                    (*ends, *paid) = (end_of_cycle(through), 0);
+                }
+                *paid += 1;
+                if *paid >= bottleneck.packets_a_second / QUOTA_CYCLES_A_SECOND {
+                    *busy_until = *ends;
+                }
+                next_turn = end_of_cycle(now);
+            }
             if bottleneck.is_thread && !matches!(arrival, Arrival::FromPhone(..)) {
-                through = through.min(now + TURN);
+                through = through.min(next_turn);
             }
         }
         self.hand_over(through + delay, to, arrival);
@@ -109,6 +127,11 @@ impl Network {
         let first = self.in_flight.first_entry()?;
         (first.key().0 <= now).then(|| first.remove())
     }
+}
+
+fn end_of_cycle(time: Duration) -> Duration {
+    let cycle = Duration::from_secs(1) / QUOTA_CYCLES_A_SECOND;
+    cycle * (time.as_nanos() / cycle.as_nanos() + 1) as u32
 }
 
 fn is_balancer(node: Node) -> bool {
@@ -160,6 +183,7 @@ mod tests {
                 packets_a_second: 100,
                 queue: 25 * MS,
                 is_thread: false,
+                quota: None,
             }),
             ..FleetLinks::default()
         };

@@ -144,6 +144,8 @@ pub struct Bottleneck {
     pub queue: Duration,
     /// It is the balancer's own thread, which can shed load, and not a link before it.
     pub is_thread: bool,
+    /// The part of a core that a CPU quota allows it. It is faster by as much while it runs.
+    pub quota: Option<f64>,
 }
 
 /// Something that phones attach to.

@@ -386,11 +386,10 @@ fn a_starved_shard_offers_its_load_late_and_its_phones_send_no_more_for_that() {
         let (results, fleet) = simulation.run().unwrap();
         Report::new("test", &scenario, results, fleet)
     });
-    println!("{starved}{:?}", starved.traffic);
     assert!(starved.offered.lateness_ms.p99 > 1000.0);
     assert!(starved.offered.late && !fed.offered.late);
-    assert_eq!(starved.false_alarms, 0);
-    assert!(starved.violations.values().all(|&it| it == 0));
+    assert_eq!(starved.false_alarms, 0, "{starved}");
+    assert!(starved.violations.values().all(|&it| it == 0), "{starved}");
     assert_eq!(starved.photos.confirmed, fed.photos.confirmed);
     assert!(starved.traffic.handshakes < fed.traffic.handshakes * 11 / 10);
     assert!(starved.traffic.datagrams_in < fed.traffic.datagrams_in * 11 / 10);

@@ -5,11 +5,10 @@
 //! answered while their senders still wait. See `journal/worker-overload.md`.
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use homing_quic::{IdIssuer, Listener, Time};
-use homing_udp::{Class, Framing, Shedding, Socket};
+use homing_udp::{Class, Framing, QUOTA_PAUSES, Shedding, Socket};
 
 use super::strain::Strain;
 
@@ -21,9 +20,8 @@ const STALE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_
 /// Dropping a queue is several times quicker than serving it. If it takes this long, too much comes in.
 const LONGEST_DISCARD: Duration = Duration::from_millis(100);
 const PERIOD: Duration = Duration::from_millis(50);
-/// A container's quota stands a worker still for about so long, again and again. It then serves all
-/// that came meanwhile in one go, so a wait of twice that is no reason to shed. A pause counts for a second.
-const PAUSES: RangeInclusive<Duration> = Duration::from_millis(30)..=Duration::from_millis(110);
+/// After a CPU quota's pause a worker serves all that came meanwhile in one go. So for this long, a
+/// wait of twice the pause is no reason to shed.
 const PAUSE_COUNTS: Duration = Duration::from_secs(1);
 
 pub(super) struct Shedder {
@@ -83,7 +81,7 @@ impl Shedder {
     /// left others behind.
     pub fn begin_turn(&mut self, now: Time, wait: Duration, backlog: Duration) {
         let gap = now - std::mem::replace(&mut self.last_turn, now);
-        let is_pause = PAUSES.contains(&gap) && backlog >= *PAUSES.start();
+        let is_pause = QUOTA_PAUSES.contains(&gap) && backlog >= *QUOTA_PAUSES.start();
         let pause = self.pause.add(
             now,
             gap * u32::from(is_pause),

@@ -155,13 +155,14 @@ fn fleet_links<'a>(value: &'a Value<'a>) -> Parsed<FleetLinks> {
 
 fn bottleneck<'a>(value: &'a Value<'a>) -> Parsed<Bottleneck> {
     let table = Table::new("a bottleneck", value)?;
-    table.allow(&[&["packets", "queue", "of"]])?;
+    table.allow(&[&["packets", "queue", "of", "quota"]])?;
     Ok(Bottleneck {
         packets_a_second: table.required("packets", integer(1, u32::MAX))?,
         queue: table.required("queue", duration)?,
         is_thread: table.or("of", false, |of| {
             choice(of, &[("link", false), ("thread", true)])
         })?,
+        quota: table.optional("quota", percent)?,
     })
 }
 
