@@ -62,6 +62,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [clearing-a-full-link](clearing-a-full-link.md) | Clearing such a link sooner |
 | [returns-before-newcomers](returns-before-newcomers.md) | The order of work when a carrier comes back |
 | [stalls](stalls.md) | Telling a stall from a queue |
+| [a-balancer-under-a-quota](a-balancer-under-a-quota.md) | A balancer under a CPU quota |
 | [worker-overload](worker-overload.md) | A worker that is short of CPU |
 | [governor](governor.md) | Making photos wait, so that nobody else does |
 | [memory-budget](memory-budget.md) | A budget for what sessions hold |
@@ -134,6 +135,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 |---|---|
 | [simulated-world](simulated-world.md) | Phones, NATs and attackers for both engines |
 | [real-engine](real-engine.md) | Millions of addresses, and many machines |
+| [a-starved-simulator](a-starved-simulator.md) | A simulator that is short of CPU |
 | [judging-from-outside](judging-from-outside.md) | Checkers that see only the wire |
 | [waits-under-failure](waits-under-failure.md) | Timing what a driver feels when a node fails |
 | [faults-that-seeds-found](faults-that-seeds-found.md) | What random scenarios found |

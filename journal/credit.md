@@ -73,7 +73,7 @@ Cells give the work done over the highest load that the node kept up with, in pe
 
 ## What is left
 
-- A balancer still takes a quota's pauses for a queue, and overrates its capacity then.
+- A balancer under a quota was [mended later](a-balancer-under-a-quota.md).
 - A real worker under too many pings keeps bystanders waiting for 0.5 to 18 s, where a virtual balancer does not. That is not traced.
 - A returning carrier's p99 is 2.0 to 2.6 s, as before, though it was 1.2 to 1.4 s at a third of the size, with one balancer.
 - A lost zone meets 300 ms on seven of ten new seeds (201 to 408 ms). Where it was traced, one lane had a long queue.

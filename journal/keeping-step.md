@@ -43,7 +43,7 @@ The slice, in turn, with thin LTO. The host was short of CPU throughout.
 
 That is 0.81 between the best runs, and 0.89 between two that were starved alike. **In its first run the new commit saturated the machine and broke P2, P4, P8 and P12.** The simulator took 14 cores instead of 8,
 offered 54% of a scheduled rate, and called the run no proof. The fleet sent 11.4 million datagrams instead of 7.9. c18dcb62 stood more starvation than that, and did so again in three pairs with fat LTO
-on a saturated machine. A build from before these changes showed the same weakness in one pair. We have not traced it.
+on a saturated machine. A build from before these changes showed the same weakness in one pair. It was [the order in which a late simulator worked](a-starved-simulator.md).
 
 With photos stored in a folder, one pair of 10,000 phones with fat LTO took 0.40 cores against 0.69.
 
