@@ -92,6 +92,15 @@ One answered challenge used to bring a phone back to cut or policed UDP, so most
 
 Three things failed first. The controller remembered the policer's rate, so no trial could succeed. Packets left behind on TCP counted as the trial's losses. And padded challenges counted as a download, which barred UDP for a phone that moved ten times a second.
 
+## Patience needs a cause
+
+With one of two balancers dead and 2,000 moving phones, some move took over 5 s in 11 runs of 29, against 4 before the list. Two rules put a second session off by 8 s, and a dead balancer set off both: a budget that
+real searches had run down, and a move during a search. The session's IDs were spent by then, so only handshakes could have found a port. The wait now also needs a false alarm or a busy fleet in the last ten minutes.
+That makes it 6 runs of 30, for pings too. Moves at ten times the capacity cost 278,000 datagrams, against 277,000.
+
+In two of those six runs, 15 ports in a row led to the dead balancer. In one, a rebinding ended the silence, which passes for a false alarm, and the next move took 8.6 s.
+The other three go if a move *during a dial* needs the same cause to be patient (`dial_afresh`). That was not kept, since such a move must cost under ten datagrams in 5 s even if no notice has reached the phone.
+
 ## What is not solved
 
 - A new phone that a full balancer does not answer tries five ports and a bridge. At four times the capacity for handshakes, 80% do, and they start 96,000 handshakes against a goal of 45,000. Fewer ports would slow the way round a dead balancer.

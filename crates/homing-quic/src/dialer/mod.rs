@@ -450,7 +450,9 @@ impl Dialer {
             }
             (true, Goal::Satisfied) => {
                 let is_ample = self.ways.budget.is_ample() && !current.is_patient();
-                let is_wary = !(is_ample || current.awaits_a_port());
+                // Searches that find nothing are no cause to wait, since a dead balancer brings those too.
+                let has_cause = self.ways.is_wary(now) || self.is_crowded(now);
+                let is_wary = has_cause && !(is_ample || current.awaits_a_port());
                 self.backoff.forgive();
                 let due = now + FALSE_ALARM_DELAY * u32::from(is_wary);
                 (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);

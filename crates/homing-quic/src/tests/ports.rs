@@ -189,3 +189,15 @@ fn only_a_move_within_a_network_that_was_searched_in_vain_is_patient() {
     assert!(sent_after_move(WIFI) < 10);
     assert!(sent_after_move(CELL) > 20);
 }
+
+#[test]
+fn a_move_during_a_fruitless_search_does_not_put_off_the_handshakes() {
+    let mut fleet = Fleet::connect();
+    hang_ports(&mut fleet, 6);
+    fleet.write(200);
+    fleet.run(700);
+    let mut next = path(CELL);
+    next.network = WIFI;
+    fleet.dialer.replace_path(fleet.now, WIFI, next);
+    assert!(flows_within(&mut fleet, 3000));
+}

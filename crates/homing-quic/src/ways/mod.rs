@@ -146,6 +146,10 @@ impl Ways {
         self.wary_until = now + WARY_FOR;
     }
 
+    pub fn is_wary(&self, now: Time) -> bool {
+        now < self.wary_until
+    }
+
     /// A doubt or the answer to a handshake has come to this port.
     pub fn on_fleet_heard(&mut self, now: Time, port: u32) {
         self.begin_dials_at(port);
