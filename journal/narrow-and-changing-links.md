@@ -90,3 +90,23 @@ probe timeouts, which take 0.2 s on a short path, passed for lost coverage.
 - **Counting losses behind a delay** brought back [the crawl after a full worker](bugs/session-crawls-after-a-full-worker-drains.md). A policer adds no delay, so those losses do not count.
 
 **Cost.** A photo behind a policer takes up to 8% longer, and an echo beside it can take 0.9 s at p99, against 0.7. The p99 on one link with 9% loss in bursts rose from 37 to 40 s. On the 16 ordinary links of draw 7, a large photo's median is 1.64 times the floor, as before.
+
+## A narrow link whose queue holds a packet or two
+
+A photo of 400 kB at 48 kbit/s took up to 140 s, and phones sent 1.5 to 1.8 times its bytes. Such a link drops the rest of a train, and delays too much to be a policer, so the controller never found it narrow.
+A phone that had sent no ping had timed no small packet either. So its base included a full packet's time, which hid the queue, and it took the losses for a policer of UDP. It moved to TCP, which lost more.
+
+The closest spacing of any two full packets now gives a ceiling, if some two were spread out and none came much faster. That keeps the phone off TCP. At a loss it sets the rate to seven eighths of the ceiling, and corrects the base.
+
+| Three seeds: arrived; sent; p99, s | 48 kbit/s, 400 kB, a drain | 64 kbit/s, 250 kB, a crash | 80 kbit/s, 350 kB, a cut |
+|---|---|---|---|
+| Before | 1.118; 1.75; 140 | 1.152; 1.84; 47 | 1.165; 1.59; 58 |
+| Staying off TCP (one seed) | 1.097; 1.53; 83 | 1.116; 1.53; 38 | 1.118; 1.41; 44 |
+| Slowing at a loss, and correcting the base | 1.098; 1.34; 85 | 1.119; 1.33; 39 | 1.117; 1.30; 48 |
+| The next session recalls the ceiling, and later losses need a queue | 1.093; 1.30; 83 | 1.116; 1.22; 39 | 1.113; 1.22; 48 |
+
+Each figure is the worst of its seeds. Taking the spacing from the train's samples failed: a packet that overtakes a lost one has its round trip raised to the base. Growing as slowly as behind a policer gained nothing.
+Jitter of 120 ms with 15% loss can fake a ceiling, and a link can widen. That raised two p99s from 10.9 and 14.7 s to 13.1 and 19.2. So a ceiling that is refuted starts the search afresh, which gives 10.4 and 13.1.
+
+With a queue of 1 s (`failures/very-slow-photos.toml`) nothing is dropped, and 1.143 times still arrive, against 1.140 before. Of the 36 kB over 250, what follows the last saved piece takes 11.4, headers 9.4,
+the first dial with its further ports 8.8, the second 3.7, pings 1.4 and acknowledgements 0.7. The goal needs 5.6 fewer, so it would take both smaller pieces and a slower way round a dead balancer.

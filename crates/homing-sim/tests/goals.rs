@@ -59,7 +59,7 @@ macro_rules! scenarios {
 }
 
 scenarios! {
-    failures: [depot_fade, silent_wifi, slow_photos, very_slow_photos],
+    failures: [depot_fade, short_queue_photos, silent_wifi, slow_photos, very_slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
     fades: [far_standby, lossy_downlink, worse_standby],

@@ -547,13 +547,14 @@ impl Recovery {
         self.congestion.signs.loss.is_frequent_both_ways()
     }
 
-    /// What a packet's size adds to its round trip, which shows the link's own speed. It is unknown
-    /// until a small packet has been quicker than any full one.
+    /// What a packet's size adds to its round trip, which shows the link's own speed. Until a small
+    /// packet has been quicker than any full one, only the spacing of a burst can show it.
     pub fn time_of_full_packet(&self) -> Option<Duration> {
         let [small, full] = self.least_by_size;
         let small = self.least_rtt().min(Duration::from_millis(small.into()));
         let time = Duration::from_millis(full.into()).checked_sub(small);
-        time.filter(|it| full < u16::MAX && !it.is_zero())
+        let by_size = time.filter(|it| full < u16::MAX && !it.is_zero());
+        by_size.max(self.congestion.spacing().map(Duration::from_micros))
     }
 
     pub fn is_backing_off(&self) -> bool {

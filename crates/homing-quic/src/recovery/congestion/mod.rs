@@ -73,6 +73,8 @@ pub(super) struct Lesson {
     loss: Loss,
     delay: Delay,
     narrow: Option<NonZeroU16>,
+    /// What the spacing of packets has shown, or 0.
+    ceiling: u16,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,11 @@ impl Congestion {
             .map_or(0, |rate| PACKET * SECOND / rate)
     }
 
+    /// The least time between two full packets, if the link has been seen to spread them out.
+    pub fn spacing(&self) -> Option<u64> {
+        Some(PACKET * SECOND / self.model.as_ref()?.spacing.ceiling()?)
+    }
+
     /// With no rate known, a first window may leave at once.
     pub fn pace(&self, rtt: u64) -> Rate {
         let known = self.model.as_ref().and_then(|it| it.pace(rtt));
@@ -162,6 +169,10 @@ impl Congestion {
 
     /// Comes after `on_acked`.
     pub fn on_rtt(&mut self, now: Time, mut sample: Sample) {
+        // A racer's copy can only make the link look faster by this measure.
+        if let Some(model) = self.model.as_mut().filter(|_| sample.is_full) {
+            model.spacing.on_full_sample(sample.sent, sample.rtt);
+        }
         let delay = &mut self.signs.delay;
         if sample.overtook && delay.is_timed() {
             sample.rtt = sample.rtt.max(delay.base());
@@ -230,6 +241,7 @@ impl Congestion {
             loss: self.signs.loss,
             delay: self.signs.delay,
             narrow: self.signs.narrow,
+            ceiling: model.spacing.ceiling().unwrap_or(0) as u16,
         })
     }
 
@@ -244,7 +256,10 @@ impl Congestion {
         if is_cold && is_alike && is_the_links && lesson.is_fresh(now) && !self.signs.is_pressed {
             (self.signs.loss, self.signs.narrow) = (lesson.loss, lesson.narrow);
             self.signs.delay.recall(then);
-            let model = Model::resumed(now, lesson.search, &self.signs);
+            let mut model = Model::resumed(now, lesson.search, &self.signs);
+            if is_narrow {
+                model.spacing.recall(lesson.ceiling.into());
+            }
             self.model = Some(Box::new(model));
         }
     }

@@ -6,7 +6,7 @@
 
 use super::contest::Contest;
 use super::delay::Bulk;
-use super::narrow::{Finding, Policer, Train};
+use super::narrow::{Finding, Policer, Spacing, Train};
 use super::plateau::Plateau;
 use super::stretch::Stretch;
 use super::*;
@@ -54,6 +54,9 @@ pub(super) struct Model {
     uncut_window: u64,
     uncut_search: Search,
     train: Train,
+    pub spacing: Spacing,
+    /// Packets sent before this were too many for a narrow link, so their loss says nothing more.
+    overran_until: Time,
     policer: Policer,
     plateau: Plateau,
     /// When the path was last found to have grown longer, and its base before that.
@@ -87,6 +90,8 @@ impl Model {
             uncut_window: window,
             uncut_search: Search::starting(0),
             train: Train::default(),
+            spacing: Spacing::default(),
+            overran_until: Time::ZERO,
             policer: Policer::default(),
             plateau: Plateau::default(),
             lengthened: None,
@@ -191,6 +196,7 @@ impl Model {
         }
         self.plateau.on_arrived(size);
         self.train.on_arrived(size);
+        self.spacing.on_arrived(size);
         if sent > self.busy_at.after(self.queue(signs).packet_time * 2) {
             self.policer.forget_tally();
         }
@@ -259,6 +265,9 @@ impl Model {
 
     /// Returns whether the loss was the queue's: one that is long, or that a cut has not drained.
     pub fn on_lost(&mut self, now: Time, sent: Time, size: u16, signs: &mut Signs) -> bool {
+        if self.slow_to_spacing(now, signs) {
+            return true;
+        }
         self.plateau.on_lost(size);
         if signs.delay.excess() <= signs.delay.jitter() + queue::TARGET && !signs.is_pressed {
             self.policer.on_lost(sent, size);
@@ -282,7 +291,7 @@ impl Model {
     }
 
     pub fn has_answered_loss(&self, sent: Time) -> bool {
-        self.policer.has_answered(sent)
+        sent < self.overran_until || self.policer.has_answered(sent)
     }
 
     pub fn undo_loss(&mut self, signs: &mut Signs) {
@@ -343,6 +352,11 @@ impl Model {
 
     /// A narrow link's rate is kept until the search has left it well behind.
     fn watch_width(&mut self, now: Time, sample: &Sample, signs: &mut Signs) {
+        if self.overran_until > Time::ZERO && self.spacing.is_wide() {
+            // Jitter had spread the packets, or the link has widened.
+            (self.overran_until, signs.narrow) = (Time::ZERO, None);
+            self.restart(Search::starting(self.search.rate()), signs);
+        }
         let known = signs.narrow_rate();
         let train = self.train.on_sample(sample);
         if let Some(rate) = train.filter(|rate| known.is_none_or(|known| 3 * rate < 2 * known)) {
@@ -352,6 +366,31 @@ impl Model {
         {
             signs.narrow = None;
         }
+    }
+
+    /// Answers a loss on a link whose queue is too short for a train. Once its rate is known, a loss
+    /// with no queue is the radio's.
+    fn slow_to_spacing(&mut self, now: Time, signs: &mut Signs) -> bool {
+        let Some(ceiling) = self.spacing.ceiling() else {
+            return false;
+        };
+        // Jitter has brought the closest two packets closer than the link did.
+        let (rate, packet_time) = (ceiling * 7 / 8, MIN_DATAGRAM as u64 * SECOND / ceiling);
+        let least_rtt = self.spacing.least_rtt;
+        let is_queued = signs.delay.latest() > least_rtt + packet_time / 4;
+        let overruns = self.search.rate() > rate && is_queued && !self.is_competing();
+        if signs.narrow.is_some() && !overruns {
+            return false;
+        }
+        // A base that only full packets have timed would hide the whole queue.
+        if least_rtt > packet_time && least_rtt - packet_time < signs.delay.base() {
+            signs.delay.set_base(least_rtt - packet_time);
+        }
+        self.narrow_to(now, rate, signs);
+        self.overran_until = self.cut_at;
+        self.policer.forget_tally();
+        signs.loss.settle();
+        true
     }
 
     fn narrow_to(&mut self, now: Time, rate: u64, signs: &mut Signs) {

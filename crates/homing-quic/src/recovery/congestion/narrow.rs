@@ -11,6 +11,8 @@ use crate::Time;
 pub(super) const NARROW: u64 = 35_000;
 /// So many samples in a row, each spread out, make a train.
 const TRAIN_SAMPLES: u8 = 4;
+/// A stall spreads two samples out as well, and the third shows that it was one.
+const SPACED_SAMPLES: u8 = 3;
 /// A tally of losses takes this long, and until this many packets have arrived.
 const TALLY_TIME: u64 = SECOND / 2;
 const TALLY_PACKETS: u64 = 4;
@@ -59,6 +61,57 @@ impl Train {
         (self.bytes, self.time) = (self.bytes + bytes, self.time + gap);
         self.samples = self.samples.saturating_add(sample.is_full.into());
         (self.samples >= TRAIN_SAMPLES).then(|| self.bytes * SECOND / self.time)
+    }
+}
+
+/// How closely full packets have ever followed each other. A queue of a packet or two drops the rest
+/// of a train, so this is all that such a link shows. A policer spreads nothing out.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Spacing {
+    /// When the last full packet that was timed was sent, and when it came.
+    last: (Time, Time),
+    unsampled: u64,
+    /// The highest rate of any two, and of two that were spread out.
+    fastest: u64,
+    fastest_spread: u64,
+    pub least_rtt: u64,
+    samples: u8,
+}
+
+impl Spacing {
+    pub fn on_arrived(&mut self, size: u16) {
+        self.unsampled += u64::from(size);
+    }
+
+    pub fn on_full_sample(&mut self, sent: Time, rtt: u64) {
+        let (last_sent, last_came) = std::mem::replace(&mut self.last, (sent, sent.after(rtt)));
+        let bytes = std::mem::take(&mut self.unsampled);
+        let mut gap = self.last.1.micros_since(last_came);
+        if self.samples == 0 {
+            (gap, self.least_rtt) = (rtt, rtt);
+        }
+        let rate = bytes * SECOND / gap.max(1);
+        self.fastest = self.fastest.max(rate);
+        let added = gap.saturating_sub(sent.micros_since(last_sent));
+        if self.samples > 0 && 2 * added > gap && bytes * SECOND < NARROW * added {
+            self.fastest_spread = self.fastest_spread.max(rate);
+        }
+        (self.least_rtt, self.samples) = (self.least_rtt.min(rtt), self.samples.saturating_add(1));
+    }
+
+    /// The most that the link carries, if it has spread packets out and has never been much faster.
+    pub fn ceiling(&self) -> Option<u64> {
+        let is_sure = self.samples >= SPACED_SAMPLES && 2 * self.fastest < 3 * self.fastest_spread;
+        is_sure.then_some(self.fastest)
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.fastest > NARROW && self.ceiling().is_none()
+    }
+
+    /// Takes over what the last session or port has just found, unless the first samples refute it.
+    pub fn recall(&mut self, ceiling: u64) {
+        (self.fastest, self.fastest_spread) = (ceiling, ceiling);
     }
 }
 

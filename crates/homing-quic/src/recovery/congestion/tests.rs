@@ -299,3 +299,27 @@ fn a_short_path_regains_its_rate_soon_after_a_spell_of_loss_and_delay() {
     }
     assert!(taken < 4 * SECOND, "{taken} µs");
 }
+
+/// What acknowledgements show, each given as when it was sent, when it came, and its packets.
+fn ceiling_of(samples: &[(u64, u64, u16)]) -> Option<u64> {
+    let mut spacing = narrow::Spacing::default();
+    for &(sent_ms, came_ms, packets) in samples {
+        spacing.on_arrived(packets * PACKET as u16);
+        let sent = Time::from_micros(SECOND + 1000 * sent_ms);
+        spacing.on_full_sample(sent, 1000 * (came_ms - sent_ms));
+    }
+    spacing.ceiling()
+}
+
+#[test]
+fn only_a_link_that_is_always_slow_has_a_ceiling() {
+    let slow = [(0, 300, 1), (0, 500, 1), (300, 700, 1)];
+    assert_eq!(ceiling_of(&slow), Some(7000));
+    let widened = [&slow[..], &[(700, 810, 1)]].concat();
+    let stalled = [(0, 60, 1), (0, 900, 2), (0, 905, 2)];
+    let stalled_twice = [(0, 60, 5), (0, 900, 2), (60, 1800, 2)];
+    let policed = [(0, 60, 1), (200, 260, 1), (400, 460, 1)];
+    for samples in [&widened, &stalled[..2], &stalled, &stalled_twice, &policed] {
+        assert_eq!(ceiling_of(samples), None, "{samples:?}");
+    }
+}
