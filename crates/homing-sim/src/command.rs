@@ -124,6 +124,9 @@ struct PlayArgs {
     /// The largest IP packet between the machines
     #[arg(long, default_value_t = 1500, value_parser = value_parser!(u16).range(1500..))]
     mtu: u16,
+    /// Worker threads of each backend
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=16))]
+    workers: u16,
     /// Make none of the scenario's faults: you make them, at most this many seconds late
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     outside_faults: Option<Duration>,
@@ -226,13 +229,14 @@ fn play(args: PlayArgs) -> anyhow::Result<ExitCode> {
         "across machines the simulator makes no `cut` or `degrade`: make it yourself, with --outside-faults"
     );
     let shards = args.rig.shards.unwrap_or(4) * args.phones.len() as u32;
-    let layout = Layout::new(
+    let mut layout = Layout::new(
         &scenario,
         args.balancers,
         args.backends,
         args.phones,
         shards,
     )?;
+    layout.workers = args.workers;
     let balancer_threads = cores()
         / 4
         / layout

@@ -277,29 +277,32 @@ impl FaultLog {
     fn outnumbered(&self, from: Duration, until: Duration) -> bool {
         let balancers = (0..self.balancers.len() as u32).map(Node::Balancer);
         let spans = balancers.flat_map(|node| self.during(node, from, until));
-        spans.filter(|span| span.fault == Fault::Apart).any(|span| {
-            let (from, until) = (span.from, span.until.min(until));
+        let cuts = spans.filter(|it| it.fault == Fault::Apart);
+        let mut cuts = Vec::from_iter(cuts.map(|it| (it.from, it.until.min(until))));
+        // This runs for every packet, and a zone has thousands of nodes.
+        cuts.sort_unstable();
+        cuts.dedup();
+        cuts.into_iter().any(|(from, until)| {
             let has = |node: Node, faults: &[Fault]| {
                 let spans = self
                     .during(node, from, until)
                     .filter(|it| faults.contains(&it.fault));
                 spans.map(|it| it.overlap(from, until)).sum::<Duration>() > SILENCE_SURVIVED
             };
-            let (apart, mut outside): (Vec<_>, Vec<_>) =
-                self.nodes().partition(|&it| has(it, &[Fault::Apart]));
-            outside.retain(|&it| {
-                !has(
-                    it,
-                    &[Fault::Stopping, Fault::Dead, Fault::Paused, Fault::Cut],
-                )
-            });
-            let has_a_balancer = outside.iter().any(|it| matches!(it, Node::Balancer(_)));
-            let balancers = apart
-                .iter()
-                .filter(|it| matches!(it, Node::Balancer(_)))
-                .count();
-            let may_judge = apart.len() > balancers || apart.len() > outside.len();
-            apart.len() > 1 && (balancers >= self.quorum && may_judge || !has_a_balancer)
+            let away = [Fault::Stopping, Fault::Dead, Fault::Paused, Fault::Cut];
+            let count = |(apart, outside): (usize, usize), node| match has(node, &[Fault::Apart]) {
+                true => (apart + 1, outside),
+                false => (apart, outside + usize::from(!has(node, &away))),
+            };
+            let balancers = self
+                .nodes()
+                .take_while(|it| matches!(it, Node::Balancer(_)));
+            let (judges, other_judges) = balancers.fold((0, 0), count);
+            if other_judges > 0 && judges < self.quorum {
+                return false;
+            }
+            let (apart, outside) = self.nodes().fold((0, 0), count);
+            apart > 1 && (other_judges == 0 || apart > judges || apart > outside)
         })
     }
 

@@ -139,6 +139,7 @@ mod tests {
             balancers: 3,
             backends: 2,
             shards: 1,
+            workers: 1,
         };
         let mut late = Late {
             ended: Duration::from_secs(11),

@@ -285,7 +285,7 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
         Node::Backend(number) => {
             let hot_factor = plan.scenario.fleet.heat(number);
             command = install.command(["backend"]);
-            command.args(["--threads", "1"]);
+            command.args(["--threads", &layout.workers.to_string()]);
             settings.extend([
                 format!("courier.load.backend={number}"),
                 format!("courier.load.hot_factor={hot_factor:?}"),

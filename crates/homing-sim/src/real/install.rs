@@ -58,6 +58,8 @@ impl Install {
         fleet.insert("balancers".into(), seeds.into());
         fleet.insert("quorum".into(), i64::from(quorum.get()).into());
         fleet.insert("backend_network".into(), network.into());
+        let ports = layout.backend_ports().map(i64::from);
+        fleet.insert("backend_ports".into(), ports.to_vec().into());
         fs::write(install.dir.join("homing.toml"), config.to_string())?;
         Ok(install)
     }

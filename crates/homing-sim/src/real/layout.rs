@@ -48,6 +48,8 @@ pub struct Layout {
     pub backends: u32,
     pub bridges: u32,
     pub shards: u32,
+    /// Those of each backend. They take its port and the next ones.
+    pub workers: u16,
 }
 
 /// Keeps other runs on this machine out of a block of loopback addresses.
@@ -115,6 +117,7 @@ impl Layout {
             bridges,
             bridge_hosts,
             shards,
+            workers: 1,
         })
     }
 
@@ -129,7 +132,13 @@ impl Layout {
     pub fn tunnel(&self, node: Node) -> SocketAddrV4 {
         match node {
             Node::Balancer(n) => deal(&self.balancer_hosts, n, BALANCER_TUNNEL_PORT),
-            Node::Backend(n) => deal(&self.backend_hosts, n, BACKEND_TUNNEL_PORT),
+            Node::Backend(n) => {
+                let place = deal(&self.backend_hosts, n, 0);
+                SocketAddrV4::new(
+                    *place.ip(),
+                    BACKEND_TUNNEL_PORT + place.port() * self.workers,
+                )
+            }
             Node::Bridge(n) => deal(&self.bridge_hosts, n, BRIDGE_TUNNEL_PORT),
         }
     }
@@ -181,6 +190,11 @@ impl Layout {
     /// The port from which every edge speaks for a shard's addresses.
     pub fn lane_port(shard: u32) -> u16 {
         LANE_PORT + shard as u16
+    }
+
+    /// The first and last port that a worker may have.
+    pub fn backend_ports(&self) -> [u16; 2] {
+        [0, MOST_ON_A_HOST * self.workers - 1].map(|it| BACKEND_TUNNEL_PORT + it)
     }
 
     /// The smallest network that holds every backend.

@@ -17,7 +17,7 @@ use crate::check::Results;
 use crate::report::{Cost, FleetResults, LateHandovers, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 4\n";
+const FORMAT: &[u8] = b"homing results 5\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
