@@ -1,12 +1,16 @@
 //! Real phones, the stock binary and three NATS servers, at Pelican's rates. After a steady period
 //! one server is killed. The exit code is 1 if any message was wrong, repeated or out of order, or
 //! if one was lost that dispatch promises not to lose.
+//!
+//! `bench/scale/depot.py` uses the subcommands, which add photos and revocations, on many machines.
 
 mod dispatcher;
+mod judge;
 mod phones;
 mod processes;
 mod record;
 mod report;
+mod shares;
 
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,13 +21,17 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 
 use processes::Cluster;
-use record::Record;
+use record::{Plan, Record};
 
 /// Long enough for the last update to be retried and answered.
 const SETTLE: Duration = Duration::from_secs(8);
+/// The gap between one thread's handshakes.
+const DIAL_GAP_US: u64 = 600;
 
-#[derive(Clone, Parser)]
+#[derive(Parser)]
 struct Args {
+    #[command(subcommand)]
+    part: Option<Part>,
     #[arg(long, default_value = "target/release/homing")]
     homing: PathBuf,
     #[arg(long, default_value_t = 20_000)]
@@ -39,13 +47,33 @@ struct Args {
     via: bool,
 }
 
+#[derive(clap::Subcommand)]
+enum Part {
+    /// Plays one machine's phones and their dispatchers, and then sends the judge its record
+    Share(shares::Args),
+    /// Adds up the shares' records, and reads every photo and its event back
+    Judge(judge::Args),
+}
+
 fn main() -> Result<()> {
     let args = Args::parse();
+    match args.part {
+        Some(Part::Share(share)) => return shares::play(share),
+        Some(Part::Judge(judge)) => return judge::run(&args.homing, judge),
+        None => {}
+    }
     let threads = args.phones.div_ceil(42_000);
     let mut cluster = Cluster::start(&args.homing, args.backends, threads.min(5))?;
-    let record: &Record = Box::leak(Box::new(Record::new(args.phones)));
+    let record = Record::new(Plan {
+        phones: args.phones,
+        own: 0..args.phones,
+        dial_gap_us: DIAL_GAP_US / threads as u64,
+        has_photos: false,
+        delay_us: 0,
+        periods: &["steady", "one server killed"],
+    });
     for first in 0..threads {
-        let crowd = phones::Crowd::new(&cluster, record, first, threads)?;
+        let crowd = phones::Crowd::new(cluster.entrance()?, record, first, threads)?;
         spawn(move || crowd.run());
     }
     let deadline = Instant::now() + Duration::from_secs(120);
@@ -60,21 +88,21 @@ fn main() -> Result<()> {
         spawn(move || dispatcher::run(servers, record, first, dispatchers, args.via));
     }
     // Every phone gets one update before the measuring starts.
-    sleep(Duration::from_micros(record::UPDATE_EVERY_US) + Duration::from_secs(1));
+    sleep(Duration::from_micros(record::UPDATE_EVERY_US) + Duration::from_secs(3));
 
     let period = Duration::from_secs(args.seconds);
-    record.next_phase();
+    (record.periods_us).get_or_init(|| (record.now_us(), period.as_micros() as u64));
     let before = cluster.usage()?;
     sleep(period);
     let after = cluster.usage()?;
     // What is in flight at the kill belongs to the second period.
-    record.next_phase();
     sleep(Duration::from_secs(1));
     cluster.kill_one_nats_server()?;
-    sleep(period);
-    record.next_phase();
-    sleep(SETTLE);
+    sleep(period + SETTLE);
 
     report::usage(&args, &[before, after, cluster.usage()?]);
-    report::traffic(record)
+    report::traffic(record, 1, 2);
+    let denied = record.retries.lock().unwrap().remove("offline");
+    record.add_faults("wrong answers of offline", denied.unwrap_or(0));
+    report::verdict(record)
 }

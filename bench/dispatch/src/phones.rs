@@ -1,25 +1,28 @@
 //! Many phones on one thread. Each runs the real client's cores, from a loopback address of its own.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use homing::quic::dialer::{DialerEvent, SessionNumber};
 use homing::quic::{Dialer, Ecn, Event, Route, Time};
-use homing_courier::protocol::{self, Contents, PhoneEvent};
+use homing::rustls::pki_types::CertificateDer;
+use homing::rustls::pki_types::pem::PemObject;
+use homing_courier::protocol::{self, Contents, Outgoing, PhoneEvent, PingOutcome};
+use homing_courier::{ALPN, Name, TokenKey};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use nix::poll::{PollFd, PollFlags, poll};
 
-use crate::processes::Cluster;
-use crate::record::{Label, PING_BYTES, PING_EVERY_US, Record, UPDATE_BYTES};
+use crate::record::{
+    Label, PHOTO_BYTES, PHOTO_EVERY_US, PING_BYTES, PING_EVERY_US, Record, UPDATE_BYTES,
+};
 
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 16, 0, 0).to_bits();
-/// The gap between one thread's handshakes.
-const DIAL_GAP_US: u64 = 600;
 /// One phone in this many sends a probe, halfway between pings. Its echo involves no NATS.
 const PROBING: usize = 10;
 
@@ -30,6 +33,8 @@ pub struct Crowd {
     /// This thread has every `step`th phone.
     step: usize,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// Datagrams, and when each may leave.
+    delayed: VecDeque<(u64, Envelope, Vec<u8>)>,
     outgoing: SendBatch,
 }
 
@@ -41,29 +46,36 @@ struct Phone {
     timer_us: u64,
     ping_at_us: u64,
     probe_at_us: u64,
+    photo_at_us: u64,
     pings: u64,
+    photos: u64,
     /// The phase and the time of the last probe.
     probed: (usize, u64),
 }
 
 impl Crowd {
     pub fn new(
-        cluster: &Cluster,
+        (fleet, public): (&Path, SocketAddr),
         record: &'static Record,
         first: usize,
         step: usize,
     ) -> Result<Self> {
-        let (config, key) = (Arc::new(cluster.client_config()?), cluster.token_key()?);
-        let numbers = (first..record.read.len()).step_by(step);
-        let phones = numbers.zip(0..).map(|(number, index)| Phone {
+        let root = CertificateDer::from_pem_file(fleet.join("ca.pem"))?;
+        let config = homing::tls::client_config(public, "localhost", [root], ALPN)?;
+        let keys = TokenKey::parse_all(&std::fs::read(fleet.join("token.key"))?);
+        let (config, key) = (Arc::new(config), keys.context("no token key")?.remove(0));
+        let numbers = record.plan.own.clone().skip(first).step_by(step);
+        let phones = numbers.map(|number| Phone {
             number,
             token: key.sign(&(number as u64).into(), u32::MAX.into()),
             dialer: Dialer::new(config.clone(), std::array::from_fn(|_| fastrand::u8(..))),
             courier: protocol::Phone::new(fastrand::u64(..)),
-            timer_us: record.now_us() + index * DIAL_GAP_US,
+            timer_us: record.dials_at_us(number),
             ping_at_us: u64::MAX,
             probe_at_us: u64::MAX,
+            photo_at_us: u64::MAX,
             pings: 0,
+            photos: 0,
             probed: (0, 0),
         });
         let phones = Vec::from_iter(phones);
@@ -76,6 +88,7 @@ impl Crowd {
                 .collect(),
             phones,
             step,
+            delayed: VecDeque::new(),
             outgoing: SendBatch::new(),
         })
     }
@@ -88,7 +101,8 @@ impl Crowd {
                 let IpAddr::V4(to) = datagram.to.ip() else {
                     continue;
                 };
-                let index = to.to_bits().wrapping_sub(FIRST_ADDRESS) as usize / self.step;
+                let number = to.to_bits().wrapping_sub(FIRST_ADDRESS) as usize;
+                let index = number.wrapping_sub(self.record.plan.own.start) / self.step;
                 let Some(phone) = self.phones.get_mut(index) else {
                     continue;
                 };
@@ -115,8 +129,16 @@ impl Crowd {
                     fired += 1;
                 }
             }
+            let now_us = self.record.now_us();
+            while !self.outgoing.is_full()
+                && let Some((_, envelope, datagram)) =
+                    self.delayed.pop_front_if(|it| it.0 <= now_us)
+            {
+                self.outgoing.push(envelope, &[&datagram]);
+            }
+            let is_busy = incoming.is_full() || self.outgoing.is_full() || fired == 16;
             self.socket.send(&mut self.outgoing);
-            if !incoming.is_full() && fired < 16 {
+            if !is_busy {
                 let _ = poll(
                     &mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)],
                     1_u8,
@@ -129,18 +151,21 @@ impl Crowd {
         let phone = &mut self.phones[index];
         phone.act(self.record, now);
         let from = Some(Ipv4Addr::from_bits(FIRST_ADDRESS + phone.number as u32).into());
-        while let Some((_, transmit)) = phone.dialer.poll_transmit(now, self.outgoing.space(1500)) {
+        let (leaves_us, mut buffer) = (now.as_micros() + self.record.plan.delay_us, [0; 1500]);
+        while let Some((_, transmit)) = phone.dialer.poll_transmit(now, &mut buffer) {
             let envelope = Envelope {
                 from,
                 ..Envelope::to(transmit.route.remote)
             };
-            self.outgoing.commit(envelope, transmit.len);
+            let datagram = buffer[..transmit.len].to_vec();
+            self.delayed.push_back((leaves_us, envelope, datagram));
         }
         let timeout = phone
             .dialer
             .next_timeout()
             .map_or(u64::MAX, Time::as_micros);
-        let due_us = timeout.min(phone.ping_at_us).min(phone.probe_at_us);
+        let planned_us = (phone.ping_at_us.min(phone.probe_at_us)).min(phone.photo_at_us);
+        let due_us = (timeout.min(planned_us)).min(phone.courier.deadline_us().unwrap_or(u64::MAX));
         if due_us < phone.timer_us {
             phone.timer_us = due_us;
             self.timers.push(Reverse((due_us, index)));
@@ -157,20 +182,37 @@ impl Phone {
         }
         self.dialer.dial(now);
         self.dialer.handle_timeout(now);
-        let Some(phase) = record.phase() else {
-            return (self.ping_at_us, self.probe_at_us) = (u64::MAX, u64::MAX);
+        let Some(phase) = record.phase(now_us) else {
+            return [self.ping_at_us, self.probe_at_us, self.photo_at_us] = [u64::MAX; 3];
+        };
+        let (tally, phone) = (&record.tallies[phase], self.number);
+        let contents = |number, len| {
+            let label = Label {
+                phone,
+                number,
+                phase,
+                sent_us: now_us,
+                tries: 0,
+            };
+            Contents::Bytes(label.message(len).into())
         };
         if now_us >= self.ping_at_us {
             self.ping_at_us += PING_EVERY_US;
-            let label = Label {
-                phone: self.number,
-                number: self.pings,
-                phase,
-                sent_us: now_us,
-            };
-            _ = (self.courier).send_ping(Contents::Bytes(label.message(PING_BYTES).into()));
+            _ = self.courier.send_ping(contents(self.pings, PING_BYTES));
+            tally.pings[phone].fetch_or(1 << self.pings, Relaxed);
             self.pings += 1;
-            record.tallies[phase].pings.fetch_add(1, Relaxed);
+        }
+        if now_us >= self.photo_at_us {
+            if record.will_be_revoked(phone) {
+                self.photo_at_us += PING_EVERY_US;
+            } else {
+                self.photo_at_us += PHOTO_EVERY_US;
+                tally.photo_stored.owed.fetch_add(1, Relaxed);
+            }
+            let delivery: Name = self.photos.to_string().parse().expect("it is short");
+            let photo = contents(self.photos, PHOTO_BYTES);
+            (self.courier).send_item(Outgoing::new(self.photos, delivery, photo));
+            self.photos += 1;
         }
         if now_us >= self.probe_at_us {
             self.probe_at_us += PING_EVERY_US;
@@ -197,33 +239,54 @@ impl Phone {
             }
         }
         while let Some((.., update)) = self.courier.next_update(&mut self.dialer) {
-            let expected = record.read[self.number].fetch_add(1, Relaxed) + 1;
+            let expected = record.read[self.number].load(Relaxed) + 1;
             match Label::check(update, self.number, UPDATE_BYTES) {
                 Some(label) if label.number == expected => {
-                    record.tallies[label.phase]
-                        .update_read
-                        .add(now_us.saturating_sub(label.sent_us));
+                    record.read_try[self.number].store(label.tries, Relaxed);
+                    (record.tallies[label.phase].update_read).add(label.sent_us, now_us);
                 }
                 Some(_) => record.fault("updates repeated or out of order"),
                 None => record.fault("updates with a wrong byte"),
             }
+            record.read[self.number].store(expected, Relaxed);
             self.courier.finish_update(&mut self.dialer, true);
         }
         for event in self.courier.advance(&mut self.dialer, now_us) {
             match event {
                 PhoneEvent::Session(_, protocol::Event::Welcomed(_))
-                    if self.ping_at_us == u64::MAX =>
+                    if self.probe_at_us == u64::MAX && self.ping_at_us == u64::MAX =>
                 {
                     record.welcomed.fetch_add(1, Relaxed);
                     self.ping_at_us = now_us + fastrand::u64(..PING_EVERY_US);
                     if self.number.is_multiple_of(PROBING) {
                         self.probe_at_us = self.ping_at_us + PING_EVERY_US / 2;
                     }
+                    if record.will_be_revoked(self.number) {
+                        self.photo_at_us = std::mem::replace(&mut self.ping_at_us, u64::MAX);
+                    } else if record.plan.has_photos {
+                        self.photo_at_us = now_us + fastrand::u64(..PHOTO_EVERY_US);
+                    }
                 }
                 PhoneEvent::Session(_, protocol::Event::Echo { .. }) => {
-                    record.tallies[self.probed.0]
-                        .probe_echoed
-                        .add(now_us - self.probed.1);
+                    let (phase, sent_us) = self.probed;
+                    record.tallies[phase].probe_echoed.add(sent_us, now_us);
+                    if (1..sent_us).contains(&record.closed_us[self.number].load(Relaxed)) {
+                        record.fault("echoes for revoked drivers");
+                    }
+                }
+                PhoneEvent::ItemDone(photo, Ok(())) => {
+                    let Contents::Bytes(photo) = photo.contents else {
+                        unreachable!("no test photo is sent");
+                    };
+                    let label = Label::check(&photo, self.number, PHOTO_BYTES).expect("it is ours");
+                    record.receipts[self.number].fetch_or(1 << label.number, Relaxed);
+                    if !record.will_be_revoked(self.number) {
+                        (record.tallies[label.phase].photo_stored).add(label.sent_us, now_us);
+                    }
+                }
+                PhoneEvent::ItemDone(_, Err(refusal)) => record.fault(refusal.to_string()),
+                PhoneEvent::PingsSettled(_, outcome) if outcome != PingOutcome::Sent => {
+                    record.fault(format!("pings said to be {outcome:?}"));
                 }
                 PhoneEvent::Broken(_, fault) => record.fault(fault.to_string()),
                 PhoneEvent::Ended(session, _) => {

@@ -1,16 +1,13 @@
 //! Three NATS servers and a local fleet, and what they use.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use homing::rustls::pki_types::CertificateDer;
-use homing::rustls::pki_types::pem::PemObject;
-use homing_courier::TokenKey;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -96,23 +93,10 @@ impl Cluster {
         })
     }
 
-    pub fn client_config(&self) -> Result<homing::quic::ClientConfig> {
-        let root = CertificateDer::from_pem_file(self.dir.path().join("ca.pem"))?;
-        let public = self.manifest["public"]
-            .as_str()
-            .context("no address")?
-            .parse()?;
-        Ok(homing::tls::client_config(
-            public,
-            "localhost",
-            [root],
-            homing_courier::ALPN,
-        )?)
-    }
-
-    pub fn token_key(&self) -> Result<TokenKey> {
-        let keys = TokenKey::parse_all(&fs::read(self.dir.path().join("token.key"))?);
-        Ok(keys.context("no token key")?.remove(0))
+    /// The fleet's folder and its public address.
+    pub fn entrance(&self) -> Result<(&Path, SocketAddr)> {
+        let public = self.manifest["public"].as_str().context("no address")?;
+        Ok((self.dir.path(), public.parse()?))
     }
 
     pub fn kill_one_nats_server(&mut self) -> Result<()> {

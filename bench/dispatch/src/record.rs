@@ -1,94 +1,244 @@
-//! What the phones and the dispatchers saw, on one clock, and the messages that they check.
+//! What the phones and the dispatchers saw, in Unix time, and the messages that they check.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::Instant;
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 pub const UPDATE_BYTES: usize = 1000;
 pub const UPDATE_EVERY_US: u64 = 6_000_000;
 pub const PING_BYTES: usize = 200;
 pub const PING_EVERY_US: u64 = 10_000_000;
+pub const PHOTO_BYTES: usize = 3000;
+pub const PHOTO_EVERY_US: u64 = 240_000_000;
+/// Where photos are sent, one driver in this many is revoked.
+const REVOKED: usize = 1000;
 
 /// Phase 0 warms up, and after the last measured one nothing new is sent.
 pub const STEADY: usize = 1;
-pub const KILLED: usize = 2;
+
+type Cells = Vec<AtomicU64>;
+/// Puts another record's value into a cell.
+pub type Merge = fn(&AtomicU64, u64, std::sync::atomic::Ordering) -> u64;
+
+pub fn cells(count: usize) -> Cells {
+    (0..count).map(|_| AtomicU64::new(0)).collect()
+}
+
+pub struct Plan {
+    pub phones: usize,
+    /// Those that this process plays.
+    pub own: Range<usize>,
+    pub dial_gap_us: u64,
+    pub has_photos: bool,
+    /// What the phones add to each round trip.
+    pub delay_us: u64,
+    /// The names of the measured phases.
+    pub periods: &'static [&'static str],
+}
 
 pub struct Record {
+    pub plan: Plan,
     started: Instant,
-    phase: AtomicUsize,
+    pub started_us: u64,
+    /// When the first period begins, and the length of each.
+    pub periods_us: OnceLock<(u64, u64)>,
     pub welcomed: AtomicUsize,
-    /// For each phone, how many updates it has read, and a bit for each of its pings that has come.
-    pub read: Vec<AtomicU64>,
-    pub pinged: Vec<AtomicU64>,
-    /// The backend that each phone's last answer named, or 0.
-    pub via: Vec<AtomicU64>,
-    /// A message counts in the phase in which it was first sent.
-    pub tallies: [Tally; KILLED + 1],
+    /// For each phone, how many updates it has read, and which try brought the last.
+    pub read: Cells,
+    pub read_try: Cells,
+    /// A bit for each of its pings that has come, and for each of its photos that has a receipt.
+    pub pinged: Cells,
+    pub receipts: Cells,
+    /// When the last request was sent that got `offline`, and when its last arrival was heard.
+    pub offline_us: Cells,
+    pub arrived_us: Cells,
+    /// When `revoked` came, or 0. The second stays 0 if the answer named a lapsed backend.
+    pub revoked_us: Cells,
+    pub closed_us: Cells,
+    /// A message counts in the phase in which it was due.
+    pub tallies: Vec<Tally>,
     pub faults: Mutex<BTreeMap<String, u64>>,
+    /// The answers that led to a retry.
+    pub retries: Mutex<BTreeMap<String, u64>>,
 }
 
 #[derive(Default)]
 pub struct Tally {
-    pub updates: AtomicU64,
-    pub pings: AtomicU64,
-    pub retries: AtomicU64,
+    /// For each phone, a bit for each ping that it sent.
+    pub pings: Cells,
     pub update_read: Times,
     pub update_answered: Times,
     pub ping_heard: Times,
+    pub ping_out_of_turn: Times,
     pub probe_echoed: Times,
+    pub photo_stored: Times,
+    pub absent_denied: Times,
+    pub revoked: Times,
 }
 
-#[derive(Default)]
-pub struct Times(pub Mutex<Vec<u32>>);
+impl Tally {
+    pub fn rows(&self) -> [(&'static str, &Times); 8] {
+        [
+            ("echo, with no NATS", &self.probe_echoed),
+            ("update, until its answer", &self.update_answered),
+            ("update, until it is read", &self.update_read),
+            ("ping, until it is heard", &self.ping_heard),
+            ("ping, again or overtaken", &self.ping_out_of_turn),
+            ("photo, until its receipt", &self.photo_stored),
+            ("no driver, until offline", &self.absent_denied),
+            ("revocation, until revoked", &self.revoked),
+        ]
+    }
+}
+
+/// A histogram of waits, in steps of 1%.
+pub struct Times {
+    /// How many must end before the run does.
+    pub owed: AtomicU64,
+    by_length: Cells,
+    /// How many ended in each second of Unix time, modulo the length.
+    by_second: Cells,
+}
+
+impl Default for Times {
+    fn default() -> Self {
+        Self {
+            owed: 0.into(),
+            by_length: cells(2400),
+            by_second: cells(1024),
+        }
+    }
+}
 
 impl Times {
-    pub fn add(&self, micros: u64) {
-        self.0.lock().unwrap().push(micros as u32);
+    pub fn add(&self, sent_us: u64, now_us: u64) {
+        let step = (now_us.saturating_sub(sent_us) as f64).ln() * 100.0;
+        self.by_length[step.round() as usize].fetch_add(1, Relaxed);
+        self.in_second(now_us / 1_000_000).fetch_add(1, Relaxed);
+    }
+
+    pub fn in_second(&self, second: u64) -> &AtomicU64 {
+        &self.by_second[second as usize % self.by_second.len()]
+    }
+
+    pub fn count(&self) -> u64 {
+        self.by_length.iter().map(|it| it.load(Relaxed)).sum()
+    }
+
+    pub fn left_over(&self) -> u64 {
+        self.owed.load(Relaxed).saturating_sub(self.count())
+    }
+
+    pub fn quantile_ms(&self, share: f64) -> f64 {
+        let (rank, mut seen) = ((self.count().saturating_sub(1) as f64 * share) as u64, 0);
+        let step = self.by_length.iter().position(|it| {
+            seen += it.load(Relaxed);
+            seen > rank
+        });
+        step.map_or(f64::NAN, |step| (step as f64 / 100.0).exp() / 1000.0)
     }
 }
 
 impl Record {
-    pub fn new(phones: usize) -> Self {
-        let counters = || (0..phones).map(|_| AtomicU64::new(0)).collect();
-        Self {
+    pub fn new(plan: Plan) -> &'static Self {
+        let each = || cells(plan.phones);
+        let tally = |_| Tally {
+            pings: each(),
+            ..Tally::default()
+        };
+        Box::leak(Box::new(Self {
             started: Instant::now(),
-            phase: 0.into(),
+            started_us: UNIX_EPOCH.elapsed().expect("1970 is past").as_micros() as u64,
+            periods_us: OnceLock::new(),
             welcomed: 0.into(),
-            read: counters(),
-            pinged: counters(),
-            via: counters(),
-            tallies: Default::default(),
+            read: each(),
+            read_try: each(),
+            pinged: each(),
+            receipts: each(),
+            offline_us: each(),
+            arrived_us: each(),
+            revoked_us: each(),
+            closed_us: each(),
+            tallies: (0..=plan.periods.len()).map(tally).collect(),
             faults: Mutex::default(),
-        }
+            retries: Mutex::default(),
+            plan,
+        }))
     }
 
     pub fn now_us(&self) -> u64 {
-        self.started.elapsed().as_micros() as u64
+        self.started_us + self.started.elapsed().as_micros() as u64
+    }
+
+    pub fn until(&self, at_us: u64) -> Duration {
+        Duration::from_micros(at_us.saturating_sub(self.now_us()))
     }
 
     /// `None` once it is time to stop sending.
-    pub fn phase(&self) -> Option<usize> {
-        Some(self.phase.load(Relaxed)).filter(|&phase| phase <= KILLED)
+    pub fn phase(&self, at_us: u64) -> Option<usize> {
+        let phase = match self.periods_us.get() {
+            Some(&(from_us, each_us)) if at_us >= from_us => (at_us - from_us) / each_us + 1,
+            _ => 0,
+        };
+        Some(phase as usize).filter(|&phase| phase < self.tallies.len())
     }
 
-    pub fn next_phase(&self) {
-        self.phase.fetch_add(1, Relaxed);
+    pub fn measured_us(&self) -> Range<u64> {
+        let &(from_us, each_us) = self.periods_us.wait();
+        from_us..from_us + each_us * self.plan.periods.len() as u64
+    }
+
+    pub fn dials_at_us(&self, phone: usize) -> u64 {
+        self.started_us + (phone - self.plan.own.start) as u64 * self.plan.dial_gap_us
+    }
+
+    /// Such a phone sends a photo in place of each ping, and gets no updates.
+    pub fn will_be_revoked(&self, phone: usize) -> bool {
+        self.plan.has_photos && phone.is_multiple_of(REVOKED)
     }
 
     pub fn fault(&self, what: impl Into<String>) {
-        *self.faults.lock().unwrap().entry(what.into()).or_default() += 1;
+        self.add_faults(what, 1);
+    }
+
+    pub fn add_faults(&self, what: impl Into<String>, count: u64) {
+        if count > 0 {
+            *self.faults.lock().unwrap().entry(what.into()).or_default() += count;
+        }
+    }
+
+    /// All that the judge of several processes needs from each, but for `faults` and `retries`.
+    pub fn columns(&self) -> Vec<(&[AtomicU64], Merge)> {
+        let mut columns: Vec<(&[AtomicU64], Merge)> = vec![
+            (&self.pinged, AtomicU64::fetch_or),
+            (&self.receipts, AtomicU64::fetch_or),
+            (&self.offline_us, AtomicU64::fetch_max),
+            (&self.arrived_us, AtomicU64::fetch_max),
+            (&self.revoked_us, AtomicU64::fetch_max),
+        ];
+        for tally in &self.tallies {
+            columns.push((&tally.pings, AtomicU64::fetch_or));
+            for (_, it) in tally.rows() {
+                let counts = [std::slice::from_ref(&it.owed), &it.by_length, &it.by_second];
+                columns.extend(counts.map(|it| (it, AtomicU64::fetch_add as Merge)));
+            }
+        }
+        columns
     }
 }
 
-/// The head of an update or a ping. The rest of it follows from this.
-#[derive(Clone, Copy)]
+/// The head of an update, a ping or a photo. The rest of it follows from this.
+#[derive(Clone, Copy, Default)]
 pub struct Label {
     pub phone: usize,
     pub number: u64,
     pub phase: usize,
     pub sent_us: u64,
+    /// How often a dispatcher has sent it before.
+    pub tries: u64,
 }
 
 impl Label {
@@ -98,24 +248,27 @@ impl Label {
             self.number,
             self.phase as u64,
             self.sent_us,
+            self.tries,
         ];
         let mut message = vec![0; len];
-        message[..32].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        message[..40].copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
         let seed = words
             .iter()
             .fold(0_u64, |seed, word| seed.rotate_left(20) ^ word);
-        fastrand::Rng::with_seed(seed).fill(&mut message[32..]);
+        fastrand::Rng::with_seed(seed).fill(&mut message[40..]);
         message
     }
 
     /// `None` unless every byte is right, and the message is this phone's.
     pub fn check(message: &[u8], phone: usize, len: usize) -> Option<Self> {
-        let &[_, number, phase, sent_us] = message.as_chunks().0.first_chunk()?;
+        let words: &[_; 5] = message.as_chunks().0.first_chunk()?;
+        let [_, number, phase, sent_us, tries] = words.map(u64::from_le_bytes);
         let label = Self {
             phone,
-            number: u64::from_le_bytes(number),
-            phase: u64::from_le_bytes(phase) as usize,
-            sent_us: u64::from_le_bytes(sent_us),
+            number,
+            phase: phase as usize,
+            sent_us,
+            tries,
         };
         (label.message(len) == message).then_some(label)
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use crate::Args;
 use crate::processes::Usage;
-use crate::record::{KILLED, Record, STEADY, Times};
+use crate::record::{Record, STEADY};
 
 pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
     let seconds = (after.at - before.at).as_secs_f64();
@@ -51,50 +51,51 @@ pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
     );
 }
 
-pub fn traffic(record: &Record) -> Result<()> {
-    for (phase, title) in [(STEADY, "steady"), (KILLED, "one server killed")] {
-        let tally = &record.tallies[phase];
+/// Prints each period. In the first `lossless` no ping may be lost, and in the first `orderly` none may come out of turn.
+pub fn traffic(record: &Record, lossless: usize, orderly: usize) {
+    let periods = record.plan.periods.iter().zip(&record.tallies[STEADY..]);
+    for (period, (title, tally)) in periods.enumerate() {
         println!(
             "{title:<27}{:>9}{:>8}{:>8}{:>8}{:>8}",
             "count", "p50 ms", "p99", "p99.9", "max"
         );
-        let echo = row("echo, with no NATS", &tally.probe_echoed);
-        let answered = row("update, until its answer", &tally.update_answered);
-        let read = row("update, until it is read", &tally.update_read);
-        let heard = row("ping, until it is heard", &tally.ping_heard);
-        let updates = tally.updates.load(Relaxed);
-        let lost = tally.pings.load(Relaxed) - heard.0;
-        println!(
-            "  NATS adds {:.1} ms at p99; {} retries; {lost} pings lost",
-            answered.1 - echo.1,
-            tally.retries.load(Relaxed)
-        );
-        if answered.0 != updates || read.0 != updates {
-            record.fault(format!("periods with updates left over ({title})"));
+        for (name, times) in tally.rows() {
+            let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|it| times.quantile_ms(it));
+            if let count @ 1.. = times.count() {
+                println!("  {name:<25}{count:>9}{p50:>8.1}{p99:>8.1}{p999:>8.1}{max:>8.0}");
+            }
         }
-        if phase == STEADY && lost > 0 {
-            record.fault("steady periods with pings lost");
+        let (mut lost, mut came) = (0, 0);
+        for (sent, heard) in tally.pings.iter().zip(&record.pinged) {
+            lost += u64::from((sent.load(Relaxed) & !heard.load(Relaxed)).count_ones());
+            came += u64::from((sent.load(Relaxed) & heard.load(Relaxed)).count_ones());
+        }
+        // A ping that goes to two shares is new to each.
+        let twice = tally.ping_heard.count().saturating_sub(came);
+        let added = tally.update_answered.quantile_ms(0.99) - tally.probe_echoed.quantile_ms(0.99);
+        println!("  NATS adds {added:.1} ms at p99; {lost} pings lost, and {twice} heard twice");
+        if period < lossless {
+            record.add_faults("pings lost", lost);
+        }
+        if period < orderly {
+            record.add_faults(
+                "pings repeated or out of order",
+                tally.ping_out_of_turn.count(),
+            );
         }
     }
+    for (name, times) in record.tallies.iter().flat_map(|it| it.rows()) {
+        record.add_faults(format!("left over: {name}"), times.left_over());
+    }
+    println!(
+        "Retries, by their answer: {:?}",
+        record.retries.lock().unwrap()
+    );
+}
+
+pub fn verdict(record: &Record) -> Result<()> {
     let faults = record.faults.lock().unwrap();
     ensure!(faults.is_empty(), "{faults:?}");
     println!("Every update was read once and in order, and every answer and byte was right.");
     Ok(())
-}
-
-/// Gives the count and the p99.
-fn row(name: &str, times: &Times) -> (u64, f64) {
-    let mut times = times.0.lock().unwrap();
-    times.sort_unstable();
-    let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| {
-        let index = (times.len().saturating_sub(1) as f64 * share) as usize;
-        times
-            .get(index)
-            .map_or(f64::NAN, |&micros| f64::from(micros) / 1000.0)
-    });
-    println!(
-        "  {name:<25}{:>9}{p50:>8.1}{p99:>8.1}{p999:>8.1}{max:>8.0}",
-        times.len()
-    );
-    (times.len() as u64, p99)
 }
