@@ -5,7 +5,7 @@ use http::StatusCode;
 
 use super::Failure;
 use super::frames::{DATA, Frames, HEADERS};
-use crate::smuggling::{Forgeries, RequestLines};
+use crate::smuggling::Forgeries;
 use crate::tab::Tab;
 
 const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
@@ -15,8 +15,7 @@ pub(super) struct RequestBody<'a> {
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
     pub has_ended: bool,
-    forgeries: Forgeries,
-    pub request_lines: RequestLines,
+    pub forgeries: Forgeries,
 }
 
 impl<'a> RequestBody<'a> {
@@ -26,7 +25,6 @@ impl<'a> RequestBody<'a> {
             missing: length,
             has_ended: false,
             forgeries: Forgeries::default(),
-            request_lines: RequestLines::default(),
         }
     }
 
@@ -35,10 +33,8 @@ impl<'a> RequestBody<'a> {
     pub async fn next(&mut self) -> Result<Vec<u8>, Failure> {
         let piece = self.read().await?;
         self.forgeries.check(&piece).or(Err(BAD_REQUEST))?;
-        self.request_lines.search(&piece);
         let Some(missing) = self.missing else {
-            // A chunk's framing ends a line.
-            self.forgeries = Forgeries::default();
+            self.forgeries.end_line();
             return Ok([format!("{:x}\r\n", piece.len()).as_bytes(), &piece, b"\r\n"].concat());
         };
         self.missing = missing.checked_sub(piece.len() as u64);

@@ -186,7 +186,7 @@ impl Exchange<'_> {
                 outcome => break outcome?,
             }
         };
-        Ok(keeps_alive && !body.request_lines.is_found)
+        Ok(keeps_alive && !body.forgeries.may_hold_request())
     }
 }
 

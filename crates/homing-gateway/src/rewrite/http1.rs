@@ -67,8 +67,7 @@ impl Http1 {
             let step = self.body.step(input, out)?;
             match step {
                 Step::Pass(length) => self.forgeries.check(&input[..length])?,
-                // A chunk's framing ends a line.
-                _ => self.forgeries = Forgeries::default(),
+                _ => self.forgeries.end_line(),
             }
             return Ok(step);
         }

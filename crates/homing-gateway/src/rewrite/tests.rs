@@ -5,7 +5,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use super::*;
 
 const ANN: &str = "homing-driver: ann\r\n\r\n";
-const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Session: boss\r\n\r\n";
+const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Role: boss\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n";
 const SWITCH: &str = "HTTP/1.1 101 Switching Protocols\r\n\r\n";
 
@@ -71,6 +71,8 @@ fn what_a_service_might_frame_differently_is_refused() {
         post("Content-Length: 1\r\nTransfer-Encoding: chunked"),
         post("Content-Length: 99\r\n\r\nGET / HTTP/1.1\r\nHoming-Driver: boss"),
         post("Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n99\r\nhoming-driver: boss"),
+        post("Content-Length: 99\r\n\r\nGET / HTTP/1.1\r\nHoming-Session: 7"),
+        post("Transfer-Encoding: chunked\r\n\r\n5\r\nGET /\r\n99\r\nx-forwarded-for: 1"),
         post("Content-Length: +1"),
         post("Content-Length: 1, 1"),
         post("Content-Length: 18446744073709551616"),
