@@ -170,7 +170,6 @@ impl Idle {
     }
 }
 
-#[cfg(feature = "server")]
 impl super::Connection {
     /// When it first asked for an answer, if it has heard nothing since.
     pub(crate) fn unanswered_since(&self) -> Option<Time> {

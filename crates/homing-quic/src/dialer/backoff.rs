@@ -22,23 +22,15 @@ const PATIENT_RTTS: u32 = 6;
 /// away is not asked again in a tight loop.
 const SETTLED: Duration = Duration::from_secs(5);
 
-/// A phone that sends after this long without doing so has chosen its own moment. If a reset comes
-/// straight back, no crowd has had one with it.
-const QUIET: Duration = Duration::from_secs(1);
-const STRAIGHT_BACK: Duration = Duration::from_millis(250);
-
 pub(super) struct Backoff {
     /// The generator's next key. A whole generator would be ten times the size.
     seed: [u8; 32],
     connected_at: Time,
     /// The round trip of the last handshake that succeeded.
     rtt: Option<Duration>,
-    last_sent: Time,
-    /// When it last sent after being quiet.
-    woke: Time,
-    /// The session that has just ended did so at a moment of this phone's own.
-    ended_alone: bool,
-    was_reset: bool,
+    /// If the last session ended in silence, since when other phones can have gathered to hear
+    /// of it at the same moment.
+    crowd_since: Option<Time>,
     failed_races: u8,
     failures: u8,
     timeouts: u8,
@@ -50,10 +42,7 @@ impl Backoff {
             seed,
             connected_at: Time::ZERO,
             rtt: None,
-            last_sent: Time::ZERO,
-            woke: Time::ZERO,
-            ended_alone: false,
-            was_reset: false,
+            crowd_since: None,
             failed_races: 0,
             failures: 0,
             timeouts: 0,
@@ -111,30 +100,30 @@ impl Backoff {
         (self.timeouts, self.failed_races) = (0, 0);
     }
 
-    pub fn on_sent(&mut self, now: Time) {
-        if now - std::mem::replace(&mut self.last_sent, now) >= QUIET {
-            self.woke = now;
-        }
-    }
-
-    pub fn on_closed(&mut self, reason: &CloseReason) {
-        self.was_reset = *reason == CloseReason::Reset;
-        self.ended_alone = *reason == CloseReason::IdleTimeout;
-        if self.was_reset || self.ended_alone {
+    /// A reset that comes straight back comes at a moment of the phone's own choosing. One that was
+    /// held for a verdict comes to all who sent meanwhile.
+    pub fn on_closed(&mut self, reason: &CloseReason, unanswered_since: Option<Time>) {
+        let answer_due = unanswered_since.map(|it| it + self.rtt.unwrap_or_default());
+        self.crowd_since = match reason {
+            CloseReason::Reset => Some(answer_due.unwrap_or(Time::NEVER)),
+            CloseReason::IdleTimeout => Some(Time::NEVER),
+            _ => None,
+        };
+        if self.crowd_since.is_some() {
             self.forgive();
         }
     }
 
+    /// A crowd returns no faster than it gathered, up to `SPREAD`.
     pub fn pause_after_session(&mut self, now: Time) -> Duration {
-        let came_straight_back =
-            std::mem::take(&mut self.was_reset) && now - self.woke < STRAIGHT_BACK;
-        if std::mem::take(&mut self.ended_alone) || came_straight_back {
-            return Duration::ZERO;
-        }
-        if now - self.connected_at >= SETTLED {
+        let is_settled = now - self.connected_at >= SETTLED;
+        if is_settled {
             self.forgive();
         }
-        let longest = self.next_pause().max(SPREAD);
+        let longest = match self.crowd_since.take() {
+            Some(since) if is_settled => (now - since).min(SPREAD),
+            _ => self.next_pause().max(SPREAD),
+        };
         self.up_to(longest)
     }
 
@@ -161,19 +150,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_reset_that_answers_a_quiet_phones_first_packet_brings_no_pause() {
-        let pause = |sent: &[u64], reset: bool| {
-            let at = |millis| Time::ZERO + Duration::from_millis(millis);
-            let mut backoff = Backoff::new([1; 32]);
-            sent.iter().for_each(|&millis| backoff.on_sent(at(millis)));
-            if reset {
-                backoff.on_closed(&CloseReason::Reset);
-            }
-            backoff.pause_after_session(at(9100))
+    fn the_pause_after_a_reset_is_no_longer_than_the_reset_was_held() {
+        let millis = Duration::from_millis;
+        let longest = |reason, unanswered_for, age| {
+            let pauses = (0..200).map(|seed| {
+                let mut backoff = Backoff::new([seed; 32]);
+                backoff.connected(Time::ZERO, millis(80));
+                backoff.on_closed(&reason, Some(Time::ZERO + millis(age - unanswered_for)));
+                backoff.pause_after_session(Time::ZERO + millis(age))
+            });
+            pauses.max().unwrap().as_millis().next_multiple_of(50)
         };
-        assert!(pause(&[5000, 9000], true).is_zero());
-        assert!(!pause(&[5000, 9000], false).is_zero());
-        assert!(!pause(&[5000, 8700], true).is_zero());
-        assert!(!pause(&[8500, 9000], true).is_zero());
+        assert_eq!(longest(CloseReason::Reset, 80, 9000), 0);
+        assert_eq!(longest(CloseReason::Reset, 280, 9000), 200);
+        assert_eq!(longest(CloseReason::Reset, 3000, 9000), 500);
+        assert_eq!(longest(CloseReason::Reset, 80, 100), 500);
     }
 }

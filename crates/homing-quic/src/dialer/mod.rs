@@ -114,8 +114,7 @@ impl Dialer {
     }
 
     /// Asks for a session, unless one is open or on its way. The first is dialled at once, later
-    /// ones after a random pause, so that a dead backend's phones do not all return together. A
-    /// quiet phone whose first packet draws a reset is not in that crowd, and does not pause.
+    /// ones after a random pause, so that a dead backend's phones do not all return together.
     pub fn dial(&mut self, now: Time) {
         if matches!(self.goal, Goal::Satisfied) && self.current().is_none() {
             self.goal = Goal::DialAt(match self.next_number {
@@ -313,14 +312,9 @@ impl Dialer {
             let transmit = slot.connection.poll_transmit(now, buffer)?;
             Some((slot.number, transmit))
         });
-        match transmit {
-            Some(_) => {
-                self.backoff.on_sent(now);
-            }
-            None => {
-                self.drop_drained();
-                self.tend_bridges(now);
-            }
+        if transmit.is_none() {
+            self.drop_drained();
+            self.tend_bridges(now);
         }
         transmit
     }
@@ -366,7 +360,8 @@ impl Dialer {
             Event::Closed if is_current => {
                 slot.role = Role::Former;
                 let reason = slot.connection.close_reason();
-                reason.inspect(|reason| self.backoff.on_closed(reason));
+                let asked = slot.connection.unanswered_since();
+                reason.inspect(|reason| self.backoff.on_closed(reason, asked));
                 // The pause before a second session may be long, and `dial` now sets another.
                 if std::mem::take(&mut self.is_for_silence) && matches!(self.goal, Goal::DialAt(_))
                 {
