@@ -139,6 +139,17 @@ impl Member {
             .max(self.search.as_ref().and_then(|it| it.vouched))
     }
 
+    /// For how long no balancer has reached its latest incarnation.
+    pub fn silence(&self, now: Time) -> Duration {
+        let known = self.lives.iter().map(|it| it.known).max();
+        now - self.reached().max(known).unwrap_or(now)
+    }
+
+    /// The phones of every incarnation are being reset for its silence.
+    pub fn is_condemned(&self) -> bool {
+        self.lives.iter().all(|it| it.ballot.is_carried)
+    }
+
     /// When there was last any sign of it.
     pub fn last_sign(&self) -> Time {
         self.reported.max(self.reached().unwrap_or_default())

@@ -15,6 +15,7 @@ mod placement;
 mod rotation;
 mod search;
 pub(crate) mod status;
+mod turns;
 mod verdict;
 mod view;
 mod way_out;
@@ -114,6 +115,10 @@ pub struct Balancer {
     /// It has had the epoch from a backend, or from a balancer that had caught up.
     knows_epoch: bool,
     ways_out: way_out::WaysOut,
+    probes: turns::Turns,
+    inquiries: turns::Turns,
+    /// No inquiry is routine before then, since one has found a lost worker, and more may be back.
+    expects_returns: Time,
     /// `None` while no phone can hold an ID of a lost epoch.
     search: Option<Arc<lost_epoch::Search>>,
     last_tick: Time,
@@ -173,6 +178,9 @@ impl Balancer {
             lacks_route: false,
             knows_epoch: false,
             ways_out: way_out::WaysOut::default(),
+            probes: turns::Turns::default(),
+            inquiries: turns::Turns::default(),
+            expects_returns: now,
             search,
             last_tick: now,
             next_tick: now,

@@ -3,17 +3,16 @@
 //! Probes go straight to it, and through other balancers. One that comes back through a balancer
 //! makes that the relay, which may have a relay of its own. A fixed number leave at each tick, however many workers are late.
 
-use std::hash::BuildHasher;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use homing_quic::Time;
 use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
-use rustc_hash::FxBuildHasher;
 
 use super::members::Member;
 use super::peers::in_turn;
+use super::turns::Turn;
 use super::verdict::Ballot;
 use super::{Balancer, TICK};
 use crate::probe::Probe;
@@ -73,6 +72,12 @@ impl Search {
         !self.is_lost && self.relay.is_none() && self.port_closed.is_none()
     }
 
+    /// Whether a probe may well come back. `reached` is when any balancer last reached the worker.
+    fn is_urgent(&self, now: Time, reached: Time) -> bool {
+        let latest = self.port_closed.unwrap_or(self.since).max(reached);
+        self.relay.is_some() || now - latest < UNHEARD
+    }
+
     /// For a new incarnation. An earlier report of a closed port may be from before it began.
     pub fn begin_again(&mut self, now: Time) {
         (self.port_closed, self.next_probe, self.next_inquiry) = (None, now, now);
@@ -110,20 +115,6 @@ impl Search {
     }
 }
 
-/// The `most` that have been due for longest. Each balancer breaks ties in its own way.
-pub(super) fn most_overdue(
-    mut due: Vec<(Time, SocketAddrV4)>,
-    most: usize,
-    salt: u64,
-) -> impl Iterator<Item = SocketAddrV4> {
-    if due.len() > most {
-        due.select_nth_unstable_by_key(most, |(at, worker)| {
-            (*at, FxBuildHasher.hash_one((salt, *worker)))
-        });
-    }
-    due.into_iter().take(most).map(|(_, worker)| worker)
-}
-
 impl Balancer {
     /// Runs every tick. A balancer that is behind with its own work takes nobody for late.
     /// Gives the workers that it is looking for.
@@ -156,7 +147,11 @@ impl Balancer {
             sought.push(worker);
             if !is_behind {
                 self.changed |= search.tick(now);
-                due.extend((now >= search.next_probe).then_some((search.next_probe, worker)));
+                due.extend((now >= search.next_probe).then_some(Turn {
+                    worker,
+                    due: search.next_probe,
+                    is_routine: !search.is_urgent(now, reached),
+                }));
             }
             let is_doubted =
                 search.is_lost && (is_survivor || reached_another > Some(reached + BEAT));
@@ -164,29 +159,23 @@ impl Balancer {
         }
         let salt = self.node.stamp(now).run;
         let mut helpers = None;
-        for worker in most_overdue(due, WORKERS_A_TICK, salt) {
-            self.probe(now, worker, &mut helpers);
+        for turn in self.probes.take(now, due, WORKERS_A_TICK, salt) {
+            self.probe(now, turn, &mut helpers);
         }
         sought
     }
 
-    fn probe(&mut self, now: Time, worker: SocketAddrV4, helpers: &mut Option<Vec<SocketAddr>>) {
+    fn probe(&mut self, now: Time, turn: Turn, helpers: &mut Option<Vec<SocketAddr>>) {
         let random = self.node.rng.next_u32();
-        let Some(member) = self.members.by_address.get_mut(&worker) else {
-            return;
-        };
-        let is_recent = member.reached().is_some_and(|at| now - at < UNHEARD);
-        let Some(search) = &mut member.search else {
+        let member = self.members.by_address.get_mut(&turn.worker);
+        let Some(search) = member.and_then(|it| it.search.as_mut()) else {
             return;
         };
         let is_closed = search.port_closed.is_some();
-        let is_urgent = is_recent || now - search.port_closed.unwrap_or(search.since) < UNHEARD;
-        search.next_probe = now
-            + if is_urgent {
-                PROBE_WAIT - TICK / 2
-            } else {
-                SLOW_PROBE
-            };
+        search.next_probe = match turn.is_routine {
+            true => now + SLOW_PROBE,
+            false => now + (PROBE_WAIT - TICK / 2),
+        };
         let mut ways = vec![Vec::new()];
         ways.extend(search.relay.map(|(relay, _)| vec![relay]));
         if search.relay.is_none() || search.relay_asked.is_some() {
@@ -199,7 +188,7 @@ impl Balancer {
         if search.relay.is_some() {
             search.relay_asked.get_or_insert(now);
         }
-        let to = self.config.range.expand(worker);
+        let to = self.config.range.expand(turn.worker);
         let mut paths: Vec<_> = ways.into_iter().map(|it| [it, vec![to]].concat()).collect();
         if is_closed {
             // Another worker can show that what this balancer sends gets through. It can also take a

@@ -10,11 +10,14 @@ use homing_quic::Time;
 use homing_route::Owner;
 
 use super::members::Member;
-use super::search::{Search, most_overdue};
+use super::search::Search;
+use super::turns::Turn;
 use super::{Balancer, TICK};
 use crate::epoch::whole_millis;
 use crate::message::{Body, Finding, Life, PAGE};
-use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PROBE_WAIT, SILENCE, THREE_BEATS, UNHEARD, before};
+use crate::timing::{
+    BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, SILENCE, THREE_BEATS, UNHEARD, before,
+};
 use crate::{Cause, Event};
 
 /// However many workers are lost and balancers are heard, a tick sends about this many inquiries.
@@ -37,6 +40,8 @@ pub(super) struct Ballot {
     counter: Option<u16>,
     /// Since when only an objection could have stopped it.
     since: Option<Time>,
+    /// When the last word of a silence came. The worker may have returned to the others since.
+    answered: Time,
     pub is_carried: bool,
 }
 
@@ -149,6 +154,9 @@ impl Balancer {
             for life in &mut member.lives {
                 let own = counted(now, self.counting_since, life.known, reached);
                 let ballot = &mut life.ballot;
+                if !ballot.is_carried && now - ballot.answered >= FRESH {
+                    *ballot = Ballot::default();
+                }
                 let has_quorum = is_out_of_reach
                     && (own >= SILENCE || ballot.counter.is_some())
                     && ballot.ayes.len() + usize::from(own >= LOOK) >= quorum;
@@ -165,7 +173,20 @@ impl Balancer {
             }
             let is_open =
                 search.port_closed.is_some() || is_wanted && (search.is_lost || reached.is_none());
-            due.extend((is_open && now >= next_inquiry).then_some((next_inquiry, worker)));
+            if is_open && now >= next_inquiry {
+                let is_closed = search.port_closed.is_some();
+                let is_first = is_closed && search.closed_ballot.since.is_none();
+                let silence = member.silence(now);
+                let awaits_verdict = is_closed
+                    || silence >= SILENCE - FRESH && heard + 1 >= quorum && !member.is_condemned();
+                due.push(Turn {
+                    worker,
+                    due: if is_first { Time::ZERO } else { next_inquiry },
+                    is_routine: silence >= UNHEARD
+                        && !awaits_verdict
+                        && now >= self.expects_returns,
+                });
+            }
         }
         self.tick_by(next_step);
         self.announce(now, &proved);
@@ -182,15 +203,14 @@ impl Balancer {
         }
     }
 
-    fn inquire(&mut self, now: Time, due: Vec<(Time, SocketAddrV4)>) {
-        let most = PAGE * (INQUIRIES_A_TICK / self.peers.heard.len().max(1)).max(1);
-        let mut lives = Vec::new();
-        for worker in most_overdue(due, most, self.node.stamp(now).run) {
+    fn inquire(&mut self, now: Time, due: Vec<Turn>) {
+        let most = PAGE * INQUIRIES_A_TICK.div_ceil(self.peers.heard.len().max(1));
+        let (mut lives, salt) = (Vec::new(), self.node.stamp(now).run);
+        for Turn { worker, .. } in self.inquiries.take(now, due, most, salt) {
             let Some(member) = self.members.by_address.get_mut(&worker) else {
                 continue;
             };
-            let known = member.lives.iter().map(|it| it.known).max();
-            let silence = now - member.reached().max(known).unwrap_or(now);
+            let (silence, is_condemned) = (member.silence(now), member.is_condemned());
             let (Some(search), own) = (&mut member.search, &member.lives) else {
                 continue;
             };
@@ -199,7 +219,7 @@ impl Balancer {
                     Some(_) if now - *search.closed_ballot.since.get_or_insert(now) < UNHEARD => {
                         TICK / 2
                     }
-                    _ if own.iter().all(|it| it.ballot.is_carried) => REVIEW,
+                    _ if is_condemned => REVIEW,
                     _ if (SILENCE..SILENCE + UNHEARD).contains(&silence) => TICK / 2,
                     _ => BEAT,
                 };
@@ -283,6 +303,7 @@ impl Balancer {
                 search: Some(search),
                 lives,
                 speaks_by,
+                direct,
                 ..
             }) = self.members.by_address.get_mut(&owner.worker)
             else {
@@ -290,6 +311,11 @@ impl Balancer {
             };
             let millis = |it: u32| Duration::from_millis(it.into());
             if let Some(ago) = reached {
+                if millis(ago) < NEXT_BEAT
+                    && search.vouched.max(*direct) < Some(before(now, UNHEARD))
+                {
+                    self.expects_returns = now + FRESH;
+                }
                 self.changed |= search.vouch(before(asked, millis(ago.saturating_add(1))));
                 search.witness = (millis(ago) < NEXT_BEAT)
                     .then_some(witness)
@@ -311,6 +337,7 @@ impl Balancer {
                 .find(|it| it.incarnation == owner.incarnation)
             {
                 let ballot = &mut life.ballot;
+                ballot.answered = now;
                 ballot.vote(voter, millis(counted) >= LOOK);
                 ballot.counter = (millis(counted) >= SILENCE)
                     .then_some(voter)

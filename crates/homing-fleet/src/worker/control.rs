@@ -160,7 +160,10 @@ impl Worker {
         }
         if std::mem::replace(&mut self.control.version, heartbeat.version) != heartbeat.version {
             for link in self.links.follow(heartbeat.balancers()) {
-                self.sound(now, link);
+                // A balancer that was only late must not get a probe from every worker.
+                if !self.queues.has_timed(now, link) || self.queues.is_deaf(now) {
+                    self.sound(now, link);
+                }
             }
         }
         if heartbeat.is_dead(before.1.incarnation) && self.state != State::Stopped {

@@ -49,6 +49,10 @@ struct Base {
 }
 
 impl Queues {
+    pub fn has_timed(&self, now: Time, link: u16) -> bool {
+        (self.bases.get(usize::from(link))).is_some_and(|it| it.is_known(now))
+    }
+
     pub fn is_deaf(&self, now: Time) -> bool {
         self.unanswered
             .is_some_and(|since| now - since >= UNANSWERED)
@@ -56,8 +60,12 @@ impl Queues {
 }
 
 impl Base {
+    fn is_known(&self, now: Time) -> bool {
+        self.period_ends != Time::ZERO && now < self.period_ends + PERIOD
+    }
+
     fn excess(&mut self, now: Time, round_trip: Duration) -> Duration {
-        if self.period_ends == Time::ZERO || now >= self.period_ends + PERIOD {
+        if !self.is_known(now) {
             (self.least, self.period_ends) = ([round_trip; 2], now + PERIOD);
         } else if now >= self.period_ends {
             (self.least, self.period_ends) = ([self.least[1], round_trip], now + PERIOD);

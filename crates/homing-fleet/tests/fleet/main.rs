@@ -25,3 +25,4 @@ mod relays;
 mod resets;
 mod rig;
 mod secrets;
+mod zones;
