@@ -20,6 +20,9 @@ use crate::uplink::Uplink;
 const INPUTS_PER_TURN: usize = 1024;
 /// A message that has waited this long shows that the balancer is behind with its work.
 const BACKLOG: Duration = Duration::from_millis(100);
+/// In a fleet of this many workers, heartbeats gather for this long after a turn that has taken them all.
+/// A wake-up costs more than several of them.
+const GATHER: (u32, Duration) = (4000, Duration::from_millis(4));
 /// The handle's owner ends a drain, by dropping the handle.
 const UNTIL_DROPPED: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -84,10 +87,12 @@ impl Control {
             let [small, handshake, bulk] = Class::ALL.map(let_in);
             let is_out_of_quota = lanes().any(|it| it.tally.is_out_of_quota.load(Relaxed));
             (self.core).set_shedding(Shed::of_shares(small, handshake.min(bulk), is_out_of_quota));
+            let mut taken = 0;
             for input in first
                 .into_iter()
                 .chain(queue.try_iter().take(INPUTS_PER_TURN))
             {
+                taken += 1;
                 let now = self.shared.now();
                 match input {
                     Input::Datagram { from, bytes, came } => {
@@ -119,6 +124,9 @@ impl Control {
             self.publish()?;
             self.flush();
             self.review_pinning();
+            if taken < INPUTS_PER_TURN && self.core.workers_heard() >= GATHER.0 {
+                std::thread::sleep(GATHER.1);
+            }
         }
     }
 

@@ -85,8 +85,7 @@ impl Fleet {
                 while let Some((to, datagram)) = cores[index].poll_transmit() {
                     match cores.get_mut(number(to, FIRST_BALANCER)) {
                         Some(other) => other.handle_datagram(self.now(), from, &datagram),
-                        None if to == REAL => send(&socket, &mut out, from, &datagram),
-                        None => {}
+                        None => send(&socket, &mut out, from, to, &datagram),
                     }
                 }
             }
@@ -140,8 +139,8 @@ impl Fleet {
                                 Action::Probe { .. }
                             ));
                             worker.receive(now, REAL, datagram);
-                        } else if sent.to == REAL {
-                            send(&sockets[lane], &mut outs[lane], from, datagram);
+                        } else {
+                            send(&sockets[lane], &mut outs[lane], from, sent.to, datagram);
                         }
                     }
                     while worker.poll_event().is_some() {}
@@ -198,11 +197,15 @@ fn number(address: SocketAddr, first: u32) -> usize {
     }
 }
 
-fn send(socket: &Socket, out: &mut SendBatch, from: SocketAddr, datagram: &[u8]) {
+/// Drops what is neither for the real balancer nor for an operator.
+fn send(socket: &Socket, out: &mut SendBatch, from: SocketAddr, to: SocketAddr, datagram: &[u8]) {
+    if to != REAL && to.ip() != Ipv4Addr::LOCALHOST {
+        return;
+    }
     out.push(
         Envelope {
             from: Some(from.ip()),
-            ..Envelope::to(REAL)
+            ..Envelope::to(to)
         },
         &[datagram],
     );

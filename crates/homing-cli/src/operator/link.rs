@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use futures_util::stream::{self, FuturesUnordered};
+use futures_util::stream::{self, FuturesUnordered, Stream};
 use homing_fleet::admin::{Exchange, NodeStatus, Progress, Request, Response, Status};
 use homing_fleet::{Secrets, State};
 use tokio::net::UdpSocket;
@@ -63,9 +63,18 @@ impl Link {
         nodes: impl IntoIterator<Item = SocketAddr>,
         request: Request,
     ) -> BTreeMap<SocketAddr, Result<Response>> {
-        let ask = async |node| (node, ask(&self.secrets, node, request.clone()).await);
-        let answers = stream::iter(nodes).map(&ask).buffer_unordered(AT_ONCE);
-        answers.collect().await
+        self.answers(nodes, &request).collect().await
+    }
+
+    /// Each node's answer, as it comes.
+    pub fn answers(
+        &self,
+        nodes: impl IntoIterator<Item = SocketAddr>,
+        request: &Request,
+    ) -> impl Stream<Item = (SocketAddr, Result<Response>)> {
+        let ask =
+            move |node| async move { (node, ask(&self.secrets, node, request.clone()).await) };
+        stream::iter(nodes).map(ask).buffer_unordered(AT_ONCE)
     }
 
     /// Every balancer and worker that the balancer knows.

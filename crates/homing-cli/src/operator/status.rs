@@ -1,11 +1,16 @@
 //! `homing status`: each node's state, load, epoch and version.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::StreamExt;
 use homing_fleet::admin::{NodeStatus, Request, Response};
 use homing_fleet::{Role, State};
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::NotYet;
 use super::link::Link;
@@ -14,6 +19,8 @@ use crate::node;
 
 /// The state of a balancer that should be running and is not heard.
 const MISSING: &str = "missing";
+/// No more versions are awaited once no node has answered for this long.
+const LONGEST_LULL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -101,16 +108,34 @@ async fn processes(link: &Link, mut seeds: Vec<SocketAddr>) -> Result<Vec<Proces
     seeds.retain(|seed| seed.is_ipv4() == link.balancer.address.is_ipv4());
     seeds.retain(|seed| nodes.iter().all(|node| node.address != *seed));
     let heard = nodes.iter().filter(|it| !it.suspect).map(|it| it.address);
-    let asked = heard.chain(seeds.iter().copied());
-    let answers = link.ask_each(asked, Request::Version).await;
-    let known = nodes.iter().map(|node| match answers.get(&node.address) {
-        Some(Ok(Response::Version(version))) => Process::new(node, version.clone()),
-        _ => Process::new(node, None),
-    });
-    let absent = seeds.into_iter().filter(|seed| answers[seed].is_err());
+    let (mut versions, seeds) = tokio::join!(
+        versions(link, heard),
+        link.ask_each(seeds, Request::Version)
+    );
+    let known = nodes
+        .iter()
+        .map(|it| Process::new(it, versions.remove(&it.address)));
+    let absent = seeds
+        .into_iter()
+        .filter_map(|(seed, answer)| answer.is_err().then_some(seed));
     let mut all = Vec::from_iter(known.chain(absent.map(Process::unheard)));
     all.sort_by_key(|process| (process.role, process.address));
     Ok(all)
+}
+
+/// Of those that answer. A firewall may keep an operator from thousands of backends.
+async fn versions(
+    link: &Link,
+    nodes: impl Iterator<Item = SocketAddr>,
+) -> BTreeMap<SocketAddr, String> {
+    let mut answers = pin!(link.answers(nodes, &Request::Version));
+    let mut versions = BTreeMap::new();
+    while let Ok(Some((node, answer))) = timeout(LONGEST_LULL, answers.next()).await {
+        if let Ok(Response::Version(Some(version))) = answer {
+            versions.insert(node, version);
+        }
+    }
+    versions
 }
 
 impl Process {

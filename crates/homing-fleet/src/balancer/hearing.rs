@@ -118,7 +118,7 @@ impl Balancer {
             }
             answer.dead.extend(is_fresh.then_some(news.incarnation));
             if !self.members.deaths.contains_key(&owner) {
-                self.members.by_address.entry(worker).or_default().asked = now;
+                self.members.named(worker).asked = now;
             }
             if let Some(member) = self.members.by_address.get_mut(&worker) {
                 member.note_voice(now, sent, run, news);
@@ -145,7 +145,7 @@ impl Balancer {
         news: &WorkerNews,
     ) {
         let (run, incarnation) = (contact.stamp.run, news.incarnation);
-        let mut member = self.members.by_address.entry(worker).or_default();
+        let mut member = self.members.named(worker);
         if member.run.is_some_and(|it| it != run) {
             // Runs are random, so they have no order. But only one process has an address at a time,
             // so the one that has answered since the other was last heard is the later.
@@ -162,7 +162,7 @@ impl Balancer {
                 return;
             }
             self.declare_process_dead(now, worker, Cause::Replaced);
-            member = self.members.by_address.entry(worker).or_default();
+            member = self.members.named(worker);
         }
         let report = Report {
             role: Role::Worker {
@@ -178,7 +178,9 @@ impl Balancer {
             weight: news.weight,
             secrets: beat.secrets,
         };
-        member.life(now, incarnation).0.is_reported = true;
+        if member.report.is_none_or(|it| it.role != report.role) {
+            member.life(now, incarnation).0.is_reported = true;
+        }
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
         member.zone = beat.zone;

@@ -29,6 +29,8 @@ const KEPT_DEATHS: usize = 4096;
 pub(super) struct Members {
     /// Dense, since each tick goes through it.
     pub by_address: IndexMap<SocketAddrV4, Member, FxBuildHasher>,
+    /// Where in that the last worker of a heartbeat was.
+    last_named: usize,
     /// The backends, by their runs.
     pub processes: FxHashMap<u64, Process>,
     /// When each death was learnt.
@@ -205,6 +207,17 @@ impl Member {
 }
 
 impl Members {
+    /// A heartbeat names this worker. Siblings mostly lie side by side, and a lookup by hash misses the cache.
+    pub fn named(&mut self, worker: SocketAddrV4) -> &mut Member {
+        self.last_named += 1;
+        if (self.by_address.get_index(self.last_named)).is_none_or(|(it, _)| *it != worker) {
+            let entry = self.by_address.entry(worker);
+            self.last_named = entry.index();
+            return entry.or_default();
+        }
+        &mut self.by_address[self.last_named]
+    }
+
     /// An ID names `owner`. Gives its member, unless it is dead, and whether a search has begun.
     pub fn meet(&mut self, now: Time, owner: Owner) -> Option<(&mut Member, bool)> {
         let is_full =

@@ -206,6 +206,10 @@ impl Balancer {
         self.state
     }
 
+    pub fn workers_heard(&self) -> u32 {
+        self.totals.heard
+    }
+
     /// Whether it passes its health check, as it does while degraded. It forwards whatever it gets regardless.
     pub fn is_ready(&self) -> bool {
         self.state.is_fit()
