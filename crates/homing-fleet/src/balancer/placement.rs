@@ -73,7 +73,10 @@ impl Placement {
                 worker,
             }));
         }
-        points.sort_unstable_by_key(|point| (point.position, point.worker));
+        points.sort_unstable_by_key(|point| point.position);
+        for tied in points.chunk_by_mut(|one, other| one.position == other.position) {
+            tied.sort_unstable_by_key(|point| point.worker);
+        }
         Self { key, points }
     }
 

@@ -159,13 +159,21 @@ impl Balancer {
         }
         let salt = self.node.stamp(now).run;
         let mut helpers = None;
+        // So many may be late because the links are full.
+        let tried = if due.len() > WORKERS_A_TICK { 1 } else { TRIED };
         for turn in self.probes.take(now, due, WORKERS_A_TICK, salt) {
-            self.probe(now, turn, &mut helpers);
+            self.probe(now, turn, tried, &mut helpers);
         }
         sought
     }
 
-    fn probe(&mut self, now: Time, turn: Turn, helpers: &mut Option<Vec<SocketAddr>>) {
+    fn probe(
+        &mut self,
+        now: Time,
+        turn: Turn,
+        tried: usize,
+        helpers: &mut Option<Vec<SocketAddr>>,
+    ) {
         let random = self.node.rng.next_u32();
         let member = self.members.by_address.get_mut(&turn.worker);
         let Some(search) = member.and_then(|it| it.search.as_mut()) else {
@@ -181,8 +189,8 @@ impl Balancer {
         if search.relay.is_none() || search.relay_asked.is_some() {
             let heard = (search.witness.into_iter()).chain(in_turn(&self.peers.heard, random));
             let others = heard
-                .take(TRIED)
-                .chain(in_turn(&self.peers.unheard, random).take(TRIED));
+                .take(tried)
+                .chain(in_turn(&self.peers.unheard, random).take(tried));
             ways.extend(others.map(|it| vec![it]));
         }
         if search.relay.is_some() {
@@ -199,7 +207,7 @@ impl Balancer {
                 let peers = [&self.peers.unheard, &self.peers.heard];
                 let peers = peers
                     .into_iter()
-                    .flat_map(|it| in_turn(it, random).take(TRIED));
+                    .flat_map(|it| in_turn(it, random).take(tried));
                 paths.extend(peers.map(|peer| vec![helper, peer, to]));
             }
         }

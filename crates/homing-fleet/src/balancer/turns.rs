@@ -22,6 +22,8 @@ pub(super) struct Turn {
 #[derive(Default)]
 pub(super) struct Turns {
     next_routine: Time,
+    /// However few turns a tick has, they count as this many.
+    pub least_cost: usize,
 }
 
 impl Turns {
@@ -40,7 +42,8 @@ impl Turns {
             due.truncate(most);
         }
         if due.len() > urgent {
-            self.next_routine = now + BEAT * (due.len() - urgent) as u32 / PAGE as u32;
+            let cost = (due.len() - urgent).max(self.least_cost).min(PAGE);
+            self.next_routine = now + BEAT * cost as u32 / PAGE as u32;
         }
         due
     }

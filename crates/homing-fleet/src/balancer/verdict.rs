@@ -178,13 +178,12 @@ impl Balancer {
                 let is_first = is_closed && search.closed_ballot.since.is_none();
                 let silence = member.silence(now);
                 let awaits_verdict = is_closed
+                    || member.reached().is_none() && silence < UNHEARD
                     || silence >= SILENCE - FRESH && heard + 1 >= quorum && !member.is_condemned();
                 due.push(Turn {
                     worker,
                     due: if is_first { Time::ZERO } else { next_inquiry },
-                    is_routine: silence >= UNHEARD
-                        && !awaits_verdict
-                        && now >= self.expects_returns,
+                    is_routine: !awaits_verdict && now >= self.expects_returns,
                 });
             }
         }
@@ -206,6 +205,8 @@ impl Balancer {
     fn inquire(&mut self, now: Time, due: Vec<Turn>) {
         let most = PAGE * INQUIRIES_A_TICK.div_ceil(self.peers.heard.len().max(1));
         let (mut lives, salt) = (Vec::new(), self.node.stamp(now).run);
+        // Even one takes a packet to each balancer.
+        self.inquiries.least_cost = self.peers.heard.len();
         for Turn { worker, .. } in self.inquiries.take(now, due, most, salt) {
             let Some(member) = self.members.by_address.get_mut(&worker) else {
                 continue;
