@@ -117,7 +117,7 @@ pub struct Balancer {
     ways_out: way_out::WaysOut,
     probes: turns::Turns,
     inquiries: turns::Turns,
-    /// No inquiry is routine before then, since one has found a lost worker, and more may be back.
+    /// Until then more lost workers may be back, since an inquiry has found one.
     expects_returns: Time,
     /// `None` while no phone can hold an ID of a lost epoch.
     search: Option<Arc<lost_epoch::Search>>,

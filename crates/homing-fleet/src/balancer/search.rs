@@ -132,7 +132,7 @@ impl Balancer {
         } else {
             UNHEARD
         };
-        let (mut sought, mut due) = (Vec::new(), Vec::new());
+        let (mut sought, mut due, mut urgent) = (Vec::new(), Vec::new(), 0);
         for (&worker, member) in &mut self.members.by_address {
             if !is_behind
                 && member.search.is_none()
@@ -147,10 +147,12 @@ impl Balancer {
             sought.push(worker);
             if !is_behind {
                 self.changed |= search.tick(now);
+                let is_routine = !search.is_urgent(now, reached);
+                urgent += usize::from(!is_routine);
                 due.extend((now >= search.next_probe).then_some(Turn {
                     worker,
                     due: search.next_probe,
-                    is_routine: !search.is_urgent(now, reached),
+                    is_routine,
                 }));
             }
             let is_doubted =
@@ -159,10 +161,10 @@ impl Balancer {
         }
         let salt = self.node.stamp(now).run;
         let mut helpers = None;
-        // So many may be late because the links are full.
-        let tried = if due.len() > WORKERS_A_TICK { 1 } else { TRIED };
+        // So many may be late because links or machines are full, so each gets fewer probes.
+        let is_crowd = urgent > WORKERS_A_TICK;
         for turn in self.probes.take(now, due, WORKERS_A_TICK, salt) {
-            self.probe(now, turn, tried, &mut helpers);
+            self.probe(now, turn, is_crowd, &mut helpers);
         }
         sought
     }
@@ -171,7 +173,7 @@ impl Balancer {
         &mut self,
         now: Time,
         turn: Turn,
-        tried: usize,
+        is_crowd: bool,
         helpers: &mut Option<Vec<SocketAddr>>,
     ) {
         let random = self.node.rng.next_u32();
@@ -180,7 +182,8 @@ impl Balancer {
             return;
         };
         let is_closed = search.port_closed.is_some();
-        search.next_probe = match turn.is_routine {
+        let tried = if is_crowd { 1 } else { TRIED };
+        search.next_probe = match turn.is_routine || is_crowd {
             true => now + SLOW_PROBE,
             false => now + (PROBE_WAIT - TICK / 2),
         };

@@ -177,13 +177,18 @@ impl Balancer {
                 let is_closed = search.port_closed.is_some();
                 let is_first = is_closed && search.closed_ballot.since.is_none();
                 let silence = member.silence(now);
-                let awaits_verdict = is_closed
+                let may_end = heard + 1 >= quorum && !member.is_condemned();
+                // The ration is enough for these, unless it has fallen behind.
+                let needs_news =
+                    may_end && silence >= SILENCE - FRESH || now < self.expects_returns;
+                let is_urgent = is_closed
                     || member.reached().is_none() && silence < UNHEARD
-                    || silence >= SILENCE - FRESH && heard + 1 >= quorum && !member.is_condemned();
+                    || may_end && silence >= SILENCE
+                    || needs_news && now - next_inquiry >= UNHEARD;
                 due.push(Turn {
                     worker,
                     due: if is_first { Time::ZERO } else { next_inquiry },
-                    is_routine: !awaits_verdict && now >= self.expects_returns,
+                    is_routine: !is_urgent,
                 });
             }
         }
