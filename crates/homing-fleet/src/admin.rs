@@ -54,7 +54,7 @@ pub enum Response {
     Version(Option<String>),
     /// The node has no application that answers questions.
     NoApplication,
-    /// An [`Exchange`] joins these into an `Answer`.
+    /// An [`Exchange`] joins these into an `Answer`, or into `Nodes`.
     Part {
         index: u8,
         count: u8,
@@ -64,6 +64,17 @@ pub enum Response {
 }
 
 impl Response {
+    /// A long answer, which is cut off at 300 kB.
+    pub(crate) fn parts(answer: &[u8]) -> impl Iterator<Item = Self> {
+        let mut parts = answer.chunks(PART_BYTES);
+        let count = parts.len().clamp(1, u8::MAX.into()) as u8;
+        (0..count).map(move |index| Self::Part {
+            index,
+            count,
+            bytes: parts.next().unwrap_or_default().to_vec(),
+        })
+    }
+
     pub(crate) fn version() -> Self {
         Self::Version(PROGRAM_VERSION.get().map(|it| it.to_string()))
     }
@@ -166,8 +177,13 @@ impl Exchange {
                 if parts.len() < count.into() {
                     return Progress::Pending;
                 }
-                let whole = parts.values().flatten().copied();
-                Progress::Done(Response::Answer(whole.collect()))
+                let whole = Vec::from_iter(parts.values().flatten().copied());
+                match self.request {
+                    Request::Nodes { .. } => {
+                        postcard::from_bytes(&whole).map_or(Progress::Pending, Progress::Done)
+                    }
+                    _ => Progress::Done(Response::Answer(whole)),
+                }
             }
             Some((_, Body::Response(response))) => Progress::Done(response),
             Some((stamp, Body::Challenge { .. })) => {

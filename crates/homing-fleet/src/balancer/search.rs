@@ -19,7 +19,7 @@ use crate::probe::Probe;
 use crate::timing::{BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
 
 /// Each takes a few probes, so this bounds the work that lateness makes.
-const WORKERS_A_TICK: usize = 64;
+const WORKERS_A_TICK: usize = 48;
 /// Of the balancers that are heard, and of those that are not.
 const TRIED: usize = 2;
 /// Between the probes of a worker that no balancer has reached for a while.

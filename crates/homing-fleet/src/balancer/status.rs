@@ -11,7 +11,8 @@ use crate::message::{Body, Message};
 use crate::node::Contact;
 use crate::{Event, State};
 
-pub(crate) const NODES_PER_PAGE: usize = 16;
+/// A page takes two round trips, and about ten datagrams, of which none may be lost.
+const NODES_PER_PAGE: usize = 256;
 
 impl Balancer {
     pub(super) fn answer(
@@ -31,7 +32,11 @@ impl Balancer {
                 let next =
                     (nodes.len() > NODES_PER_PAGE).then(|| nodes[NODES_PER_PAGE - 1].address);
                 nodes.truncate(NODES_PER_PAGE);
-                Response::Nodes { nodes, next }
+                let page = postcard::to_extend(&Response::Nodes { nodes, next }, Vec::new());
+                for part in Response::parts(&page.expect("plain data always encodes")) {
+                    (self.node).send(now, from, message.stamp, Body::Response(part));
+                }
+                return;
             }
             Request::Rotate { from } => match self.rotate_from(now, from) {
                 Ok(epoch) => Response::Rotated { epoch },

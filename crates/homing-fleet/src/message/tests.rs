@@ -3,9 +3,8 @@ use std::num::NonZeroU16;
 use homing_route::tunnel::TunnelKeys;
 
 use super::*;
-use crate::admin::NodeStatus;
+use crate::admin::PART_BYTES;
 use crate::balancer::hearing::{GOSSIP_TO_NEWCOMER, MAX_PUBLICS};
-use crate::balancer::status::NODES_PER_PAGE;
 use crate::epoch::Epoch;
 use crate::{Role, Secrets, Time};
 
@@ -57,16 +56,6 @@ fn largest() -> Vec<Message> {
         may_speak: 2000,
         counted: u32::MAX,
     };
-    let node = NodeStatus {
-        address,
-        report: report(Role::Worker {
-            incarnation: u32::MAX,
-            backend: u32::MAX,
-            workers: u16::MAX,
-        }),
-        silent_millis: u32::MAX,
-        suspect: true,
-    };
     let bodies = [
         Body::Backend(BackendBeat {
             news: news(1),
@@ -103,9 +92,10 @@ fn largest() -> Vec<Message> {
             }),
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
-        Body::Response(Response::Nodes {
-            nodes: vec![node; NODES_PER_PAGE],
-            next: Some(address),
+        Body::Response(Response::Part {
+            index: u8::MAX,
+            count: u8::MAX,
+            bytes: vec![0; PART_BYTES],
         }),
     ];
     let stamp = Stamp {

@@ -6,7 +6,7 @@ use homing_quic::Time;
 
 use super::Worker;
 use crate::Event;
-use crate::admin::{PART_BYTES, Request, Response, Status};
+use crate::admin::{Request, Response, Status};
 use crate::message::{Body, Message, Stamp};
 use crate::node::Contact;
 
@@ -26,17 +26,9 @@ impl Worker {
 
     /// Sends the application's answer, which is cut off at 300 kB.
     pub fn answer_question(&mut self, now: Time, question: &Question, answer: &[u8]) {
-        let mut parts = answer.chunks(PART_BYTES);
-        let count = parts.len().clamp(1, u8::MAX.into()) as u8;
         // A sibling must not send these, since the operator listens to one port.
         let mut heartbeat = self.heartbeat();
-        let datagrams = Vec::from_iter((0..count).map(|index| {
-            let bytes = parts.next().unwrap_or_default().to_vec();
-            let part = Response::Part {
-                index,
-                count,
-                bytes,
-            };
+        let datagrams = Vec::from_iter(Response::parts(answer).map(|part| {
             (heartbeat.node).seal(now, question.from, question.stamp, Body::Response(part))
         }));
         drop(heartbeat);

@@ -7,7 +7,7 @@ use crate::rig::{Disk, Life, OPERATOR, Rig, balancer, secrets, secs, worker};
 
 #[test]
 fn a_balancer_lists_every_node_in_pages() {
-    let mut rig = Rig::busy(3, 40, 50);
+    let mut rig = Rig::busy(3, 540, 50);
     rig.workers[5].life = Life::Paused;
     rig.run(secs(2));
     let (mut all, mut after) = (Vec::new(), None);
@@ -23,7 +23,7 @@ fn a_balancer_lists_every_node_in_pages() {
             break;
         }
     }
-    let expected: Vec<_> = (0..3).map(balancer).chain((0..40).map(worker)).collect();
+    let expected: Vec<_> = (0..3).map(balancer).chain((0..540).map(worker)).collect();
     assert_eq!(
         all.iter().map(|node| node.address).collect::<Vec<_>>(),
         expected
