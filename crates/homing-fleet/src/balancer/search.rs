@@ -9,12 +9,14 @@ use std::time::Duration;
 use homing_quic::Time;
 use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
+use rustc_hash::FxHashMap;
 
 use super::members::Member;
 use super::peers::in_turn;
 use super::turns::Turn;
 use super::verdict::Ballot;
 use super::{Balancer, TICK};
+use crate::message::PAGE;
 use crate::probe::Probe;
 use crate::timing::{BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
 
@@ -132,7 +134,8 @@ impl Balancer {
         } else {
             UNHEARD
         };
-        let (mut sought, mut due, mut urgent) = (Vec::new(), Vec::new(), 0);
+        let (mut sought, mut due) = (Vec::new(), Vec::new());
+        let mut urgent_by_machine = FxHashMap::<_, u32>::default();
         for (&worker, member) in &mut self.members.by_address {
             if !is_behind
                 && member.search.is_none()
@@ -148,7 +151,9 @@ impl Balancer {
             if !is_behind {
                 self.changed |= search.tick(now);
                 let is_routine = !search.is_urgent(now, reached);
-                urgent += usize::from(!is_routine);
+                if !is_routine {
+                    *urgent_by_machine.entry(*worker.ip()).or_default() += 1;
+                }
                 due.extend((now >= search.next_probe).then_some(Turn {
                     worker,
                     due: search.next_probe,
@@ -162,9 +167,17 @@ impl Balancer {
         let salt = self.node.stamp(now).run;
         let mut helpers = None;
         // So many may be late because links or machines are full, so each gets fewer probes.
-        let is_crowd = urgent > WORKERS_A_TICK;
+        let is_crowd = urgent_by_machine.values().sum::<u32>() > WORKERS_A_TICK as u32;
         for turn in self.probes.take(now, due, WORKERS_A_TICK, salt) {
-            self.probe(now, turn, is_crowd, &mut helpers);
+            let gap = match turn.is_routine || is_crowd {
+                true => SLOW_PROBE,
+                false => PROBE_WAIT - TICK / 2,
+            };
+            // Every balancer probes a slow machine, which must not keep it slow.
+            let neighbours = urgent_by_machine.get(turn.worker.ip()).unwrap_or(&0);
+            let gap = gap.max(BEAT * *neighbours / PAGE as u32);
+            let tried = if is_crowd { 1 } else { TRIED };
+            self.probe(now, turn.worker, gap, tried, &mut helpers);
         }
         sought
     }
@@ -172,21 +185,18 @@ impl Balancer {
     fn probe(
         &mut self,
         now: Time,
-        turn: Turn,
-        is_crowd: bool,
+        worker: SocketAddrV4,
+        gap: Duration,
+        tried: usize,
         helpers: &mut Option<Vec<SocketAddr>>,
     ) {
         let random = self.node.rng.next_u32();
-        let member = self.members.by_address.get_mut(&turn.worker);
+        let member = self.members.by_address.get_mut(&worker);
         let Some(search) = member.and_then(|it| it.search.as_mut()) else {
             return;
         };
         let is_closed = search.port_closed.is_some();
-        let tried = if is_crowd { 1 } else { TRIED };
-        search.next_probe = match turn.is_routine || is_crowd {
-            true => now + SLOW_PROBE,
-            false => now + (PROBE_WAIT - TICK / 2),
-        };
+        search.next_probe = now + gap;
         let mut ways = vec![Vec::new()];
         ways.extend(search.relay.map(|(relay, _)| vec![relay]));
         if search.relay.is_none() || search.relay_asked.is_some() {
@@ -199,7 +209,7 @@ impl Balancer {
         if search.relay.is_some() {
             search.relay_asked.get_or_insert(now);
         }
-        let to = self.config.range.expand(turn.worker);
+        let to = self.config.range.expand(worker);
         let mut paths: Vec<_> = ways.into_iter().map(|it| [it, vec![to]].concat()).collect();
         if is_closed {
             // Another worker can show that what this balancer sends gets through. It can also take a

@@ -6,7 +6,7 @@ use std::ops::Range;
 use homing_fleet::Event;
 use homing_route::tunnel::HEADER_LEN;
 
-use crate::rig::{Life, Rig, balancer, ms, secs, worker};
+use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
 
 const BALANCERS: usize = 3;
 const ZONE: Range<usize> = 4..2004;
@@ -18,12 +18,12 @@ fn bereft() -> Rig {
     rig
 }
 
-/// How many datagrams a node sends to the living in the next second.
-fn sent_by(rig: &mut Rig, node: SocketAddr) -> usize {
+/// How many such datagrams pass in the next second.
+fn count(rig: &mut Rig, is_such: impl Fn(&Datagram) -> bool) -> usize {
     rig.tape = Some(Vec::new());
     rig.run(secs(1));
     let tape = rig.tape.take().unwrap();
-    tape.iter().filter(|it| it.from == node).count()
+    tape.iter().filter(|it| is_such(it)).count()
 }
 
 #[test]
@@ -35,7 +35,7 @@ fn a_lost_zone_is_sought_slowly_and_holds_up_no_other_verdict() {
         rig.events.iter().filter(is_silent).count(),
         BALANCERS * ZONE.len()
     );
-    let sent = sent_by(&mut rig, balancer(0));
+    let sent = count(&mut rig, |it| it.from == balancer(0));
     assert!(sent < 1000, "{sent} datagrams a second");
 
     rig.cut_between(balancer(0), worker(0));
@@ -86,4 +86,20 @@ fn old_word_of_a_silence_ends_no_session() {
     });
     rig.run(secs(8));
     assert!(rig.deaths().is_empty());
+}
+
+#[test]
+fn a_slow_machine_gets_few_probes_however_many_workers_it_has() {
+    let mut rig = Rig::new(BALANCERS, 1);
+    rig.start_siblings(150);
+    rig.run(secs(3));
+    rig.start_worker(150, Disk::Empty);
+    rig.run(secs(1));
+    (0..150).for_each(|index| rig.workers[index].life = Life::Paused);
+    rig.run(secs(1));
+    let machine = rig.siblings[0].ip();
+    let probes = count(&mut rig, |it| {
+        it.from == balancer(0) && it.to.ip() == machine
+    });
+    assert!((1..400).contains(&probes), "{probes} a second");
 }
