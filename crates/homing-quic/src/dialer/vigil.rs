@@ -16,6 +16,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(900);
 const LONGEST_PAUSE: Duration = Duration::from_millis(8300);
 /// After that, the fleet must be heard this many times while the session's backend is not.
 const STRIKES: u8 = 3;
+/// With a longer gap between two doubts, a whole round of checks has drawn none.
+const MISSED_ROUND: Duration = Duration::from_millis(1200);
 
 #[derive(Clone, Copy)]
 pub(super) struct Vigil {
@@ -25,6 +27,7 @@ pub(super) struct Vigil {
     /// When the latest check that may draw a strike was sent, and whether the witness was asked too.
     asked: Option<(Time, bool)>,
     last_doubt: Option<Time>,
+    has_missed_a_round: bool,
     strikes: u8,
 }
 
@@ -35,12 +38,18 @@ impl Vigil {
             since: now,
             asked: None,
             last_doubt: None,
+            has_missed_a_round: false,
             strikes: 0,
         }
     }
 
+    /// One round with no doubt may be the balancer's doing. More show a path that could as well
+    /// have lost the answers of a backend that woke between two silences, so the wait begins again.
     pub fn on_doubt(&mut self, now: Time) {
-        self.last_doubt = Some(now);
+        let is_late = (self.last_doubt.replace(now)).is_some_and(|at| now > at + MISSED_ROUND);
+        if is_late && std::mem::replace(&mut self.has_missed_a_round, true) {
+            (self.since, self.strikes, self.asked) = (now, 0, None);
+        }
     }
 
     /// Challenges `silent` again or closes it. `witness` is the newer session, if that is open.

@@ -206,3 +206,36 @@ fn a_move_does_not_put_off_the_dial_of_a_patient_phone_after_a_doubt() {
     assert!(fleet.first().is_patient());
     assert!(fleet.run_until(1000, has_second).is_some());
 }
+
+#[test]
+fn a_lossy_path_that_hides_a_backends_waking_does_not_end_its_session() {
+    let mut fleet = doubting();
+    let finished = fleet.write(200);
+    // Two silences of under 8 s. The answers of the 1.5 s between them are lost, like many doubts.
+    for half_second in 0..33 {
+        let is_losing = half_second % 5 < 3 && half_second > 2;
+        fleet.loses_down = Box::new(move |_, _| is_losing);
+        fleet.cut_off = [!(15..18).contains(&half_second), true];
+        fleet.doubts = !is_losing;
+        fleet.run(500);
+    }
+    fleet.loses_down = Box::new(|_, _| false);
+    fleet.cut_off[0] = false;
+    assert!(fleet.await_event(3000, finished).is_some());
+}
+
+#[test]
+#[should_panic = "P3"]
+fn a_session_outlives_a_move_that_finds_its_ids_spent_on_a_last_search() {
+    let mut fleet = doubting();
+    fleet.misses_first = Box::new(|port, _| path_of(port) == WIFI);
+    let finished = fleet.write(200);
+    let has_no_id = |fleet: &Fleet| {
+        let first = fleet.dialer.session(SessionNumber(0));
+        first.is_some_and(|it| it.stats().spare_ids == 0)
+    };
+    fleet.run_until(12_000, has_no_id);
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    assert!(fleet.await_event(3000, finished).is_some(), "P3 is broken");
+}
