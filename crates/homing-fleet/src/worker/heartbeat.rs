@@ -66,6 +66,8 @@ pub(super) struct Known {
     contact: Contact,
     /// Its state by its last answer, and whether it can route this backend's IDs.
     answer: Option<(State, bool)>,
+    /// The new secret that it held then.
+    new_secret: Option<Fingerprint>,
     /// How many balancers it heard then, if they were a quorum.
     quorum_heard: Option<usize>,
     /// When the first heartbeat that is still unanswered was sent.
@@ -189,7 +191,7 @@ impl Heartbeat {
     }
 
     /// A balancer that has caught up can route this backend's IDs, and so can every other that may
-    /// take traffic.
+    /// take traffic. None holds a secret that this backend lacks, and that may come into use at any moment.
     pub fn may_mint(&self, now: Time) -> bool {
         let heard = self
             .balancers
@@ -198,7 +200,9 @@ impl Heartbeat {
         let answers = heard.clone().filter_map(|it| it.answer);
         // Those that a quorum does not hear have a lower grade, so their first answers are not awaited.
         let in_quorum = heard.clone().filter_map(|it| it.quorum_heard).max();
+        let mut new_secrets = heard.clone().filter_map(|it| it.new_secret);
         answers.clone().count() >= heard.count().min(in_quorum.unwrap_or(usize::MAX))
+            && new_secrets.all(|it| self.node.keys.secrets.find(it).is_some())
             && (answers.clone()).any(|(state, can_route)| can_route && state.has_caught_up())
             && (answers.clone())
                 .all(|(state, can_route)| can_route || state == State::Unfit || state.is_leaving())
@@ -294,6 +298,7 @@ impl Heartbeat {
         // A balancer that speaks unasked may not hear this backend.
         let Some(answer) = &beat.answer else { return };
         known.asked = None;
+        known.new_secret = beat.report.secrets.new;
         let before = known.answer.replace((state, answer.can_route));
         if !answer.can_route && before.is_none_or(|(_, could)| could) {
             self.node.emit(Event::Unroutable(sender));

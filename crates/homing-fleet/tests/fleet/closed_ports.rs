@@ -324,3 +324,25 @@ fn a_closed_port_waits_for_a_witness_while_another_balancer_may_be_serving_the_w
     rig.start_worker(1, Disk::Empty);
     rig.until(ms(350), "the verdict", |rig| !rig.deaths().is_empty());
 }
+
+#[test]
+#[should_panic = "P2"]
+fn a_last_heartbeat_that_was_held_up_does_not_slow_the_verdict() {
+    let mut rig = Rig::new(1, 2);
+    rig.lose = Box::new(|sent| sent.from == worker(0));
+    rig.tape = Some(Vec::new());
+    rig.run(secs(1));
+    let held = rig.tape.take().unwrap();
+    rig.heal();
+    rig.workers[0].life = Life::Killed;
+    rig.balancers[0].core.port_closed(rig.now, worker(0));
+    let held = Vec::from_iter(
+        held.iter()
+            .filter(|it| it.from == worker(0) && it.is_control()),
+    );
+    for sent in &held {
+        rig.run(secs(1) / held.len() as u32);
+        rig.send(sent.from, sent.to, sent.bytes.clone());
+    }
+    assert!(rig.deaths().contains(&worker(0)), "P2 is broken");
+}
