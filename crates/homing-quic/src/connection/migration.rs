@@ -179,6 +179,8 @@ impl Connection {
             }
         } else if let Some(rtt) = change.rtt {
             self.recovery.on_path_timed(rtt);
+        } else if change.rebound && self.streams.backlog().bulk {
+            self.data.sent.strays.on_rebinding();
         }
         if change.switched || change.challenged {
             // A server moves only on a non-probing packet.

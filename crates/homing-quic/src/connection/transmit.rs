@@ -23,9 +23,10 @@ const WINDOW_PERCENT_AFTER_SILENCE: u64 = 66;
 const FIRST_ANSWER: usize = 80;
 /// Keeps an acknowledgement from crowding out data.
 const MAX_ACK: usize = 160;
-/// One in a probe takes this much, and this part of its address's budget, which the probe's copy needs.
-const PROBE_ACK: usize = 16;
-const PROBE_ACK_PART: usize = 32;
+/// One in a probe may take this much, or more if its address's budget still pays for three such probes.
+/// The client sends again whatever it leaves out.
+const PROBE_ACK: usize = 20;
+const BARE_PROBE: usize = 40;
 
 /// What the next 1-RTT packet on the active path may hold.
 #[derive(Clone, Copy, Default)]
@@ -195,8 +196,9 @@ impl Connection {
         self.recovery
             .set_pressed(self.fleet_load(now) > Load::Normal);
         let is_bridged = self.paths.is_bridged(route);
-        self.recovery
-            .set_bridged(is_bridged, self.paths.is_server());
+        // The repair of what a move has lost would wait in TCP behind all that went before it.
+        let is_free = is_bridged && !self.data.sent.strays.any_undecided();
+        self.recovery.set_bridged(is_free, self.paths.is_server());
         self.recovery.watch_peer(&self.data.received);
         let mut backlog = self.streams.backlog();
         while !(backlog.small || backlog.bulk || is_bridged)
@@ -404,8 +406,8 @@ impl Connection {
         self.draft(&mut datagram, Space::Data, &id, |session, out| {
             probe.write(out);
             if probe.with_ack {
-                let limit = MAX_ACK.min(PROBE_ACK + to.allowance / PROBE_ACK_PART);
-                session.data.received.write_ack(now, out, limit);
+                let limit = (to.allowance / 3).saturating_sub(BARE_PROBE);
+                (session.data.received).write_ack(now, out, limit.clamp(PROBE_ACK, MAX_ACK));
             }
             match source.filter(|_| probe.with_ids) {
                 Some(source) => session.issued_ids.write_copies(out, source),

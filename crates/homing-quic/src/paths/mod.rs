@@ -190,6 +190,8 @@ pub(crate) struct Change {
     pub rate: u64,
     /// The server is about to switch, and the packets that follow decide how soon.
     pub challenged: bool,
+    /// That challenge shows a new address, of which the client knew nothing.
+    pub rebound: bool,
     /// There is no path, and no ID for a new one.
     pub stranded: bool,
 }

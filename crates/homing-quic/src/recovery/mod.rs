@@ -250,6 +250,9 @@ impl Recovery {
         let trickles = !open && self.trickle_clock <= now.after(TRICKLE_BURST * TRICKLE_INTERVAL);
         if trickles {
             self.trickle_clock = self.trickle_clock.max(now).after(TRICKLE_INTERVAL);
+        } else if !open && !self.congestion.signs.is_pressed {
+            let wait = self.trickle_clock.micros_since(now) - TRICKLE_BURST * TRICKLE_INTERVAL;
+            self.paced_until = now.after(wait);
         }
         open || trickles
     }
@@ -304,7 +307,10 @@ impl Recovery {
             self.congestion.on_limited(now, self.in_flight);
             return false;
         }
-        let next = self.pacer.next_send(self.rate());
+        let mut next = self.pacer.next_send(self.rate());
+        if self.in_flight < MIN_DATAGRAM as u64 && !self.congestion.signs.is_pressed {
+            next = next.min(self.pacer.next_on_empty_link());
+        }
         if next > now {
             self.congestion.on_limited(now, self.in_flight);
             self.paced_until = next;

@@ -7,6 +7,7 @@ use crate::{MAX_DATAGRAM, Time};
 const QUANTUM: u64 = 4_000;
 /// Data waits no longer for earlier bytes, unless two packets take longer.
 const LONGEST_WAIT: u64 = 500_000;
+const LONGEST_IDLE_WAIT: u64 = 180_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Rate {
@@ -72,6 +73,11 @@ impl Pacer {
         }
         let excess = ahead - rate.burst / 2;
         self.updated.after(excess * rate.period / rate.bytes + 1)
+    }
+
+    /// One packet builds no queue, and a rate that a fade has left behind must not stop a transfer (P8).
+    pub fn next_on_empty_link(&self) -> Time {
+        self.updated.after(LONGEST_IDLE_WAIT)
     }
 
     /// A burst that a high rate allowed would hold data back for long once the rate has been cut.

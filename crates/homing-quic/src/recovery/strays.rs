@@ -96,6 +96,16 @@ impl Strays {
         self.tidy();
     }
 
+    /// A rebinding has held back the acknowledgements that would have opened the window.
+    pub fn on_rebinding(&mut self) {
+        self.0.get_or_insert_default().prompt_repairs = 1;
+    }
+
+    /// Whether the peer has yet to say what became of something that a switch left.
+    pub fn any_undecided(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| !it.undecided.is_empty())
+    }
+
     /// Whether the next packet of a transfer is such a repair. New bytes may have filled the window,
     /// and none of them can be read before it.
     pub fn take_prompt_repair(&mut self) -> bool {

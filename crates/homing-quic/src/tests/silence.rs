@@ -596,6 +596,27 @@ fn a_phone_repeats_nothing_until_it_has_had_time_to_cross_the_queue_that_it_was_
 }
 
 #[test]
+#[should_panic = "P2"]
+fn a_phone_that_was_turned_away_still_follows_a_message_up_in_time_for_a_reset() {
+    let mut fleet = Fleet::connect();
+    let (id, route) = (fleet.first().first_id(), fleet.first().route());
+    let issuer = fleet.backends[0].issuer();
+    let serial = issuer.recognise(id.first_chunk().unwrap()).unwrap();
+    let mut notice =
+        crate::wire::notice::write(&issuer.mint(serial).unwrap().1, Default::default(), 0);
+    (fleet
+        .dialer
+        .receive(fleet.now, route, Ecn::NotEct, &mut notice))
+    .unwrap();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    fleet.run(650);
+    let before = fleet.sent;
+    fleet.run(350);
+    assert!(fleet.sent > before, "P2 is broken");
+}
+
+#[test]
 fn a_phone_that_knows_the_fleet_is_full_still_asks_in_time_for_a_vanished_backends_reset() {
     let mut fleet = Fleet::connect();
     let now = fleet.now;

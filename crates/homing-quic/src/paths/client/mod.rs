@@ -552,8 +552,8 @@ impl ClientPaths {
             self.active.as_mut()?.challenge_by(context.now);
             return None;
         }
-        let is_ready =
-            |leg: &mut Leg| leg.id.is_some() && leg.rtt.is_some() && leg.challenged.is_some();
+        // A server that has never left that path answers there, but does not challenge it.
+        let is_ready = |leg: &mut Leg| leg.id.is_some() && leg.rtt.is_some();
         let mut leg = self.standby.take_if(is_ready)?;
         leg.since = context.now;
         Some(leg)
@@ -632,13 +632,15 @@ impl ClientPaths {
             self.on_active_answered(context);
         }
         let settled = |at: Time| at.max(since) + 2 * context.rtt + SAME_MOVE < now;
-        if challenged && last_challenged.is_some_and(settled) {
+        let rebound = challenged && last_challenged.is_some_and(settled);
+        if rebound {
             let event = PathEvent::Rebound { local };
             context.events.push(Event::Path(event));
         }
         Change {
             rtt: news.rtt,
             challenged,
+            rebound,
             ..Change::default()
         }
     }

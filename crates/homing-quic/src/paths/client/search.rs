@@ -151,6 +151,11 @@ impl ClientPaths {
         let works =
             |leg: &Leg| leg.local == local && leg.rtt.is_some() && !leg.width.may_be_narrow();
         if self.active.as_ref().is_some_and(works) {
+            // The server has followed the last move, so it can validate the path that was left.
+            let waits = |leg: &&mut Leg| leg.rtt.is_none() && !leg.awaits_response();
+            if let Some(standby) = self.standby.as_mut().filter(waits) {
+                standby.challenge_by(context.now);
+            }
             self.on_active_answered(context);
         } else if let Some(active) = self.active.as_mut().filter(|leg| leg.search.is_some())
             && active.path.name != path_of(local)
