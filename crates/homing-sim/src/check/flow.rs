@@ -145,12 +145,29 @@ impl Flow {
         self.hindered = Some(at);
     }
 
-    /// An acknowledgement left the fleet, when the session's last packets had taken `rtt`. Gives the
-    /// pause that it ends, if a move is being timed.
-    pub fn on_ack(&mut self, at: Duration, ack: &Ack<'_>, rtt: Duration) -> Option<Pause> {
-        if let Some(moved) = &mut self.moved {
-            moved.rtt = moved.rtt.max(rtt);
+    /// The session's last packets have taken `rtt`.
+    pub fn on_round_trip(&mut self, rtt: Duration) {
+        self.moved
+            .iter_mut()
+            .for_each(|it| it.rtt = it.rtt.max(rtt));
+    }
+
+    /// The same, as the phone gets a packet that was `sent` then.
+    pub fn on_reply(&mut self, sent: Duration, rtt: Duration) {
+        if self.moved.is_some_and(|it| sent > it.began) {
+            self.on_round_trip(rtt);
         }
+    }
+
+    /// The packets that take this path from now on need `rtt`.
+    pub fn on_path_changed(&mut self, path: u32, rtt: Duration) {
+        if self.moved.is_some_and(|it| it.path.path == path) {
+            self.on_round_trip(rtt);
+        }
+    }
+
+    /// An acknowledgement left the fleet. Gives the pause that it ends, if a move is being timed.
+    pub fn on_ack(&mut self, at: Duration, ack: &Ack<'_>) -> Option<Pause> {
         let advances = self.photos.iter_mut().filter_map(|it| it.advance(ack));
         let (sent, path) = advances.max()?;
         self.photos.retain(|it| it.end != Some(it.delivered));

@@ -44,6 +44,8 @@ pub(super) struct Handover {
     /// The balancers that the router has given the session's packets to.
     balancers: SmallVec<[u32; 2]>,
     met_no_balancer: bool,
+    /// That of a later session, which carried the probe too.
+    met_dead_owner: bool,
     /// When the phone first used the new path.
     first_sent: Option<Duration>,
     first_heard: Option<Leg>,
@@ -79,6 +81,7 @@ struct Leg {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Echoed,
+    EchoedOnLater,
     NextMove,
     SessionEnded,
     RunEnded,
@@ -107,6 +110,7 @@ impl Handover {
             addresses: SmallVec::new(),
             balancers: SmallVec::new(),
             met_no_balancer: false,
+            met_dead_owner: false,
             first_sent: None,
             first_heard: None,
             challenge_sent: None,
@@ -155,8 +159,15 @@ impl Handover {
     /// One of the phone's packets, or a copy from no address of the phone's, reached the fleet.
     pub fn reached_fleet(&mut self, at: Duration, from: Option<SocketAddrV4>, note: &Note) {
         let leg = Leg::of(note, at);
-        if note.has_probe && note.sent >= self.began {
-            self.probe_up.get_or_insert(leg);
+        if note.has_probe && note.sent >= self.began && self.probe_up.is_none() {
+            self.probe_up = Some(leg);
+            // Only a challenge has come by the new address. The session is on its standby, which may have rebound too.
+            if let Some(from) =
+                from.filter(|_| self.first_heard.is_some() && self.is_by_standby(note))
+            {
+                self.addresses.push(from);
+                self.first_heard = Some(leg);
+            }
         }
         if let Some(from) = from
             && path_of(note.path) == self.path.path
@@ -228,14 +239,24 @@ impl Handover {
         on_new_path && !self.balancers.is_empty()
     }
 
+    pub fn is_on_path(&self, note: &Note) -> bool {
+        note.to.is_none() && path_of(note.path) == self.path.path
+    }
+
+    fn is_by_standby(&self, note: &Note) -> bool {
+        self.kind == MoveKind::Rebind && note.to.is_none() && path_of(note.path) != self.path.path
+    }
+
+    /// A session has been reset, so its owner has failed.
+    pub fn on_reset(&mut self, serial: u32) {
+        self.met_dead_owner |= self.resent.iter().any(|it| it.0 == serial);
+    }
+
     pub fn lost(&mut self, why: Loss, note: &Note) {
-        let is_by_standby = self.kind == MoveKind::Rebind
-            && note.to.is_none()
-            && path_of(note.path) != self.path.path;
         match why {
             Loss::Random | Loss::QueueFull | Loss::Held | Loss::Rewritten => self.losses += 1,
             Loss::Blackout => self.blackout = true,
-            Loss::Firewall if note.has_probe && is_by_standby => self.losses += 1,
+            Loss::Firewall if note.has_probe && self.is_by_standby(note) => self.losses += 1,
             Loss::Firewall => self.needs_tcp = true,
             // Most are tests of the path's size, which must cost a handover nothing.
             Loss::TooBig => self.losses += u32::from(note.has_probe),
@@ -258,7 +279,8 @@ impl Handover {
             results.untimed_moves += 1;
             return;
         }
-        if outcome == Outcome::Echoed {
+        let is_echoed = matches!(outcome, Outcome::Echoed | Outcome::EchoedOnLater);
+        if is_echoed {
             let step = results.step(self.began);
             step.handovers += 1;
             step.total_stall += stall;
@@ -287,7 +309,7 @@ impl Handover {
             class.overtaken += 1;
             return;
         }
-        let finished = matches!(outcome, Outcome::Echoed | Outcome::NextMove);
+        let finished = is_echoed || outcome == Outcome::NextMove;
         let excess = stall.saturating_sub(self.path.base_rtt);
         let describe = || {
             let via = session
@@ -341,7 +363,9 @@ impl Handover {
         results.over_bound.extend((rank > ALLOWANCE).then(late));
         let has_a_way = !self.needs_tcp || self.tcp_opened.is_some();
         if self.losses == 0 && has_a_way && !(held && self.may_lack_ids) {
-            let fault = self.lateness(at);
+            // The packets of a later session are not followed, so only its echo shows that it was in time.
+            let is_relieved = in_time && outcome == Outcome::EchoedOnLater;
+            let fault = self.lateness(at).filter(|_| !is_relieved);
             if faults.lossy_links && has_holes && finished {
                 class.excused_by_loss_in_fleet += u64::from(fault.is_some());
                 return;
@@ -367,6 +391,7 @@ impl Handover {
         };
         self.blackout
             || self.met_no_balancer
+            || self.met_dead_owner
             || session.owner.is_some_and(owner_failed)
             || session.met_failed_balancer(faults, self.began, at)
             || (self.balancers.iter()).any(|&it| failed(it, faults, since, at))

@@ -221,6 +221,9 @@ impl Judge {
     /// A connection ended, whether or not it ever finished its handshake.
     pub fn session_ended(&mut self, at: Duration, id: SessionId, mut ending: Ending) {
         let phone = &mut self.phones[id.phone as usize];
+        if ending == Ending::Reset {
+            (phone.handover.iter_mut()).for_each(|it| it.on_reset(id.serial));
+        }
         if let Some((session, Some(handover))) = phone.watch(id.serial)
             && !handover.outlives(at, session, &self.faults)
         {
@@ -313,6 +316,12 @@ impl Judge {
         }
     }
 
+    /// The network has given this path another base round trip.
+    pub fn path_changed(&mut self, phone: u32, path: u32, rtt: Duration) {
+        let sessions = self.phones[phone as usize].sessions.iter_mut();
+        (sessions.filter_map(|it| it.flow.as_mut())).for_each(|it| it.on_path_changed(path, rtt));
+    }
+
     /// The phone began a TCP connection on this path.
     pub fn tcp_dialled(&mut self, at: Duration, phone: u32, path: u32) {
         let phone = &mut self.phones[phone as usize];
@@ -349,8 +358,12 @@ impl Judge {
     pub fn probe_echoed(&mut self, at: Duration, id: SessionId, probe: u64) {
         self.results.verdicts[Promise::P1 as usize].checked += 1;
         let phone = &mut self.phones[id.phone as usize];
-        if (phone.handover.as_ref()).is_some_and(|handover| handover.awaits(id.serial, probe)) {
-            phone.end_handover(at, Outcome::Echoed, &self.faults, &mut self.results);
+        if let Some(handover) = (phone.handover.as_ref()).filter(|it| it.awaits(id.serial, probe)) {
+            let outcome = match handover.serial == id.serial {
+                true => Outcome::Echoed,
+                false => Outcome::EchoedOnLater,
+            };
+            phone.end_handover(at, outcome, &self.faults, &mut self.results);
         }
     }
 

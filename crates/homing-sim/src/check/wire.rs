@@ -205,6 +205,9 @@ impl Judge {
         if let Some(handover) = handover {
             handover.reached_fleet(at, (!forged).then_some(from), &note);
         }
+        // A backend may have forgotten the numbers of packets that later ones, or their copies, have overtaken.
+        let is_overtaken = note.number.is_some() && note.number < session.newest_arrived;
+        session.newest_arrived = session.newest_arrived.max(note.number);
         if forged {
             return;
         }
@@ -220,9 +223,6 @@ impl Judge {
         if balancer.is_none_or(|number| self.faults.hit(Node::Balancer(number), at, at)) {
             session.last_failed_balancer = Some(at);
         }
-        // A backend may have forgotten the numbers of packets that later ones have overtaken.
-        let is_overtaken = note.number.is_some() && note.number < session.newest_arrived;
-        session.newest_arrived = session.newest_arrived.max(note.number);
         if note.elicits && !is_overtaken {
             session.question_arrived(at, &self.faults, &mut self.results);
         }
@@ -281,8 +281,8 @@ impl Judge {
                     (Frame::Load(Load::Busy | Load::Full, _), Some(flow)) => flow.on_hindered(at),
                     (Frame::MaxStreamData { id, .. }, Some(flow)) => flow.on_credit(at, id),
                     (Frame::Ack(ack), Some(flow)) => {
-                        let rtt = session.transit.0 + session.transit.1;
-                        if let Some(pause) = flow.on_ack(at, &ack, rtt) {
+                        flow.on_round_trip(session.transit.0 + session.transit.1);
+                        if let Some(pause) = flow.on_ack(at, &ack) {
                             pause.judge(at, session, &self.faults, &mut self.results);
                         }
                     }
@@ -355,6 +355,9 @@ impl Judge {
         };
         session.transit.1 = at.saturating_sub(note.sent);
         session.heard(at, note.sent);
+        if let Some(flow) = &mut session.flow {
+            flow.on_reply(note.sent, session.transit.0 + session.transit.1);
+        }
         // An older or a standby path that answers does not make the paths that the phone moves to
         // less silent. Until a move's probe its address is not in use, so a packet came by another.
         let is_on_new_path = handover.map_or(!is_in_gap, |it| it.reached_phone(at, &note));
@@ -401,7 +404,13 @@ impl Judge {
         for flow in phone.sessions.iter_mut().filter_map(|it| it.flow.as_mut()) {
             flow.on_loss(at, why, &note);
         }
-        let Some((session, handover)) = phone.watch(id.serial) else {
+        // A move that has no ID looks for a port with handshakes.
+        if let Some(handover) = phone.handover.as_mut()
+            && (handover.serial == id.serial || !handover.has_sent() && handover.is_on_path(&note))
+        {
+            handover.lost(why, &note);
+        }
+        let Some((session, _)) = phone.watch(id.serial) else {
             // A reset does not show which session it is for.
             let Some(to) = note.to.filter(|_| why == Loss::PathGone) else {
                 return;
@@ -416,9 +425,6 @@ impl Judge {
         };
         if why != Loss::TooBig {
             session.on_loss(at, why);
-        }
-        if let Some(handover) = handover {
-            handover.lost(why, &note);
         }
     }
 }

@@ -60,8 +60,8 @@ pub(super) struct Fleet {
     bridges: Vec<Machine>,
     /// The bridge that each TCP connection was given to.
     connections: BTreeMap<SocketAddrV4, Node>,
-    /// Until when the TCP load balancer gives connections to each bridge. It then closes a silent one's.
-    bridges_serve_until: BTreeMap<u32, Duration>,
+    /// Whether the TCP load balancer gives connections to each bridge, and when it closes a silent one's.
+    checked_bridges: BTreeMap<u32, (bool, Duration)>,
     /// Each balancer's grade, as the router last heard it, and those of the best.
     grades: BTreeMap<u32, u8>,
     in_service: Vec<u32>,
@@ -90,7 +90,7 @@ impl Fleet {
             backends: Vec::new(),
             bridges: Vec::new(),
             connections: BTreeMap::new(),
-            bridges_serve_until: BTreeMap::new(),
+            checked_bridges: BTreeMap::new(),
             grades: BTreeMap::new(),
             in_service: Vec::new(),
             failing: Vec::new(),
@@ -181,7 +181,11 @@ impl Fleet {
     /// Takes what a TCP connection brings to the public address.
     pub fn route_tcp(&mut self, source: SocketAddrV4, said: ToBridge) {
         if let ToBridge::Connect = said {
-            let serving = Vec::from_iter(self.bridges_serve_until.keys().copied());
+            let ready = self
+                .checked_bridges
+                .iter()
+                .filter(|(_, (is_ready, _))| *is_ready);
+            let serving = Vec::from_iter(ready.map(|(number, _)| *number));
             let chosen = router::pick(source, &serving);
             match chosen.filter(|it| self.bridges[*it as usize].process.is_some()) {
                 Some(number) => self.connections.insert(source, Node::Bridge(number)),
@@ -202,7 +206,7 @@ impl Fleet {
         self.failing
             .iter()
             .map(|failing| failing.0)
-            .chain(self.bridges_serve_until.values().copied())
+            .chain(self.checked_bridges.values().map(|(_, until)| *until))
             .fold(wake.min(self.network.next_arrival()), Duration::min)
     }
 
@@ -217,8 +221,8 @@ impl Fleet {
             );
         }
         for (number, _) in self
-            .bridges_serve_until
-            .extract_if(.., |_, until| *until <= clock)
+            .checked_bridges
+            .extract_if(.., |_, (_, until)| *until <= clock)
         {
             let lost = self
                 .connections
@@ -426,15 +430,10 @@ impl Fleet {
         if let Node::Bridge(number) = node {
             let machine = &self.bridges[number as usize];
             let noticed = self.clock + self.installed.fleet.failover;
-            let serving = &mut self.bridges_serve_until;
-            match (machine.answers(), machine.is_ready()) {
-                (true, true) => _ = serving.insert(number, Duration::MAX),
-                (true, false) => _ = serving.remove(&number),
-                (false, _) => {
-                    _ = serving
-                        .entry(number)
-                        .and_modify(|it| *it = noticed.min(*it))
-                }
+            if machine.answers() {
+                (self.checked_bridges).insert(number, (machine.is_ready(), Duration::MAX));
+            } else if let Some((_, until)) = self.checked_bridges.get_mut(&number) {
+                *until = noticed.min(*until);
             }
         }
         let Node::Balancer(number) = node else { return };

@@ -173,6 +173,7 @@ impl Phone {
             path.apply_timeout(earlier.nat_timeout, stage);
             path.access
                 .set_rtt(draw_rtt(self.number, path.name, network, stage));
+            (stage.judge).path_changed(self.index, path.name, path.access.rtt);
         }
     }
 
