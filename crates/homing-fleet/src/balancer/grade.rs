@@ -3,12 +3,17 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
+use std::time::Duration;
 
 use homing_quic::Time;
 
 use super::Balancer;
+use super::peers::Peer;
 use crate::timing::{CATCH_UP, NEXT_BEAT, NO_BACKEND, PROBE_WAIT, UNHEARD};
 use crate::{Event, State};
+
+/// A report of a closed port stands for this long. Machines ration them, and a silence takes twice as long.
+const STILL_CLOSED: Duration = Duration::from_secs(5);
 
 impl Balancer {
     /// Call when `fleet.quorum` may have changed.
@@ -81,7 +86,7 @@ impl Balancer {
             self.reopen_ballots(now);
             self.warn_of_low_quorum();
         }
-        let is_in_touch = self.hears_a_backend(now) || self.has_outlived_the_backends(now);
+        let is_in_touch = self.hears_a_backend(now) || self.outnumbers(now, self.unaccounted(now));
         self.counting_since =
             (self.has_quorum() && is_in_touch).then(|| self.counting_since.unwrap_or(now));
     }
@@ -90,24 +95,42 @@ impl Balancer {
         self.reached_a_backend.is_some_and(|at| now - at < UNHEARD)
     }
 
-    /// The balancers that may be running beyond a cut. One whose port it has only ever found closed,
-    /// though it was not cut off, stopped before this one started.
+    /// The balancers that may be running beyond a cut.
     pub(super) fn missed(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
-        let has_reached = self.reached_a_backend.is_some();
-        self.peers.iter().filter_map(move |(address, it)| {
-            // One that fell silent while it drained may have been cut off, and have started again.
-            let has_left = it.is_closed || it.report.is_some_and(|it| it.state == State::Stopped);
-            let has_stopped = it.has_drained(now) && has_left
-                || has_reached && it.is_closed && it.report.is_none();
-            (!it.is_heard(now) && !has_stopped).then_some(address)
-        })
+        let is_missed = move |it: &Peer| !it.is_heard(now) && !self.has_stopped(now, it);
+        (self.peers.iter()).filter_map(move |(address, it)| is_missed(it).then_some(address))
+    }
+
+    /// One that fell silent while it drained may have been cut off, and have started again. One whose port this
+    /// balancer has only ever found closed, though it was not cut off, stopped before this one started.
+    fn has_stopped(&self, now: Time, peer: &Peer) -> bool {
+        let is_closed = peer.closed.is_some();
+        match peer.report {
+            Some(report) => peer.has_drained(now) && (is_closed || report.state == State::Stopped),
+            None => is_closed && self.reached_a_backend.is_some(),
+        }
+    }
+
+    /// A goodbye is enough for a doubt, but not for a reset: unless its machine still reports its port
+    /// closed, a balancer may have started again beyond a cut.
+    fn unaccounted(&self, now: Time) -> impl Iterator<Item = SocketAddr> {
+        let unproven = self.peers.iter().filter(move |(_, it)| {
+            !it.is_heard(now)
+                && self.has_stopped(now, it)
+                && it.closed.is_none_or(|at| now - at >= STILL_CLOSED)
+        });
+        self.missed(now).chain(unproven.map(|(address, _)| address))
     }
 
     /// Balancers that hear no backend may be the ones that are cut off, while another serves every
     /// session. They blame the backends only if they miss no balancer, or outnumber all that they miss.
     /// One that started meanwhile cannot know how many backends that is.
     pub(super) fn has_outlived_the_backends(&self, now: Time) -> bool {
-        let (heard, missed) = (self.balancers_heard().into(), self.missed(now).count());
+        self.outnumbers(now, self.missed(now))
+    }
+
+    fn outnumbers(&self, now: Time, missed: impl Iterator<Item = SocketAddr>) -> bool {
+        let (heard, missed) = (self.balancers_heard().into(), missed.count());
         !self.hears_a_backend(now)
             && heard > 1
             && (missed == 0

@@ -288,7 +288,7 @@ impl Balancer {
         let same_run = peer.contact.stamp.run == contact.stamp.run;
         let is_news = !same_run || !peer.contact.is_heard(now);
         let replaced = peer.report.take_if(|_| !same_run).zip(peer.contact.heard);
-        (peer.contact, peer.is_closed) = (contact, false);
+        (peer.contact, peer.closed) = (contact, None);
         if let Body::Balancer(beat) = &message.body {
             peer.report = Some(beat.report);
             peer.publics.clone_from(&beat.publics);

@@ -131,7 +131,7 @@ impl Balancer {
     pub(super) fn ration_searches(&mut self, now: Time) {
         self.next_ration = now + RATION_GAP;
         let ahead = now - self.started < self.config.phone_memory;
-        let behind = (self.peers.iter()).any(|(_, it)| !it.is_heard(now) && !it.is_closed);
+        let behind = (self.peers.iter()).any(|(_, it)| !it.is_heard(now) && it.closed.is_none());
         let scope = (ahead || behind).then_some(Scope { ahead, behind });
         if scope != self.search.as_ref().map(|it| it.scope) {
             let made = self.search.as_ref().map_or(0, |it| it.made.load(Relaxed));

@@ -26,8 +26,8 @@ pub(super) struct Peer {
     pub report: Option<Report>,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
-    /// Its port has been reported closed since it was last heard.
-    pub is_closed: bool,
+    /// The latest report of its closed port, if it has not been heard since.
+    pub closed: Option<Time>,
     /// It has been reported missing.
     is_missing: bool,
     added: Time,
@@ -36,7 +36,7 @@ pub(super) struct Peer {
 impl Peer {
     pub fn is_heard(&self, now: Time) -> bool {
         self.contact.is_heard(now)
-            && !self.is_closed
+            && self.closed.is_none()
             && self.report.is_none_or(|it| it.state != State::Stopped)
     }
 
@@ -135,8 +135,9 @@ impl Peers {
             }
             let stays =
                 now - peer.contact.heard.unwrap_or(peer.added) < MEMORY || is_kept(&address);
-            self.unheard
-                .extend((stays && !(peer.is_closed && peer.has_drained(now))).then_some(address));
+            self.unheard.extend(
+                (stays && !(peer.closed.is_some() && peer.has_drained(now))).then_some(address),
+            );
             stays
         });
         before != self.heard

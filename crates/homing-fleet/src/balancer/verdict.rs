@@ -59,7 +59,7 @@ impl Balancer {
     /// The network reported that nothing listens at `address`.
     pub fn port_closed(&mut self, now: Time, address: SocketAddr) {
         if let Some(peer) = self.peers.get_mut(address) {
-            peer.is_closed = true;
+            peer.closed = Some(now);
         }
         // A machine sends few reports, and one worker's packets can use them all up.
         if let Some(worker) = self.config.range.compress(address)
