@@ -390,6 +390,37 @@ def only_packet_draws_no_reset(control: bool) -> None:
     expect(phone.ended, "the phone gets no reset")
 
 
+@case()
+def woken_balancer_loses_no_packet(control: bool) -> None:
+    """Phones' packets come from new addresses, in a balancer's first milliseconds after 15 s. The control has no pause."""
+    fleet = Fleet().start(3, 2)
+    phones = dial(fleet, 2, 20, idle=180)
+    wait_served(phones)
+    with contextlib.ExitStack() as stack:
+        packets = {}
+        for phone in phones:
+            router = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+            router.bind(("127.0.9.9", 0))
+            router.settimeout(10)
+            phone.address = router.getsockname()
+            packets[router] = router.recv(2000)
+            phone.address = ("127.0.9.9", 9)
+        if not control:
+            fleet.balancers[0].pause()
+            time.sleep(15)
+            fleet.balancers[0].resume()
+        for router, packet in packets.items():
+            router.sendto(packet, public(1))
+            time.sleep(0.001)
+        for router, packet in packets.items():
+            # A doubt is shorter than the packet, and a backend's challenges are not.
+            answered = 0
+            while answered < len(packet) and select.select([router], [], [], 5)[0]:
+                reply, source = router.recvfrom(2000)
+                answered += len(reply) * (source == public(1))
+            expect(answered >= len(packet), "a packet does not reach its backend")
+
+
 @case(tries=12)
 def repeated_junk_delays_the_epoch_search(control: bool) -> None:
     """Every node loses its disk. 400 new IDs come twice, just ahead of each of a phone's packets. In the control they come once."""
