@@ -317,12 +317,6 @@ impl Connection {
         };
         // Also when the probe is held by the budget, or the timer would fire without end.
         log.last_eliciting = now;
-        if !is_server && space == Space::Data {
-            // If they did arrive, a move that follows need not send them a third time.
-            for packet in (log.packets.iter().filter(|it| !it.frames.is_empty())).take(count) {
-                (log.strays).on_doubled(now, packet.number, packet.frames.clone());
-            }
-        }
         let frames = log.take_oldest_frames(count);
         let lost: Settled = frames.map(|frame| (frame, Fate::Lost)).collect();
         self.note_full_packets(now, &lost);
