@@ -35,4 +35,22 @@ That is 0.91 and 0.93. **The gain needs full workers.** With 16 balancers and 40
 
 For the same reason the balancer's own benchmark, whose 400 workers get datagrams of one length, shows no gain. On a guest that was short of host CPU its peak at 100 bytes was
 80, 105 and 123 thousand a second, against 97, 104 and 131 for c18dcb62. At 1,200 bytes it was 70, 84 and 98 against 75, 83 and 88. Turns of 20 ms instead of 5 gave 80 and 124,
-and 101 and 103. A full turn holds under two datagrams for each worker, so nearly every one makes its own trip. The goal of 1.7 times needs XDP.
+and 101 and 103. A full turn holds under two datagrams for each worker, so nearly every one makes its own trip.
+
+## Holding the fleet's datagrams past a turn
+
+Longer turns would gather more, but replies and the sieve wait for a turn's end, and [a queue of 20 ms](balancer-overload.md) sets off the phones' search. So turns stay at 5 ms, and only the datagrams
+for the fleet wait longer. They wait while the thread cannot empty its socket, for 30 µs for each destination and 12 ms at most, to the end of that turn. A thread that keeps up holds nothing, and nor does one with few workers.
+
+These are thousands a second: the most that one core delivered of six offered rates, from 150 to 400. One binary with a switch ran in turn on a shared Xeon guest, without LTO.
+
+| | Without | With |
+|---|---|---|
+| 100 bytes | 220, 239, 240 | 246, 296, 390 |
+| 1,200 bytes | 147, 162, 197 | 196, 244, 266 |
+
+**The benchmark's peak had been misleading.** It gave either about 105 or about 300 for one binary, and we first took that for a threefold gain from longer turns. Its short trials ended before the sieve came,
+so it often settled on a rate past the capacity. It now steps down from there. The rates in the section above may have that fault.
+
+Past its capacity a thread delivers a third of its peak in this benchmark, whose senders ignore notices. Offered 450, it delivered 93, or 211 with no notices, or 339 with none and with the hold, in one run each.
+A notice is a whole trip through the kernel, and the sieve counts it as half a datagram.

@@ -90,8 +90,15 @@ impl<'a> Fed<'a> {
             }
         }
         // The best of many short trials flatters, so the figure comes from fresh ones.
-        let fresh = (0..5).map(|_| Ok(self.trial(best_rate, 300)?.delivered));
-        Ok(median(&mut fresh.collect::<Result<Vec<_>>>()?))
+        // A short trial may end before a balancer sheds, so lower rates are tried while they could do better.
+        let mut peak = 0.0;
+        while best_rate * 0.95 > peak {
+            let fresh = (0..5).map(|_| Ok(self.trial(best_rate, 300)?.delivered));
+            peak = median(&mut fresh.collect::<Result<Vec<_>>>()?).max(peak);
+            ensure!(peak > 0.0, "nothing was delivered");
+            best_rate *= 0.92;
+        }
+        Ok(peak)
     }
 
     /// The highest rate that loses under 0.01% over a second, stepping down from a little over `peak`.

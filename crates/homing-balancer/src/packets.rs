@@ -48,6 +48,11 @@ const NARROWED_GATHER_BELOW_BYTES: usize = 512 << 10;
 /// Errors and wake-ups are still asked for after this many turns.
 const TURNS_A_POLL: u32 = 8;
 
+/// A thread that is behind would spend most of each turn on one trip to each worker. So it lets their
+/// datagrams gather for some eight times as long as those trips take. See `journal/bundles.md`.
+const HOLD_FOR_A_WORKER: Duration = Duration::from_micros(30);
+const LONGEST_HOLD: Duration = Duration::from_millis(12);
+
 const SIGHTINGS_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct PacketThread {
@@ -66,6 +71,8 @@ pub(crate) struct PacketThread {
     meter: Meter,
     received: RecvBatch,
     stride: Stride,
+    /// The start of the turn that read the oldest datagram which is still held for the fleet.
+    holds_since: Option<Time>,
 }
 
 /// A socket, what is waiting to leave by it, and what it turns away.
@@ -107,6 +114,7 @@ impl PacketThread {
             crowd: Crowd::default(),
             meter: Meter::default(),
             stride: Stride::default(),
+            holds_since: None,
             received: RecvBatch::resident(RECV_SLOTS),
         }
     }
@@ -130,8 +138,12 @@ impl PacketThread {
                 || self.public.sheds()
                 || self.tunnel.sheds()
                 || self.public.shedding.is_out_of_quota();
+            let patience = match self.holds_since {
+                Some(_) => Some(Timespec::default()),
+                None => has_chores.then_some(timeout),
+            };
             let [public, tunnel, waker] = match sleeps {
-                0 => match poll(&mut waiting, has_chores.then_some(&timeout)) {
+                0 => match poll(&mut waiting, patience.as_ref()) {
                     Ok(_) | Err(Errno::INTR) => waiting.map(|fd| fd.revents()),
                     Err(error) => return Err(error.into()),
                 },
@@ -155,8 +167,9 @@ impl PacketThread {
             if !public.is_empty() {
                 bytes += self.read_public(now, &lane.tally);
                 self.public.is_behind = self.received.is_full();
-                self.flush(&lane.tally);
             }
+            self.review_hold(now);
+            self.flush(&lane.tally);
 
             self.stride.end_turn(shared.now() - now);
             self.review_load(&lane.tally);
@@ -172,7 +185,8 @@ impl PacketThread {
             }
             let beat = self.crowd.gather(now, shared.narrowing.is_some());
             let rest = beat.rest(shared.now() - now);
-            sleeps = if (1..gather_below).contains(&bytes) && !rest.is_zero() {
+            let is_light = (1..gather_below).contains(&bytes) && self.holds_since.is_none();
+            sleeps = if is_light && !rest.is_zero() {
                 std::thread::sleep(rest);
                 (sleeps + 1) % TURNS_A_POLL
             } else {
@@ -440,8 +454,17 @@ impl PacketThread {
         burst.bytes
     }
 
+    fn review_hold(&mut self, turn_began: Time) {
+        let hold = LONGEST_HOLD.min(HOLD_FOR_A_WORKER * self.tunnel.batch.destinations() as u32);
+        let since = self.holds_since.unwrap_or(turn_began);
+        self.holds_since =
+            (self.public.is_behind && self.shared.now() < since + hold).then_some(since);
+    }
+
     fn flush(&mut self, tally: &Tally) {
-        tally.to_fleet.add(self.tunnel.flush());
+        if self.holds_since.is_none() {
+            tally.to_fleet.add(self.tunnel.flush());
+        }
         self.tunnel.socket.send(&mut self.probes);
         tally.to_phone.add(self.public.flush());
     }

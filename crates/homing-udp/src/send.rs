@@ -77,6 +77,8 @@ pub struct SendBatch {
     runs: Vec<Run>,
     /// By a hash of the destination, the last run and pile begun. A collision only costs a shorter run.
     open: Box<[Open]>,
+    /// The places in `open` that are in use.
+    opened: Vec<u16>,
     piles: Piles,
     parts: Vec<libc::iovec>,
     headers: Vec<(Name, Control)>,
@@ -92,11 +94,16 @@ pub struct Room {
     pub runs: usize,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, PartialEq)]
 struct Open {
     run: u32,
     pile: u32,
 }
+
+const UNOPENED: Open = Open {
+    run: u32::MAX,
+    pile: u32::MAX,
+};
 
 #[derive(Clone)]
 struct Queued {
@@ -133,7 +140,8 @@ impl Default for SendBatch {
             used: 0,
             datagrams: Vec::new(),
             runs: Vec::new(),
-            open: vec![Open::default(); 1 << OPEN_RUN_BITS].into(),
+            open: vec![UNOPENED; 1 << OPEN_RUN_BITS].into(),
+            opened: Vec::new(),
             piles: Piles::default(),
             parts: Vec::new(),
             headers: Vec::new(),
@@ -190,6 +198,21 @@ impl SendBatch {
         self.datagrams.is_empty() && self.used == 0
     }
 
+    /// About how many destinations it has. Each costs a trip through the kernel, whatever it gets.
+    pub fn destinations(&self) -> usize {
+        self.opened.len()
+    }
+
+    /// Where to note the run or the pile that is begun for `to`.
+    #[inline]
+    fn open(&mut self, to: SocketAddr) -> &mut Open {
+        let open = &mut self.open[bucket(to)];
+        if *open == UNOPENED {
+            self.opened.push(bucket(to) as u16);
+        }
+        open
+    }
+
     /// Queues a datagram made of `parts`.
     #[inline]
     pub fn push(&mut self, envelope: Envelope, parts: &[&[u8]]) {
@@ -236,8 +259,8 @@ impl SendBatch {
             holds: holds as u32,
             next: index as u32,
         });
-        let open = &mut self.open[bucket(envelope.to)].run;
-        match self.runs.get_mut(*open as usize) {
+        let open = self.open[bucket(envelope.to)].run;
+        match self.runs.get_mut(open as usize) {
             Some(run) if run.envelope == envelope && run.has_room_for(len) => {
                 self.datagrams[run.last].next = index as u32;
                 run.last = index;
@@ -245,7 +268,7 @@ impl SendBatch {
                 run.total_len += len;
             }
             _ => {
-                *open = self.runs.len() as u32;
+                self.open(envelope.to).run = self.runs.len() as u32;
                 self.runs.push(Run::single(envelope, index, len));
             }
         }
@@ -348,8 +371,9 @@ impl Socket {
         }
         batch.used = 0;
         batch.datagrams.clear();
-        for run in batch.runs.drain(..) {
-            batch.open[bucket(run.envelope.to)].run = 0;
+        batch.runs.clear();
+        for place in batch.opened.drain(..) {
+            batch.open[usize::from(place)] = UNOPENED;
         }
         sent
     }

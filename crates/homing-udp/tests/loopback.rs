@@ -143,7 +143,9 @@ fn interleaved_datagrams_travel_as_one_run_for_each_destination() {
     for receiver in receivers.iter().cycle().take(40) {
         batch.push(Envelope::to(receiver.local_addr()), &[&[7; 1000]]);
     }
+    assert!((1..=2).contains(&batch.destinations()));
     sender.send(&mut batch);
+    assert_eq!(batch.destinations(), 0);
     let mut received = RecvBatch::new(32);
     assert_eq!(soon(|| receivers[0].recv(&mut received).ok()), 1);
     assert_eq!(received.iter_mut().count(), 20);

@@ -95,8 +95,8 @@ impl SendBatch {
                 (pile.last, pile.count) = (next, pile.count + 1);
             }
             _ => {
-                self.open[bucket(to)].pile = piles.len() as u32;
                 piles.push(Pile::new(to, next));
+                self.open(to).pile = piles.len() as u32 - 1;
             }
         }
         // Padding is shorter than the datagram that did not fit in its place.
