@@ -35,5 +35,5 @@ Two more runs of the tenth had 224 and 682 violations with c18dcb62, and 477 and
 
 - A fleet that is itself starved still breaks promises. With its nodes on one core among twelve busy loops, c18dcb62 had 2,503 violations and 7badd755 had 3,256. Phones sent the latter fewer datagrams, 1.02 million against 1.37,
   so that is no loop of theirs. But it confirmed 1,448 photos against 2,397, in one pair, which is not traced.
-- A simulator that keeps up took 0.8 cores where c18dcb62's took 0.5. How much of that is LTO was not measured, and the whole slice was not run again.
+- [The whole slice](distance-to-the-floor.md) has since kept every promise in three runs. Its simulator takes 8.0 cores where c18dcb62's takes 6.6, built alike.
 - Under lasting starvation, phones with no session wait for as long as it lasts.
