@@ -34,7 +34,7 @@ A seed that passes after a change proves little, since any change shifts its luc
 | 2880015994, 2880026178 | IDs were renewed in mid-move. A racer brought the response first, so the proof was tied to the old ID. | The address's own copy of the response renews the proof. |
 | 2880034274, dense 3840004119 | The answer that validated a path also renewed its ID, and the phone began again. | The response that it owes proves the new ID. |
 | Seen in 2880015994 | While an old ID waited to be sent, every packet repeated all the new ones. | Only an unsent new ID takes the others along. |
-| 2880063316 (P3) | A quorum of balancers was cut off while the third drained. They took it for gone and condemned every backend, but it had started again beyond the cut. | Only a goodbye or a closed port shows that a balancer has left. One that starts again after that, beyond a cut, is still not missed. |
+| 2880063316 (P3) | A quorum of balancers was cut off while the third drained. They took it for gone and condemned every backend, but it had started again beyond the cut. | Only a goodbye or a closed port shows that a balancer has left. |
 | Dense 3840028480 (P4) | The only balancer that had heard a paused backend died. The other heard as many workers, but not that one, and seven rotations dropped its key. | It keeps the lost balancer's keys while it knows a worker that it has never heard. |
 | 2880045284, dense 3840001195 and 3840002119 | A patient phone did not ask for IDs, so its one answer brought none. | A move always asks. |
 | 2720015633, dense 3800025091 and 3800031395 | A photo waited behind old pings. | A backlog of messages takes turns with the first upload, packet by packet ([the bug](bugs/photo-pauses-after-a-move.md)). |
@@ -83,19 +83,50 @@ The server's repeat of a test's answer after a rebinding changed nothing there e
 | d1132, d14410, d45878 | An idle UDP port's timeout counted as a move, though the session was on TCP. |
 | Dense 3840018816 and 3840012411 | Over 16 paths had been silent, so P9 allowed a lack of IDs. Another session's handshake had reset that count, and a move to TCP never counted as lacking an ID. |
 
-## Still open
+## After a sweep of 504,000
 
-These are from 1b84a629. Each line says what its trace shows, and no fix has confirmed it.
+Pieces 980000 to 980071 ran at 1b84a629, and 20 seeds failed. Three are above. The rest were traced at 22b6021f. Those from 3000000000 and 4000000000 come from the fresh ranges that followed.
 
-| Seeds | What the trace shows |
+### Living sessions that ended
+
+| Seed | Cause | Rule |
+|---|---|---|
+| Dense 3920156112 | A backend woke for 1.8 s between two silences. The phone's path lost half of its packets, the one answer among them, so the phone closed the session after 12 s of doubts. | From the second round of checks that draws no doubt, each starts the wait again. |
+| Dense 4000046119 | A balancer said goodbye, the other three were cut off, and it started again. They missed nobody, so they condemned every backend. | For a reset, a stopped balancer counts as missed unless its machine has reported its port closed in the last 5 s. |
+
+I took the first for a balancer's reset, since the report calls the phone's own close that. Its rule lowers a chance and proves nothing: a path that loses just the backend's answers would still hide a waking.
+One missed round is forgiven, because a balancer stops doubting while its other backend pauses.
+
+The second rule first applied to doubts too, and then a fleet that had switched a balancer off no longer doubted its last backend. So a goodbye still suffices for a doubt.
+The cost falls on stock clients. If every backend vanishes while a drained balancer's machine is off, and that one is still listed or left in the last ten minutes, they may wait until a backend answers.
+
+### Late moves and updates
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 2912002700, dense 3920126104 | A probe's acknowledgement had room for few ranges, so the phone sent again what had arrived. | It takes all that leaves the address's budget three such probes. |
+| 2940044148 | After a move to TCP, a repair waited behind 28 kB of new bytes. | TCP gets only a first window until the move's losses are known. |
+| 2940040778 | Two seconds after a fade, a photo was still paced at 3 kB a second. | With no full packet in flight, the pacer waits 180 ms at most, unless the fleet is busy. |
+| Dense 4000030111 | A rebinding held back the acknowledgements of a small window. | One packet goes when the phone learns of the rebinding. |
+| 3000012769 | A message that a full window had refused waited for a probe timeout. | It has a timer. |
+| 3000022816 | A backend that was down for a new secret's first stage took sessions, and lost their packets in the second. | It stays `starting`, as balancers and bridges do. My first try heeded only fit balancers, and none is fit without a backend. |
+| Dense 3920170118 (P12) | A stall of 3 s became the new path's round trip, and the path that was left waited that long to be validated as the standby. | It is challenged as soon as the backend has followed the move. |
+| 2940134830 (P12) | The backend had never left the standby, so it did not challenge it, and the phone ignored its calls there. | An answer suffices. |
+
+Dense 3920073025 misses P8 by 1 ms. A probe timeout had queued bytes again, and their acknowledgement did not take them back. A record of such bytes mended it,
+but photos in `cut-flows.toml` went from 2,345 to 2,619 ms at p99 on its own seed (the mean of four seeds from 2,463 to 2,500), so it was dropped.
+In 2940142367 a former path died 60 ms before the new one rebound. It has passed since other changes shifted it, and is not mended.
+
+### The checkers and the world
+
+| Seeds | What was wrong |
 |---|---|
-| 2940003543 (P4) | An attacker's copies overtook packets that waited in TCP for seconds, and the backend did not answer those. The checker knows of overtaking only by the phone's own packets. |
-| 2940014619 (P4) | A bridge was paused, and the phone's network lost half its packets, so no other connection opened. The checker takes the fault as bypassed after a fixed time. |
-| 2912002700 (P8) | After a racer had left many gaps, the phone resent bytes that had arrived. A probe's acknowledgement has room for few ranges. |
-| 2940005036, 2940040778, dense 3920073025 and 3920107523 (P8) | A photo paused for 300 to 400 ms on a narrow link. |
-| 2940044148 (P8) | After a hard move to TCP, the repair of one packet was queued behind 28 kB of new bytes. |
-| Dense 3920001133 (P8) | A rebinding met a challenge on a quicker path, and the backend's time was counted from that challenge. |
-| Dense 3920082900 (P8) | Of a phone's two sessions, the older sent nothing on the new path. |
+| 2940014619, 2940213222, dense 3920203810 (P4) | The load balancer closed a silent bridge's connections only if it had been ready. The first was earlier blamed on the phone's losses. |
+| 2940003543 (P4) | An attacker's copies had overtaken the packets, and had been answered. |
+| 2940005036, dense 3920107523 | A photo's round trip missed a queue on the downlink, and a path that grew longer. |
+| 2940178288, dense 3920082900 | A later session carried the probe. In one it was in time, and in the other its backend had died. |
+| Dense 3920001133 | Both paths had rebound, and the backend's time was counted from a challenge on the one that was not in use. |
+| 3000045575 | A move with no ID sought a port with handshakes, whose losses did not count. |
 
 ## Every range that was run
 
@@ -114,14 +145,7 @@ These are from 1b84a629. Each line says what its trace shows, and no fix has con
 | With the rules down to 2880045284 | 10,000 from 2790000000 | 10,000 from 2791000000 | P3 2790005609 |
 | 416e26cc | 1,000 from 2910000000, 18,000 from 2912000000 | 1,000 from 2911000000, 18,000 from 2913000000 | P8 2912002700, 2912014139 |
 | With the rules for 3920054595, 3920013384 and 2912014139 | 2,000 from 2914000000 | 2,000 from 2915000000 | None |
-
-## A sweep of 504,000
-
-Pieces 980000 to 980071 ran at 1b84a629, and 20 seeds failed. Twelve were in the first 30 pieces, and are above. The other eight are not traced.
-
-| Promise | Plain | Dense |
-|---|---|---|
-| P3, a reset | | 3920156112 |
-| P4, through a bridge | 2940213222 | 3920203810 |
-| P8 | 2940142367, 2940178288 | 3920126104 |
-| P12 | 2940134830 | 3920170118 |
+| 669e0bb6 | 30,000 from 3000000000 | 40,000 from 4000000000 | P8 3000012769, 3000022816, 4000030111 |
+| With the rules for the sweep's seeds | 30,000 from 3000030000 | | P8 3000045575. A wrong first change of the checker for 3920001133 also flagged 3000032123, 3000058488 and 3000058898. |
+| With most of the others | 3,000 from 3000060000 | 16,000 from 4000040000 | P3 4000046119 |
+| With the rule for goodbyes | 3,000 from 3000063000 | 20,000 from 4000056000 | None |
