@@ -149,3 +149,4 @@ In 2940142367 a former path died 60 ms before the new one rebound. It has passed
 | With the rules for the sweep's seeds | 30,000 from 3000030000 | | P8 3000045575. A wrong first change of the checker for 3920001133 also flagged 3000032123, 3000058488 and 3000058898. |
 | With most of the others | 3,000 from 3000060000 | 16,000 from 4000040000 | P3 4000046119 |
 | With the rule for goodbyes | 3,000 from 3000063000 | 20,000 from 4000056000 | None |
+| 4a537b9e | 24,000 from 3000066000, 63,000 from 3000300000 | 24,000 from 4000076000, 84,000 from 4000400000 | None |
