@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt, future};
+use homing_ledger::Digest;
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -103,21 +104,19 @@ impl Service {
         })
     }
 
-    /// Makes one request.
+    /// Makes one request, and gives the checksum that it carried.
     pub async fn put(
         &self,
         key: &str,
         pieces: &[Bytes],
         content_type: Option<&str>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Digest> {
         let (path, payload) = (path(key)?, pieces.iter().cloned().collect());
         let typed = content_type.map(|it| (Attribute::ContentType, it.to_owned()));
         let options = Attributes::from_iter(typed).into();
-        Ok(self
-            .once
-            .put_opts(&path, payload, options)
-            .await
-            .map(drop)?)
+        let mut written = self.once.put_opts(&path, payload, options).await?;
+        let digest = written.extensions.remove::<Option<Digest>>().flatten();
+        Ok(digest.expect("every write has a checksum"))
     }
 
     /// Writes the label so that no earlier release replaces it.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use homing_ledger::Digest;
 use http_body_util::{BodyDataStream, BodyExt};
 use object_store::ClientOptions;
 use object_store::client::{
@@ -96,10 +98,15 @@ impl HttpConnector for Clients {
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let asked = Asked::by(&request);
-        let response = match request.body().content_length() {
+        let checksum = request.headers().get("x-amz-checksum-sha256");
+        let digest =
+            checksum.and_then(|it| Digest::try_from(BASE64_STANDARD.decode(it).ok()?).ok());
+        let mut response = match request.body().content_length() {
             ..=SMALL_BYTES => self.small.call(request).await?,
             _ => self.send_large(request).await?,
         };
+        // `object_store` has hashed the body, and its writer need not do so again.
+        response.extensions_mut().insert(digest);
         asked.vet(response).await
     }
 }

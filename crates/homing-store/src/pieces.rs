@@ -80,7 +80,7 @@ impl Job {
                 store.write_in_turn(turn, &piece.piece.key, (&contents, None), label.written);
             written
                 .await?
-                .then_some(())
+                .map(drop)
                 .ok_or(io::ErrorKind::TimedOut.into())
         };
         self.draft.is_begun.store(true, SeqCst);

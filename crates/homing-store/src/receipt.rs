@@ -68,7 +68,6 @@ impl Inner {
         let mut claim = Claim {
             driver: sender.driver.clone(),
             item: item.id.clone(),
-            digest: shelf::digest(&photo),
             bytes: photo.iter().map(|it| it.len() as u64).sum(),
             token_expiry_s: sender.token_expiry_s,
             quota: self.quota(),
@@ -80,6 +79,7 @@ impl Inner {
             ..Claim::default()
         };
         if item.is_small {
+            claim.digest = shelf::digest(&photo);
             claim.label = self.health.usable().await.label;
             // Its key only tells this claim from any other.
             claim.key = self.fresh_key(&claim.driver, &claim.item).await?;
@@ -89,7 +89,7 @@ impl Inner {
             let announce = false;
             self.run(&Import { photo, announce }).await?;
         }
-        (claim.key, claim.label) = self.write(&claim, &photo, unwanted).await?;
+        (claim.key, claim.digest, claim.label) = self.write(&claim, &photo, unwanted).await?;
         Ok(claim)
     }
 
@@ -122,13 +122,13 @@ impl Inner {
         }
     }
 
-    /// Gives the key, and the label of the store that confirmed it. Each try takes a fresh key.
+    /// Gives the key, the digest, and the label of the store that confirmed it. Each try takes a fresh key.
     async fn write(
         &self,
         claim: &Claim,
         photo: &[Bytes],
         unwanted: &mut oneshot::Receiver<()>,
-    ) -> io::Result<(String, String)> {
+    ) -> io::Result<(String, Digest, String)> {
         let given_up = || io::Error::other("the photo was given up");
         let content_type = content_type(&claim.extras);
         let photo = (photo, content_type.as_deref());
@@ -142,8 +142,8 @@ impl Inner {
             };
             let key = self.fresh_key(&claim.driver, &claim.item).await?;
             match self.write_in_turn(turn, &key, photo, store.written).await {
-                Ok(true) => return Ok((key, store.label)),
-                Ok(false) => {}
+                Ok(Some(digest)) => return Ok((key, digest, store.label)),
+                Ok(None) => {}
                 Err(error) => {
                     self.health.suspect();
                     let pause = pauses.next().filter(|_| self.shelf.folder().is_none());

@@ -94,28 +94,29 @@ impl Shelf {
 
     /// Durably writes an object, with one request to a bucket. A folder must have the `label`, if one is given.
     pub async fn put(&self, key: &str, pieces: &[Bytes], label: Option<Written>) -> io::Result<()> {
-        self.put_typed(key, pieces, None, label).await
+        self.put_typed(key, pieces, None, label).await.map(drop)
     }
 
-    /// Like [`Self::put`]. A bucket serves the object with this type.
+    /// Like [`Self::put`], and gives the object's digest. A bucket serves the object with this type.
     pub async fn put_typed(
         &self,
         key: &str,
         pieces: &[Bytes],
         content_type: Option<&str>,
         label: Option<Written>,
-    ) -> io::Result<()> {
-        if let Self::Bucket(service) = self {
-            return service.put(key, pieces, content_type).await;
-        }
+    ) -> io::Result<Digest> {
+        let folder = match self {
+            Self::Folder(folder) => folder.clone(),
+            Self::Bucket(service) => return service.put(key, pieces, content_type).await,
+        };
         let (key, pieces) = (key.to_owned(), pieces.to_vec());
-        let write = move |folder: &Folder| {
+        let write = move || {
             let expect = || label.map_or(Ok(()), |it| folder.expect(it));
             expect()?;
             folder.write(&key, &pieces)?;
-            expect()
+            expect().map(|()| digest(&pieces))
         };
-        self.in_folder(write).await
+        blocking(write).await
     }
 
     async fn open(&self, key: &str) -> io::Result<Option<Pieces>> {

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use homing_ledger::Digest;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -99,14 +100,14 @@ impl Writer {
 }
 
 impl Inner {
-    /// Gives `false` if the write was taken for lost, or gave way in a jam. Its key is then spent.
+    /// Gives the photo's digest, or `None` if the write was taken for lost, or gave way in a jam. Its key is then spent.
     pub async fn write_in_turn(
         &self,
         turn: Turn<'_>,
         key: &str,
         (photo, content_type): (&[Bytes], Option<&str>),
         label: Written,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Option<Digest>> {
         let writer = &self.writer;
         let (began, mut write) = (
             Instant::now(),
@@ -114,10 +115,10 @@ impl Inner {
         );
         loop {
             if let Ok(outcome) = timeout(LOOK_EVERY, &mut write).await {
-                outcome?;
+                let digest = outcome?;
                 writer.window.lock().confirm(Instant::now(), turn.1);
                 writer.count(began);
-                return Ok(true);
+                return Ok(Some(digest));
             }
             if began.elapsed() >= SUSPECT && !writer.pace().has_written_within(SUSPECT) {
                 self.health.suspect();
@@ -125,7 +126,7 @@ impl Inner {
             // A write to a folder cannot be called back, so those of a stalled disk would pile up.
             let can_repeat = self.shelf.folder().is_none();
             if can_repeat && writer.window.lock().should_repeat(Instant::now(), turn.1) {
-                return Ok(false);
+                return Ok(None);
             }
         }
     }

@@ -200,7 +200,7 @@ impl Inner {
         key: &str,
         bytes: &[Bytes],
         store: &Accepted,
-    ) -> io::Result<()> {
+    ) -> io::Result<Digest> {
         let content_type = photo.extras.as_ref().and_then(item::content_type);
         self.shelf
             .put_typed(key, bytes, content_type.as_deref(), Some(store.written))
