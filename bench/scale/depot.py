@@ -108,8 +108,9 @@ def serve_nats(layout: Layout, host: str) -> None:
 def serve_bucket(layout: Layout, host: str) -> None:
     Path("bucket/photos").mkdir(parents=True)
     login = f"MINIO_ROOT_USER={bucket.KEY_ID}", f"MINIO_ROOT_PASSWORD={bucket.SECRET}"
-    quiet = "MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CI_CD=1", "GOGC=800"
-    start("minio", "env", *login, *quiet, tool("minio"), "server", "bucket")
+    quiet = "MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CI_CD=1"
+    size = "GOGC=800", "MINIO_API_REQUESTS_MAX=4000"
+    start("minio", "env", *login, *quiet, *size, tool("minio"), "server", "bucket")
     servers = "".join(f"server {it}:9000 max_fails=0;" for it in layout.bucket)
     Path("proxy.conf").write_text(BUCKET_PROXY % (servers, bucket.PORT))
     start("proxy", "nginx", "-e", "stderr", "-p", Path.cwd(), "-c", "proxy.conf")

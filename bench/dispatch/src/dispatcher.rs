@@ -10,8 +10,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::record::{Label, PING_BYTES, Record, UPDATE_BYTES, UPDATE_EVERY_US};
 
-/// A retry is safe at any time, so a dispatcher need not wait for the backend to give up.
-const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A phone's updates begin this long after its first dial.
 const GRACE_US: u64 = 2_000_000;
@@ -77,7 +75,8 @@ impl Dispatcher {
         let mut headers = HeaderMap::new();
         headers.insert("Homing-Sequence", sequence.to_string());
         let request = Request::new().headers(headers).payload(body.into());
-        match timeout(PATIENCE, self.client.send_request(subject, request)).await {
+        let answer = self.client.send_request(subject, request);
+        match timeout(self.record.plan.patience, answer).await {
             Ok(Ok(answer)) => serde_json::from_slice(&answer.payload).unwrap_or_default(),
             _ => Value::Null,
         }

@@ -70,6 +70,7 @@ fn main() -> Result<()> {
         dial_gap_us: DIAL_GAP_US / threads as u64,
         has_photos: false,
         delay_us: 0,
+        patience: Duration::from_secs(1),
         periods: &["steady", "one server killed"],
     });
     for first in 0..threads {

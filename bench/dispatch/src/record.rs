@@ -35,6 +35,8 @@ pub struct Plan {
     pub has_photos: bool,
     /// What the phones add to each round trip.
     pub delay_us: u64,
+    /// How long a dispatcher waits for an answer before it tries again.
+    pub patience: Duration,
     /// The names of the measured phases.
     pub periods: &'static [&'static str],
 }

@@ -53,6 +53,8 @@ impl Run {
             own,
             has_photos: true,
             delay_us: 50_000,
+            // A backend gives up after 5 s, so no retry meets a try that is still being served.
+            patience: Duration::from_secs(6),
             periods: &PERIODS,
         });
         let periods_us = (

@@ -158,10 +158,11 @@ async fn a_large_put_arrives_whole_with_its_length_and_checksum() {
             .unwrap();
         body
     });
-    objects
-        .put("1", &[photo.clone().into()], None)
-        .await
-        .unwrap();
+    let digest = objects.put("1", &[photo.clone().into()], None).await;
+    assert_eq!(
+        digest.unwrap(),
+        crate::shelf::digest(&[photo.clone().into()])
+    );
     assert!(service.join().unwrap() == photo);
 }
 
