@@ -150,3 +150,4 @@ In 2940142367 a former path died 60 ms before the new one rebound. It has passed
 | With most of the others | 3,000 from 3000060000 | 16,000 from 4000040000 | P3 4000046119 |
 | With the rule for goodbyes | 3,000 from 3000063000 | 20,000 from 4000056000 | None |
 | 4a537b9e | 24,000 from 3000066000, 63,000 from 3000300000 | 24,000 from 4000076000, 84,000 from 4000400000 | None |
+| c9477d78 | | 8,000 from 4000100000 | None |

@@ -325,24 +325,28 @@ fn a_closed_port_waits_for_a_witness_while_another_balancer_may_be_serving_the_w
     rig.until(ms(350), "the verdict", |rig| !rig.deaths().is_empty());
 }
 
-#[test]
-#[should_panic = "P2"]
-fn a_last_heartbeat_that_was_held_up_does_not_slow_the_verdict() {
+/// Whether a worker is found dead within a second, though its last heartbeats arrive `delay` late.
+fn is_found_dead_in_time(delay: std::time::Duration) -> bool {
     let mut rig = Rig::new(1, 2);
-    rig.lose = Box::new(|sent| sent.from == worker(0));
-    rig.tape = Some(Vec::new());
-    rig.run(secs(1));
-    let held = rig.tape.take().unwrap();
+    let (hold, held) = std::sync::mpsc::channel();
+    rig.lose = Box::new(move |sent| sent.from == worker(0) && hold.send(sent.clone()).is_ok());
+    rig.run(delay);
     rig.heal();
     rig.workers[0].life = Life::Killed;
     rig.balancers[0].core.port_closed(rig.now, worker(0));
-    let held = Vec::from_iter(
-        held.iter()
-            .filter(|it| it.from == worker(0) && it.is_control()),
-    );
+    let held = Vec::from_iter(held.try_iter().filter(|it| it.is_control()));
+    assert!(!held.is_empty());
     for sent in &held {
-        rig.run(secs(1) / held.len() as u32);
+        rig.run(delay / held.len() as u32);
         rig.send(sent.from, sent.to, sent.bytes.clone());
     }
-    assert!(rig.deaths().contains(&worker(0)), "P2 is broken");
+    rig.run(secs(1) - delay);
+    rig.deaths().contains(&worker(0))
+}
+
+#[test]
+#[should_panic = "P2"]
+fn a_last_heartbeat_that_was_held_up_does_not_slow_the_verdict() {
+    assert!(is_found_dead_in_time(ms(500)));
+    assert!(is_found_dead_in_time(ms(900)), "P2 is broken");
 }
