@@ -5,7 +5,7 @@
 With 2,000 backends of 8 workers and 80 balancers in three zones, does the control traffic stay calm when a zone is lost, and does every living session go on?
 One machine cannot say. The heartbeats and their answers alone are 1.65 million packets a second, and 60 backends with 12 balancers already take 1.6 cores.
 
-The runs were fixed beforehand: one of the code as it stands, one of the first mends, and three of the code that those two lead to. All are reported.
+The runs were fixed beforehand: one of the code as it stands, one of the first mends, and three of the code that those two lead to. **Only one of the last three was made,** since the machines were needed for other runs.
 
 ## The method
 
@@ -48,6 +48,47 @@ Its workers came and went, and each return made every inquiry urgent. The limit 
 - A balancer now repeats 160 probes a second for one machine at most, and repeats slowly while over 48 workers are late.
 - An inquiry before its verdict is urgent only once the ration is 2 s behind.
 - `homing status` took over 10 s, since its 130 pages each took two round trips to a busy control thread. A page now has 256 nodes in place of 16.
+
+## The third run
+
+It was of c9477d78, with all 2,000 backends, on 100 machines with 524 cores. Hosts withheld 3,851 s of CPU, and from two backends' machines about half of what they asked for.
+So up to 900 workers were late at most times, and the fleet had no quiet stretch before the cuts. A calm fleet's figures are those of the second run.
+
+| Balancers | Seconds | Packets a second | Mbit/s | Cores |
+|---|--:|--:|--:|--:|
+| Before | 21 to 30 | 774,000 to 805,000 | 1,400 to 1,440 | 18 |
+| The cut of 5 s | 32 to 36 | 494,000 to 644,000 | 910 to 1,460 | 16 to 21 |
+| The cut of 20 s | 52 to 71 | 550,000 to 726,000 | 1,030 to 2,360 | 16 to 24 |
+| Its end | 72 | 974,000 | 2,340 | 24 |
+| Lost for good | 87 to 111 | 503,000 to 891,000 | 1,010 to 3,760 | 14 to 29 |
+| Its 5,336 ports are reported closed | 112 to 114 | up to 1,032,000 | 4,050 | 31 |
+| After | 115 to 125 | 440,000 to 572,000 | 650 to 1,000 | 12 to 18 |
+
+Backends sent 560,000 to 730,000 packets a second throughout, at 1,230 to 1,540 Mbit/s, and took 41 to 60 cores with the phones' work. A starved machine missed some samples, so some seconds read up to 70,000 low.
+The busiest control thread took 0.55 of a core. `homing status` took 0.62 and 0.67 s, and 2.1 s while the zone was lost.
+
+**No session broke,** and the logs of 28 surviving balancers name no worker outside the lost zone. Sessions did change, by design.
+Phones left 126,000 for a second session, mostly from the lost zone. Backends outside it saw 13,151 closed by their phones, and the report counts 16,109 false alarms. The likely cause is the starved machines, but they were not matched.
+Evening out moved 7,982 more. The phones saw 33 violations of P4, 1,987 of P8 and 5 of P12. Nine of the late handovers met no troubled link, and the simulator ran too late to judge P2, P8 and P12.
+A ping that met a fault took 917 ms at p99 and 2,411 at p99.9.
+
+## What is left
+
+- The traffic is bounded and recovers by itself, but is not flat. Its peak is 1.8 times a calm fleet's packets and 4.6 times its bytes, since every balancer asks every other about every worker. Asking once for each backend would take an eighth of that, and a new message.
+- A starved machine still echoes up to 93,000 packets a second for moments, though its median stayed at 16,000. Its workers' returns probably explain the fast inquiries from 89 to 107 s, which the second run had only around the verdicts.
+- While a zone is lost, a backend of it that returns to only some balancers is noticed by the others in about 4 s, and 33 s at worst. They reset its phones meanwhile. This is reasoned, and was not played.
+- A balancer that is cut from a whole zone's backends, and from nothing else, takes about 6 s to find all their relays, where it took 4. That too is reasoned.
+
+## Ten million phones
+
+| They need | Basis |
+|---|---|
+| 2,000 backends and 80 balancers that stay in touch, and survive a zone | Measured, with 300,000 phones |
+| For that, 1.7 million packets and 3.2 Gbit a second, about 45 cores of backends and 16 of balancers | Measured in two zones, and multiplied by 1.5. Busy workers add up to 320,000 packets of probes, and one probe for each 128 datagrams |
+| 400 more cores of backends and 170 of balancers | From [the manual's sizes](../docs/deployment.md#size-the-fleet), and not measured at this size |
+| About 12 million packets and 50 Gbit a second with these photos, or 120 Gbit with all of Pelican's | This run's traffic for each phone, multiplied |
+| 3.3 million handshakes within about 10 s of losing a zone | Not measured. This run had 108,000 |
+| 41,500 receipts a second | Not measured here. Photos were checked and dropped, with no ledger or NATS |
 
 ## One balancer's cost
 
