@@ -8,12 +8,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit import release
 from rig import sandbox
-from rig.process import HOMING, ROOT, Word, sh
+from rig.process import HOMING, Word, sh
 
-LAST_RELEASE = "c18dcb62"
-TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute()
-RELEASE = TARGET / f"audit-{LAST_RELEASE}"
 # The longest come first, for a machine on which some must wait their turn.
 USUAL = """brownouts depot faults faults+direct+ipv6 detours stores overload stalls crowd+direct partitions
     recoveries recoveries+direct deaths amnesia upgrade rolling races keys uploads trials"""
@@ -21,7 +19,7 @@ IN_FULL = f"waits {USUAL} deaths+ipv6 uploads+direct+ipv6"
 
 
 def build_bindings() -> None:
-    built = TARGET / "bindings/debug"
+    built = release.TARGET / "bindings/debug"
     sh(f"""cargo build -q --locked -p homing-mobile --features bindgen --target-dir {built.parent}
         install -D -t {built}/python {built}/libhoming_mobile.so
         {built}/homing-bindgen generate {built}/libhoming_mobile.so \\
@@ -29,19 +27,10 @@ def build_bindings() -> None:
     os.environ["PYTHONPATH"] = str(built / "python")
 
 
-def build_last_release() -> None:
-    sh(f"mkdir -p {RELEASE}; git archive {LAST_RELEASE} | tar -x -C {RELEASE}")
-    for folder in ["audit/phone", *["."] * ("RELEASED_HOMING" not in os.environ)]:
-        sh(
-            f"cd {RELEASE}/{folder}; cargo build -q --release --target-dir {RELEASE}/target"
-        )
-
-
 def audit(story: str, folder: Path, is_full: bool) -> bool:
     folder.mkdir(parents=True)
-    released = os.environ.get("RELEASED_HOMING", RELEASE / "target/release/homing")
     programs: list[Word] = [HOMING, HOMING.with_name("audit-phone")]
-    programs += [Path(released).absolute(), RELEASE / "target/release/audit-phone"]
+    programs += [release.HOMING, release.AUDIT_PHONE]
     recorder = ["-m", "audit.record", "full" if is_full else "short", story, *programs]
     # Judging a record must not take the cores of the stories that still keep time.
     checker = "nice", "-n", "19", sys.executable, "-B", "-m", "audit.check", str(folder)
@@ -67,7 +56,7 @@ def main() -> int:
     if "depot" in names:
         build_bindings()
     if names & {"upgrade", "rolling", "races"}:
-        build_last_release()
+        release.build()
     root = (args.records or Path(tempfile.mkdtemp(prefix="homing-audit-"))).absolute()
     root.mkdir(parents=True, exist_ok=True)
     root.chmod(0o755)

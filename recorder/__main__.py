@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit import release
 from recorder import check, play
 from recorder.scenarios import SCENARIOS
 from rig import sandbox
@@ -34,8 +35,11 @@ def main() -> int:
     listed = (f"  {name:26}{it.play.__doc__}" for name, it in SCENARIOS.items())
     parser.epilog = "\n".join(["scenarios:", *listed])
     args = parser.parse_args()
-    if unknown := {it.split(":")[0] for it in args.scenarios} - set(SCENARIOS):
+    names = {it.split(":")[0] for it in args.scenarios}
+    if unknown := names - set(SCENARIOS):
         parser.error(f"there is no scenario named {', '.join(unknown)}")
+    if any(SCENARIOS[it].plan.starts_released for it in names):
+        release.build()
     root = args.records or Path(tempfile.mkdtemp(prefix="homing-records-"))
     folders = [root.absolute() / it.replace(":", "-") for it in args.scenarios]
     with ThreadPoolExecutor(args.jobs) as pool:

@@ -2,7 +2,7 @@
 
     dispatcher NATS_URL STORE LEDGER_URL STREAM DRIVER...
 
-STORE is a folder or an S3 endpoint, and STREAM may be empty. Its cues are `start`, `quiet` and `lead SERVER`.
+STORE is a folder or an S3 endpoint, and STREAM may be empty. Its cues are `start`, `keep`, `pause`, `resume`, `quiet` and `lead SERVER`.
 """
 
 import asyncio
@@ -72,20 +72,24 @@ class Requests:
     def __init__(self, link: Client, ledger: str, drivers: list[int]) -> None:
         self.link, self.ledger, self.drivers = link, ledger, drivers
         self.revocable = {it for it in drivers if it % 16 == 5}
-        self.is_quiet = False
+        self.is_quiet, self.unpaused = False, asyncio.Event()
 
     def start(self) -> None:
+        self.unpaused.set()
         for driver in self.drivers + ABSENT:
             spawn(self.send_in_turn(driver, None))
             if driver % 3 == 0:
                 spawn(self.send_in_turn(driver, "routes"))
             if driver % 7 == 0:
                 spawn(self.send_hastily(driver))
+        spawn(self.do_chores())
+
+    def start_keeping(self) -> None:
+        for driver in self.drivers + ABSENT:
             # These include the drivers who are revoked for a while, and so are away.
             if driver % 4 == 1 or driver >= 2000:
                 spawn(self.keep_in_turn(driver, "notes", {}))
                 spawn(self.keep_in_turn(driver, "plans", {"Homing-Key": "today"}))
-        spawn(self.do_chores())
 
     async def ask(
         self,
@@ -111,13 +115,20 @@ class Requests:
         via: str | None = None,
     ) -> dict[str, Any]:
         """Each try has a body of its own, so the record says which try the phone showed."""
+        await self.unpaused.wait()
         head = f"d{driver} {sender or '-'} {sequence} {attempt}"
         size = min(65_400, int(40 / max(random.random(), 1e-4)))
         body = head.encode() + b"\n" + random.randbytes(size)
         headers = {"Homing-Sequence": str(sequence)}
         if sender:
             headers["Homing-Sender"] = sender
-        log("push", head=head, sha=hashlib.sha256(body).hexdigest()[:16], via=via)
+        log(
+            "push",
+            head=head,
+            sha=hashlib.sha256(body).hexdigest()[:16],
+            via=via,
+            size=len(body),
+        )
         way = f"via.{via}" if via else "update"
         answer = await self.ask(f"homing.{way}.d{driver}", body, headers)
         log("pushed", head=head, **answer)
@@ -184,6 +195,7 @@ class Requests:
     async def revoke(self, number: int, until: str) -> None:
         driver, headers = f"d{number}", {"Homing-Sequence": str(time.time_ns() // 1000)}
         while True:
+            await self.unpaused.wait()
             since = now()
             log("revoke", driver=driver, body=until)
             subject = f"homing.revoke.{driver}"
@@ -220,6 +232,7 @@ class Requests:
     async def do_chores(self) -> None:
         for turn in itertools.count():
             await asyncio.sleep(1)
+            await self.unpaused.wait()
             if not self.is_quiet and turn % 2 == 0 and self.revocable:
                 self.revocable.remove(driver := random.choice([*self.revocable]))
                 spawn(self.revoke_for_a_while(driver))
@@ -254,7 +267,7 @@ class Events:
             reply=message.reply,
         )
         share = 1 if isinstance(self.store, photos.Folder) else 0.1
-        if kind == "photo" and body["key"] and random.random() < share:
+        if kind == "photo" and body.get("key") and random.random() < share:
             spawn(self.look_up(body))
 
     async def overhear(self, message: Msg) -> None:
@@ -319,6 +332,12 @@ async def main(url: str, store: str, ledger: str, stream: str, *drivers: str) ->
         match cue:
             case ["start"]:
                 requests.start()
+            case ["keep"]:
+                requests.start_keeping()
+            case ["pause"]:
+                requests.unpaused.clear()
+            case ["resume"]:
+                requests.unpaused.set()
             case ["lead", server]:
                 await events.lead(server)
             case ["quiet"]:

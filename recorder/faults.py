@@ -138,8 +138,8 @@ def fill_store(site: Site) -> None:
     if site.store:
         return
     with site.notes.span("store-full", "store"):
-        used = int(sh(f"du -sk {site.where}").split()[0])
-        sh(f"""mount -o remount,size={used + 2000}k {site.where}
+        used = f"$(df --output=used {site.where} | tail -1)"
+        sh(f"""until mount -o remount,size=$(({used} + 2000))k {site.where}; do :; done
             head -c 9000000 /dev/zero >{site.where}/filler 2>/dev/null || true""")
         sleep(random.uniform(2, 20))
         sh(f"mount -o remount,size=3g {site.where}; rm {site.where}/filler")
@@ -168,10 +168,10 @@ def repeat(site: Site, *words: str) -> None:
         sleep(1)
 
 
-def new_secret(site: Site) -> None:
+def new_secret(site: Site, stages: Sequence[str] = ("new", "use", "retire")) -> None:
     with site.notes.span("new-secret"):
-        for verb in "new-secret", "use-secret", "retire-secret":
-            repeat(site, "keys", verb)
+        for stage in stages:
+            repeat(site, "keys", f"{stage}-secret")
             site.note_secrets()
             for _ in range(2):
                 # A node that has only just started cannot take the signal yet.

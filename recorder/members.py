@@ -95,6 +95,10 @@ class Node(Member):
     def tunnel(self) -> str:
         return f"{self.ip}:{5000 if self.is_backend else 4434}"
 
+    def install(self, program: Path) -> None:
+        """It runs from the next start."""
+        self.server.argv[len(self.machine.enter)] = program
+
     def start(self) -> None:
         """Each start draws its number of threads."""
         self.server.set_option("--threads", random.randint(1, 2 + self.is_backend))

@@ -4,17 +4,20 @@ import random
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from time import monotonic as now
 from time import sleep
 from typing import Any
 
-from recorder import faults, firewall
+from recorder import faults, firewall, upgrade
 from recorder.faults import burst, kill_app, nemesis, restart, restart_all, stop_nats
 from recorder.members import Member
-from recorder.site import PUBLIC, Plan, Site
-from rig.process import Process, sh
+from recorder.site import HOST, PUBLIC, Plan, Site
+from rig.process import HOMING, Process, Server, sh
 
+# Where phones dial.
+FRONT = "127.0.1.1:4443"
 Play = Callable[[Site], None]
 
 
@@ -43,9 +46,10 @@ def rotate(site: Site, times: int) -> None:
 
 def make_leader(site: Site, server: Member) -> None:
     before = site.notes.count("dispatcher", "led")
-    site.dispatcher.cue(f"lead {server.name}")
-    while site.notes.count("dispatcher", "led") == before:
-        sleep(0.5)
+    with site.notes.span("election", server.name):
+        site.dispatcher.cue(f"lead {server.name}")
+        while site.notes.count("dispatcher", "led") == before:
+            sleep(0.5)
     sleep(3)
 
 
@@ -111,6 +115,20 @@ def planned(site: Site) -> None:
     faults.storm(site)
 
 
+@scenario(backends=6, starts_released=True)
+def rolling_upgrade(site: Site) -> None:
+    """The last release's fleet is upgraded node by node, and then one of its apps"""
+    upgrade.node_by_node(site)
+    upgrade.finish(site)
+
+
+@scenario(starts_released=True)
+def stopped_upgrade(site: Site) -> None:
+    """The same, with every node stopped for the migration"""
+    upgrade.by_a_full_stop(site)
+    upgrade.finish(site)
+
+
 @scenario(store="minio")
 def bucket_restored(site: Site) -> None:
     """The bucket goes back 10 s, and every backend restarts. The photos of those seconds must show as lost."""
@@ -163,10 +181,17 @@ def one_balancer_left(site: Site) -> None:
 
 @scenario()
 def half_vanishes(site: Site) -> None:
-    """Two balancers and two backends vanish for 40 s. Later, after nine rotations, every node loses its disk."""
+    """Two balancers and two backends vanish for 40 s, and return still cut off. Later, after nine rotations, every node loses its disk."""
     half = site.balancers[:2] + site.backends[:2]
-    with site.cut(half, "fleet", "nats"):
-        restart_all(half, "same", lambda: sleep(40))
+    rest = [it.name for it in site.nodes if it not in half]
+    with site.cut(half, "fleet", "nats"), ExitStack() as outvoted:
+
+        def stay_away() -> None:
+            sleep(40)
+            # They come back as the quorum, so it is then the rest that count as cut off.
+            outvoted.enter_context(site.notes.span("cut-fleet", *rest))
+
+        restart_all(half, "same", stay_away)
     sleep(8)
     rotate(site, 9)
     restart_all(site.nodes, "empty")
@@ -249,6 +274,46 @@ def no_coverage(site: Site) -> None:
     """No phone has coverage for 2 minutes"""
     faults.dark(site, 119)
     sleep(10)
+
+
+@scenario()
+def fades(site: Site) -> None:
+    """Each phone gets a standby, and its active network then dies with no word, five times"""
+    site.cue("park")
+    site.cue("fade")
+    for _ in range(5):
+        site.cue("storm")
+        with site.notes.span("lossy"):
+            sleep(13)
+
+
+@scenario()
+def udp_blocked(site: Site) -> None:
+    """UDP is blocked for a minute. Meanwhile the bridge is killed, and then a balancer."""
+    places = "--listen", FRONT, "--tunnel", f"{HOST}:4400", "--state", "bridge"
+    server = Server(
+        "bridge",
+        HOMING,
+        "bridge",
+        "--config",
+        site.fleet.config,
+        *places,
+        "--threads",
+        1,
+    )
+    bridge = Member(site.notes, "bridge", server)
+    bridge.start()
+    sleep(3)
+    with site.notes.span("no-udp"):
+        site.relay.cue("dark 60")
+        sleep(35)
+        with bridge.dead():
+            sleep(1)
+        sleep(10)
+        with site.balancers[0].dead():
+            sleep(5)
+        sleep(9)
+    sleep(20)
 
 
 @scenario(visitors=90)

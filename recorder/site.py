@@ -14,6 +14,7 @@ from pathlib import Path
 from time import monotonic as now
 from time import sleep
 
+from audit import release
 from recorder import firewall
 from recorder.members import App, Member, Node, Notes
 from rig import bucket, config, nats, network, photos, postgres
@@ -43,6 +44,8 @@ class Plan:
     backends: int = 4
     settings: dict[str, object] = field(default_factory=dict)
     has_stream: bool = True
+    # The nodes and the phones begin as the last release.
+    starts_released: bool = False
     scale: float = 1
     # Phones that leave soon and dial again.
     visitors: int = 0
@@ -61,6 +64,7 @@ class Site:
         self.notes.add("scenario", name=name, unix=time.time(), **asdict(plan))
         self.lock, self.routed = threading.RLock(), 0
         self.pinned: set[Node] = set()
+        self.phones = release.RECORDER_PHONES if plan.starts_released else PHONES
         os.environ |= {"SCREEN": plan.screen, "GOGC": "2000", "GOMEMLIMIT": "1GiB"}
         sh(f"""ip route add local {OUTSIDE} dev lo
             sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0""")
@@ -122,9 +126,11 @@ class Site:
             self.store = Member(self.notes, "store", server)
             self.where, self.store_files = server.endpoint, server.folder
             folder, endpoints = None, [server.endpoint]
+        is_released = self.plan.starts_released
         self.fleet = Fleet(
             seeds,
-            ledger=self.ledger,
+            ledger=None if is_released else self.ledger,
+            program=release.HOMING if is_released else HOMING,
             network="10.0.0.0/16",
             endpoints=endpoints,
             folder=folder,
@@ -133,7 +139,7 @@ class Site:
     def start_nodes(self) -> None:
         plan, home = self.plan, self.fleet.home
         settings = {"dispatch.nats": self.nats_urls[1:], **plan.settings}
-        if plan.has_stream:
+        if plan.has_stream and not plan.starts_released:
             settings["dispatch.streams"] = dict.fromkeys(KINDS, STREAM)
         for name, value in settings.items():
             config.put(self.fleet.config, name, value)
@@ -167,6 +173,7 @@ class Site:
         self.dispatcher = App(self.record, "dispatcher", *program, *arguments)
         need(until(lambda: self.notes.count("dispatcher", "listening"), 60), "no NATS")
         for node in self.nodes:
+            node.install(self.fleet.program)
             node.start()
             threading.Thread(target=node.watch, args=[self.route], daemon=True).start()
         for node in self.nodes:
@@ -188,13 +195,16 @@ class Site:
         for kind, (first, count) in self.sizes.items():
             self.start_app(kind, first, count)
         self.dispatcher.cue("start")
+        if not self.plan.starts_released:
+            self.dispatcher.cue("keep")
         sleep(4)
         for node in self.nodes:
             node.keep_copy()
 
     def start_app(self, kind: str, first: int, count: int) -> App:
         folders = self.fleet.home, Path("phones").absolute()
-        self.apps[kind] = App(self.record, kind, PHONES, kind, first, count, *folders)
+        argv = self.phones, kind, first, count, *folders
+        self.apps[kind] = App(self.record, kind, *argv)
         return self.apps[kind]
 
     def note_secrets(self) -> None:
@@ -320,6 +330,7 @@ class Site:
         self.notes.add(
             "store",
             photos={name: found[key] for name, key in receipts.items()},
+            migrated=[name for name, key in receipts.items() if key.startswith("v1/")],
             objects={key: sha for key, sha in found.items() if sha},
             pieces=photos.stray_pieces(store, self.ledger),
             incoming=store.abandoned(),

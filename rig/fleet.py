@@ -151,7 +151,7 @@ class Fleet:
             bucket.name_in(self.config)
         if endpoints:
             bucket.name_in(self.config, endpoints[0])
-        if on_minio or on_service or endpoints:
+        if program == HOMING and (on_minio or on_service or endpoints):
             ledger = ledger or postgres.Ledger()
         self.ledger = ledger
         if ledger:

@@ -13,8 +13,24 @@ from .verdict import Verdict
 # A challenge, the request to move, and a handshake.
 ROUND_TRIPS_TO_MOVE = 4
 FIRST_PHOTO_STREAM = 8
+DRAIN_LIMIT = 120
 # For a signal to reach every worker, and a handshake that is under way to leave.
 SIGNALLED = 0.05
+
+
+def last_upload(record: Record, fault: Event) -> float:
+    """When a photo's bytes last came for the process that drained. An upload that advances prolongs a drain."""
+    gone = record.exit(fault).t
+    times = (
+        packet.event.t
+        for session in record.sessions
+        if record.phones[session.phone].app == "photos"
+        and fault in record.faults(session)
+        for packet, frame in each(session.up, "STREAM")
+        if frame.numbers[0] >= FIRST_PHOTO_STREAM
+        and packet.event.t < min(gone, session.down[-1].event.t)
+    )
+    return max(times, default=0.0)
 
 
 def draining(record: Record, verdict: Verdict) -> None:
@@ -24,9 +40,9 @@ def draining(record: Record, verdict: Verdict) -> None:
         verdict.require(
             gone.code == 0, f"{fault.node} drained and exited with {gone.code}"
         )
-        verdict.in_time(
-            fault.since, gone.t, DRAIN_SECONDS + 1.5, f"draining {fault.node}"
-        )
+        grace = max(DRAIN_SECONDS, last_upload(record, fault) - fault.since)
+        limit = min(grace, DRAIN_LIMIT) + 1.5
+        verdict.in_time(fault.since, gone.t, limit, f"draining {fault.node}")
         unready = record.next_status(fault.node, fault.since, ready=False)
         verdict.in_time(
             fault.since, unready, 0.5, f"unreadiness of draining {fault.node}"

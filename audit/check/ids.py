@@ -12,7 +12,6 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 LENGTH = 17
 LABELS = 7
-EPOCHS = 84
 
 
 class Meaning(NamedTuple):
@@ -27,9 +26,7 @@ class Meaning(NamedTuple):
 class Opener:
     """It opens the IDs of backends whose addresses start with `network`."""
 
-    def __init__(
-        self, secret_files: str, network: str = "127.0.2.", epochs: int = EPOCHS
-    ) -> None:
+    def __init__(self, secret_files: str, network: str, epochs: int) -> None:
         self.network = network
         secrets = dict.fromkeys(re.findall("[0-9a-f]{64}", secret_files))
         self.keys = defaultdict(list)

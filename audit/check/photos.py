@@ -75,7 +75,9 @@ def synced_before_receipt(record: Record, verdict: Verdict) -> None:
     syncs: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for line in record.syscalls:
         if match := SYNC.match(line):
-            syncs[match[2]].append((float(match[1]), float(match[1]) + float(match[3])))
+            # A ledger whose lock a paused backend holds goes on in a copy.
+            file = re.sub(r"(?<=ledger\.sqlite)-copy-\w+", "", match[2])
+            syncs[file].append((float(match[1]), float(match[1]) + float(match[3])))
 
     def next_sync(file: str, after: float) -> float:
         """When the first sync that began after a time had ended."""

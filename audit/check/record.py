@@ -23,6 +23,7 @@ SLOW_LIMIT = 8.3
 SILENCES_APART = 1.0
 # Our client's probe timeout backs off to 2 s, so a fault is felt for this long afterwards.
 RECOVERY = 2.5
+UNASKED_ROTATIONS = 84
 NEVER = float("inf")
 
 
@@ -59,7 +60,9 @@ class Record:
         for event in self.datagrams:
             event.phone, event.opened = phone_at.get(event.outer), False
             event.long, event.short = frames.long_headers(event.data)
-        self.opener = ids.Opener("".join(event.file for event in self["secrets"]))
+        secrets = "".join(event.file for event in self["secrets"])
+        epochs = UNASKED_ROTATIONS + len(self.commands("keys rotate"))
+        self.opener = ids.Opener(secrets, "127.0.2.", epochs)
         key_log = "".join(
             file.read_text() for file in folder.glob("*.keys") if file.stem != "throng"
         )
@@ -147,10 +150,11 @@ class Record:
         }
         if session.up[0].destination not in later:
             return session.up[0].destination
-        # The phone took another at once, so look for the last handshake at that address.
+        # The phone took another at once, so look for its last handshake, at that address if there was one.
         first = session.down[0].event
-        handshakes = (
-            e for e in self["down"] if e.outer == first.outer and e.t <= first.t
+        handshakes = sorted(
+            (e for e in self["down"] if e.phone == first.phone and e.t <= first.t),
+            key=lambda event: event.outer == first.outer,
         )
         sources: list[bytes] = [
             source for event in handshakes for _, source in event.long

@@ -13,6 +13,7 @@ from recorder.check.record import Events, Record, by, load
 
 CHECKS = [
     transport.echoes,
+    transport.bridges,
     transport.deaths,
     transport.endings,
     transport.wire,
@@ -29,6 +30,7 @@ CHECKS = [
     pings.stream,
     updates.showings,
     updates.answers,
+    updates.ways,
     updates.kept,
     updates.online,
     updates.revocations,

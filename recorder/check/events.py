@@ -94,8 +94,10 @@ def losses(r: Record) -> None:
 
 
 def died_holding(r: Record, backend: str, t: float) -> bool:
-    """Whether a backend was killed before the stream could have acknowledged what it announced at `t`."""
-    died, node = r.lives[backend][1], r.node_of[backend]
+    """Whether a backend was killed, or its drain ran out, before the stream could have acknowledged what it announced at `t`."""
+    node = r.node_of[backend]
+    stops = (r.logged(it) for it in r.logs[node] if "arrivals_and_departures" in it)
+    died = min([r.lives[backend][1], *(it for it in stops if it > t)])
     outages = r.during(t, died, {"cut-nats", "pause"}, node) + r.during(
         t - ELECTION, died, node="nats"
     )
@@ -109,7 +111,9 @@ def fetched(r: Record) -> None:
         rule = "E2 photos' events are fetched in order, with no gap"
         r.holds(rule, it["seq"] == seq, r.over, f"{it['seq']} came in place of {seq}")
     events = by(r["fetched"], name)
-    for photo in {*r["store"][-1]["photos"], *events}:
+    for photo in {*r["store"][-1]["photos"]} - {*r["store"][-1].get("migrated", [])} | {
+        *events
+    }:
         is_one = len(events[photo]) == 1 and photo in r["store"][-1]["photos"]
         r.holds("E3 each receipt has one event in the ledger", is_one, r.over, photo)
 
@@ -121,6 +125,7 @@ def deaths(r: Record) -> None:
         had_lease = not r.during(born, born + 2, node="ledger") and born + 2 < died
         if (
             had_lease
+            and born > r.migrated
             and died < r.over - 30
             and not r.during(born, born + 2, {"cut-ledger"})
         ):

@@ -5,6 +5,12 @@ from recorder.check.record import NEVER, ON_PATHS, Record, by
 SERVICE_CUTS = {"cut-nats", "cut-store", "cut-ledger"}
 
 
+def last_receipt(r: Record, node: str, before: float) -> float:
+    """An upload that advances prolongs a drain."""
+    own = (it for it in r["on_photo"] if r.node_of[it["backend"]] == node)
+    return max((t for it in own if (t := r.clock(it["time_ms"])) < before), default=0)
+
+
 def drains(r: Record) -> None:
     grace = float(r.plan["settings"].get("backend.drain", "30s")[:-1])
     ends, states = by(r["drained"], "node"), by(r["state"], "node")
@@ -12,7 +18,8 @@ def drains(r: Record) -> None:
         node, t, is_backend = it["node"], it["t"], "backend" in it["node"]
         end = next(each for each in ends[node] if each["t"] > t)
         took = end["t"] - t
-        is_good = end["code"] == 0 and took < (grace if is_backend else 90) + 2
+        limit = min(120, max(grace, last_receipt(r, node, end["t"]) - t))
+        is_good = end["code"] == 0 and took < (limit if is_backend else 90) + 2
         what = f"{node} exited with {end['code']} after {took:.1f} s"
         r.holds("F10/F11/X5 a drain ends well and in time", is_good, t, what)
         said = [each["said"] for each in states[node] if each["t"] < end["t"]][-1]

@@ -98,6 +98,7 @@ def drains(r: Record) -> None:
             met = r.during(t, end["t"], {"drain"}, session["node"])
             if (
                 is_next
+                and session["t"] > r.migrated
                 and any(drain.since > t + 0.01 for drain in met)
                 and session["end"] > t + 0.5
                 and not r.during(t - 3, end["t"], ON_PATHS)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from recorder.check.record import (
     NEVER,
+    OK,
     ON_PATHS,
     Event,
     Record,
@@ -20,6 +21,8 @@ SAVED, SENT = "Ok(Saved)", "Ok(Sent)"
 LOST_BY_NATS = "were acknowledged by the stream, which then lost them"
 # How long a stream may need for a leader after a fault of its servers has ended.
 ELECTION = 20
+# The last release's client does not say which.
+CONFIRMED = SAVED, SENT, OK
 RESENT = "C9 pings are resent until they are confirmed"
 KEEPS_ITS_ID = "D4 a ping keeps its driver and its Nats-Msg-Id"
 
@@ -33,7 +36,7 @@ def confirmed(r: Record) -> Iterator[tuple[str, float, float]]:
     """Each one's name, when it was sent, and when it was confirmed."""
     sent = {it["name"]: it["t"] for it in r["ping"]}
     for it in r["pinged"]:
-        if it["outcome"] in (SAVED, SENT):
+        if it["outcome"] in CONFIRMED:
             yield it["name"], sent[it["name"]], it["t"]
 
 
@@ -43,11 +46,11 @@ def outcomes(r: Record) -> None:
         name, t, phone = it["name"], it["t"], phone_of(it["name"])
         end = ends.get(name, {"outcome": "nothing", "t": r.over})
         what = f"ping {name} gave {end['outcome']} after {end['t'] - t:.2f} s"
-        if end["outcome"] in (SAVED, SENT):
+        if end["outcome"] in CONFIRMED:
             r.cases[RESENT] += 1
             rule = "C9/D7 a confirmed ping reaches dispatch"
             r.holds(rule, heard[name], end["t"], what)
-            is_true = (end["outcome"] == SAVED) == r.plan["has_stream"]
+            is_true = end["outcome"] != (SENT if r.plan["has_stream"] else SAVED)
             r.holds("C11 a ping is saved just if a stream is named", is_true, t, what)
         elif "Rejected" in end["outcome"]:
             r.holds(

@@ -17,7 +17,7 @@ Events = defaultdict[str, list[Event]]
 
 NEVER, OK = float("inf"), "Ok(())"
 # The faults that can hold up a packet.
-ON_PATHS = {"down", "pause", "cut-fleet", "link", "lossy", "reject", "dark"}
+ON_PATHS = {"down", "pause", "cut-fleet", "link", "lossy", "reject", "dark", "no-udp"}
 
 
 class Span(NamedTuple):
@@ -81,6 +81,8 @@ class Record:
         self.events, self.plan = events, events["scenario"][0]
         self.t0: float = self.plan["t"]
         self.over: float = events["over"][0]["t"]
+        # Backends that started before this are of the last release.
+        self.migrated: float = max((it["t"] for it in events["migrated"]), default=0)
         self.cases = Counter[str]()
         # Losses that no promise covers, by cause.
         self.uncovered = Counter[str]()
@@ -198,7 +200,7 @@ class Record:
         """
         balancers = {it for it in self.logs if it.startswith("balancer")}
         edges = sorted({t for it in self.spans for t in it[:2] if t < NEVER})
-        kinds = ON_PATHS - {"dark", "lossy"}
+        kinds = ON_PATHS - {"dark", "lossy", "no-udp"}
         own: list[list[float]] = []
         unheard: list[list[float]] = []
         for since, until in zip(edges, [*edges[1:], NEVER]):

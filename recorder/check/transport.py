@@ -66,6 +66,17 @@ def is_timed(r: Record, session: Event, t: float, back: float) -> bool:
     )
 
 
+def bridges(r: Record) -> None:
+    """Where UDP has worked, a phone dials a bridge after 25 s of silence at most."""
+    echoed = by(r["echo"], "session")
+    for block in r.during(0, NEVER, {"no-udp"}):
+        for name in by(r["probe"], "session"):
+            s, t = r.sessions[name], block.since
+            if not s["stock"] and s["t"] < t < s["end"] and s["phone"] % 25 != 24:
+                is_back = any(t + 1 < it["t"] < t + 27 for it in echoed[name])
+                r.holds("G1 a session goes on by TCP", is_back, t, story(r, s))
+
+
 def story(r: Record, s: Event) -> str:
     return (
         f"phone {s['phone']}'s session {s['session']} on {s['node']}, opened at {s['t'] - r.t0:.1f},"
@@ -78,6 +89,25 @@ def kills_of(r: Record, session: Event) -> list[float]:
     return r.killed(session["node"], opened, min(session["end"], r.over))
 
 
+def has_quorum(r: Record, a: float, b: float) -> bool:
+    """Whether over half of the balancers were free of faults at every instant between two times."""
+
+    def struck(t: float) -> set[str]:
+        return {n for it in r.during(t, t) for n in it.nodes if "balancer" in n}
+
+    starts = (max(a, it.since) for it in r.during(a, b))
+    return all(2 * len(struck(t)) < r.plan["balancers"] for t in starts)
+
+
+def is_stranded(r: Record, t: float) -> bool:
+    """Whether the router had sent to a balancer that was cut off, for as long as quinn waits."""
+    mask = [it["mask"] for it in r["route"] if it["t"] < t][-1]
+    cuts = (it for it in r.during(t, t, {"cut-fleet"}) if it.since < t - 29)
+    return any(
+        mask >> int(n[-1]) & 1 for it in cuts for n in it.nodes if "balancer" in n
+    )
+
+
 def deaths(r: Record) -> None:
     moves = by(r["move"], "phone")
     for name, probes in by(r["probe"], "session").items():
@@ -85,10 +115,13 @@ def deaths(r: Record) -> None:
         if not (kills := kills_of(r, s)) or r.during(kills[0], kills[0] + 25, {"dark"}):
             continue
         died = kills[0]
+        is_silent = r.during(died, died + 1.5, {"cut-fleet"}, s["node"])
+        if s["stock"] and is_silent and not has_quorum(r, died, died + 25):
+            continue
         is_closed = s["end"] < NEVER and not re.match("TimedOut|IdleTimeout", s["why"])
         r.holds("B2 a dead backend's session is closed", is_closed, died, story(r, s))
         asked = next((it["t"] for it in probes if it["t"] > died + 0.05), died)
-        if r.during(died, died + 1.5, {"cut-fleet"}, s["node"]):
+        if is_silent:
             limit = died + (25 if s["stock"] else 15)
         else:
             limit = asked + rtt(s["phone"]) + 1
@@ -115,7 +148,8 @@ def may_end(r: Record, s: Event, end: float) -> bool:
         or ("code: 0" in why and r.during(end - 45, end, cut_off, node))
         or (why == "Reset" and re.search("revoked|expired", r.cause(s)))
         or r.silence(node, s["t"], end) > 8
-        or (s["stock"] and r.during(end - 1, end, {"dark"}))
+        or (s["stock"] and r.during(end - 1, end, {"dark", "no-udp"}))
+        or (s["stock"] and why == "TimedOut" and is_stranded(r, end))
     )
 
 

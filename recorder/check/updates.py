@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from recorder.check.record import Event, Record, by, is_steady
+from recorder.check.record import NEVER, Event, Record, by, is_steady, rtt
 
 # After these, answers are exact again within 15 s.
 STOP_LEASES = {"down", "pause", "cut-ledger"}
@@ -15,7 +15,7 @@ def identity(event: Event) -> tuple[str, str, int]:
 
 
 def showings(r: Record) -> None:
-    pushes, last = {it["head"]: it for it in r["push"]}, dict[tuple[str, str], int]()
+    pushes, last = {it["head"]: it for it in r["push"]}, dict[tuple[int, str], int]()
     to_keep, in_hand = {it["head"] for it in r["asked_to_keep"]}, dict[int, Event]()
     for it in r["shown"]:
         driver, sender, sequence = identity(it)
@@ -28,10 +28,26 @@ def showings(r: Record) -> None:
         )
         if is_carried_over and it["head"] in to_keep:
             continue
-        before = last.get((driver, sender), -1)
+        before = last.get((it["phone"], sender), -1)
         rule = "C10/D2 updates show once and in rising order"
         r.holds(rule, sequence > before, it["t"], f"{it['head']} came after {before}")
-        last[driver, sender] = max(sequence, before)
+        last[it["phone"], sender] = max(sequence, before)
+
+
+def is_announced_later(r: Record, session: Event, t: float) -> bool:
+    """Whether its backend had been unable to renew its lease for 8 s, and the session then arrived again, or did not last."""
+    node = session["node"]
+    return any(
+        it.since + 8 < t
+        and (
+            session["end"] < it.until + 15
+            or r.killed(node, t, it.until + 15)
+            or any(
+                a["session"] == session["id"] and a["t"] > t for a in r["on_arrived"]
+            )
+        )
+        for it in r.during(t - 3, t, STOP_LEASES, node)
+    )
 
 
 def answers(r: Record) -> None:
@@ -50,11 +66,12 @@ def answers(r: Record) -> None:
             rule = "D1 offline and backed-up sent nothing"
             r.holds(rule, it["head"] not in tries, t, what)
         elif result == "superseded":
-            has_later = any(identity(each) > update for each in of_sender[update[:2]])
-            is_true = has_later and not shown[update]
+            later = (each for each in of_sender[update[:2]] if identity(each) > update)
+            is_true = by(later, "phone").keys() - by(shown[update], "phone")
             r.holds("D1 superseded is never shown", is_true, t, what)
         if result == "offline":
-            holders = [each["node"] for each in r.held(driver, since, t)]
+            held = r.held(driver, since, t)
+            holders = [s["node"] for s in held if not is_announced_later(r, s, t)]
             rule = "D1 offline means that no backend has the driver"
             r.holds(rule, not holders, t, f"{what}, but {holders} had it")
         if is_calm:
@@ -76,6 +93,22 @@ def answers(r: Record) -> None:
         if not it["result"].startswith("no-"):
             rule = "D1 a malformed request is invalid"
             r.holds(rule, it["result"] == "invalid", it["t"], it)
+
+
+def ways(r: Record) -> None:
+    """A phone's active network dies with no word, while it has a standby."""
+    fades, shown = by(r["fade"], "phone"), by(r["shown"], identity)
+    for push in r["push"]:
+        (driver, sender, _), t = identity(push), push["t"]
+        phone = int(driver[1:])
+        met = [it for it in fades[phone] if it["t"] - rtt(phone) < t < it["t"] + 3]
+        is_plain = sender in ("-", "routes") and push.get("size", NEVER) <= 4000
+        if met and is_plain and is_steady(phone) and phone % 9:
+            is_warm, trip = met[0]["warm"], rtt(phone)
+            took = min([NEVER, *(it["t"] for it in shown[identity(push)])]) - t
+            limit = 3 * trip + 0.2 + (0 if is_warm else 2 + 2 * trip)
+            rule = f"P12 an update finds a {'warm' if is_warm else 'cold'} standby"
+            r.holds(rule, took <= limit, t, f"{push['head']} took {took:.2f} s")
 
 
 def kept(r: Record) -> None:
@@ -100,7 +133,7 @@ def online(r: Record) -> None:
         since, t = it["since"], it["t"]
         counts = [page["backends"] for page in it["pages"]]
         if (
-            since > started + 12.5
+            started + 12.5 < since < r.over
             and not r.during(since - 8, t)
             and not r.during(since - 15, t, STOP_LEASES)
         ):
@@ -139,6 +172,8 @@ def revocations(r: Record) -> None:
             (at, act["e"])
             for act in acts[driver]
             if t + 0.02 < (at := r.clock(act.get("ms") or act["time_ms"])) < end
+            # One that the answer names may announce the session again just before it closes it.
+            and not (act.get("again") and act["backend"] in it.get("lapsed", []))
         ]
         later += [
             (act["t"], "shown")

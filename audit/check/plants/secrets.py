@@ -38,14 +38,19 @@ def id_kept_across_a_move(record: Record) -> None:
 
 @caught_by(identity.dead_paths)
 def out_of_ids_untyped(record: Record) -> None:
+    end_at_dead_paths(record, "exhaust")
     for event in record["ended"]:
         event.reason = event.reason.replace("OutOfIds", "IdleTimeout")
 
 
 @caught_by(identity.dead_paths)
 def sixteen_dead_paths_are_fatal(record: Record) -> None:
+    end_at_dead_paths(record, "dead")
+
+
+def end_at_dead_paths(record: Record, moves: str) -> None:
     for session in record.echoes:
-        if record.phones[session.phone].moves == "dead":
+        if record.phones[session.phone].moves == moves:
             record.streams[session.stream]["read"].clear()
             record.streams[session.stream]["eof"].clear()
 

@@ -8,8 +8,6 @@ use tokio::spawn;
 use crate::courier::photo;
 use crate::{Phone, QUIET, RUN, about, log, sha, sleep};
 
-pub const PHONES: std::ops::Range<u32> = 2080..2100;
-
 fn name(id: &ItemId) -> &str {
     id.name.as_ref().map_or("", Name::as_str)
 }

@@ -2,6 +2,7 @@
 //! standard input, and writes what each phone sent and got back as JSON lines, unbuffered. It judges nothing.
 
 mod courier;
+#[cfg(feature = "unreleased")]
 mod items;
 mod peek;
 mod probers;
@@ -22,8 +23,12 @@ use nix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
 const NAME: &str = "localhost";
+/// These have a slow uplink, and queue items.
+const SLOW_PHONES: std::ops::Range<u32> = 2080..2100;
 static QUIET: AtomicBool = AtomicBool::new(false);
 static PARKED: AtomicBool = AtomicBool::new(false);
+/// A storm then kills each active network with no word to its phone.
+static FADING: AtomicBool = AtomicBool::new(false);
 static RUN: LazyLock<u32> = LazyLock::new(|| (now() * 10.0) as u32);
 
 #[macro_export]
@@ -137,7 +142,8 @@ fn main() {
                 "uploader" => phone.uploader().await,
                 "racer" => phone.racer().await,
                 "twin" => std::mem::forget(phone.courier()),
-                _ if items::PHONES.contains(&id) => phone.item_queuer().await,
+                #[cfg(feature = "unreleased")]
+                _ if SLOW_PHONES.contains(&id) => phone.item_queuer().await,
                 _ => phone.queuer().await,
             }
         });
@@ -156,6 +162,7 @@ fn main() {
             "burst" => world.burst.send_replace(()),
             "storm" => world.storm.send_replace(()),
             "park" => PARKED.store(true, Relaxed),
+            "fade" => FADING.store(true, Relaxed),
             "roam" => PARKED.store(false, Relaxed),
             "quiet" => QUIET.store(true, Relaxed),
             _ => panic!("no cue {line}"),

@@ -216,7 +216,7 @@ pub fn run(record: &str, links: Vec<i32>) {
                 if *free > t + 0.2 {
                     continue;
                 }
-                let slowness = if crate::items::PHONES.contains(&phone) {
+                let slowness = if crate::SLOW_PHONES.contains(&phone) {
                     5.0
                 } else {
                     1.0

@@ -9,7 +9,7 @@ use homing_courier::ALPN;
 use tokio::spawn;
 use tokio::sync::watch;
 
-use crate::{NAME, PARKED, Phone, RUN, log, peek, relay, sleep};
+use crate::{FADING, NAME, PARKED, Phone, RUN, log, peek, relay, sleep};
 
 static CONTROL: LazyLock<UdpSocket> = LazyLock::new(|| UdpSocket::bind("127.0.0.1:0").unwrap());
 
@@ -75,6 +75,19 @@ impl Phone {
             let mut storm = self.world.storm.subscribe();
             loop {
                 let stormy = self.next_move(&mut storm).await;
+                if stormy && FADING.load(Relaxed) {
+                    let is_warm = self.id % 20 < 10;
+                    #[cfg(feature = "unreleased")]
+                    moving.set_standby_warm(is_warm);
+                    let (active, (socket, new)) = (moving.active_path(), self.join(&mut network));
+                    moving.set_standby(socket).unwrap();
+                    sleep(4.0).await;
+                    log!("fade", "phone": self.id, "warm": is_warm);
+                    tell_relay(b'd', std::mem::replace(&mut ip, new));
+                    sleep(7.0).await;
+                    moving.path_lost(active.unwrap());
+                    continue;
+                }
                 let how = if stormy {
                     "hard"
                 } else {
