@@ -23,6 +23,9 @@ A worker's time goes to receiving in QUIC (26%), making packets (17%), the couri
 One worker serves 50,000 phones on 0.35 of a core, which makes 1.75 for the slice, so over half of the backends' cost comes from there being fifty of them. Only a longer beat would cut it, and the excess has 1 ms to spare.
 Backends alone take 0.58 of c18dcb62's total, so no balancer, with XDP or without, could bring the slice to 0.55 or 0.4.
 
+**With photos stored,** only a tenth of the slice's steady load was run, in turn on a shared Xeon guest. It took 0.61, 0.69 and 0.62 cores, against c18dcb62's 0.85, 0.72 and 0.72. That is 0.85, where the goal was 0.4.
+c18dcb62 had fat LTO and the other none, which favours it. The store's and the ledger's threads take a third of a backend's time.
+
 ## One worker beside its peers
 
 These are medians of three rounds with 6,000 sessions, on a busy Xeon guest, without LTO and without quiche.
