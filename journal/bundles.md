@@ -54,3 +54,6 @@ so it often settled on a rate past the capacity. It now steps down from there. T
 
 Past its capacity a thread delivers a third of its peak in this benchmark, whose senders ignore notices. Offered 450, it delivered 93, or 211 with no notices, or 339 with none and with the hold, in one run each.
 A notice is a whole trip through the kernel, and the sieve counts it as half a datagram.
+
+Beside c18dcb62, with the mended peak on both sides, the one quiet pair gave 327 against 334 at 100 bytes, and 243 against 211 at 1,200. **So the goal of 1.7 times is missed, and no gain over that release is proven.**
+Two more pairs ran as other work filled the machine: 176 and 201 against 344 and 118, and 90 and 97 against 245 and 158.
