@@ -80,6 +80,8 @@ impl Vigil {
             silent.learn_load(now, witness);
         }
         let shared = witness.as_ref().and_then(|it| it.answered_port());
+        // With no ID for that port, its own are all that it can ever be answered on.
+        let is_spent = shared.is_some() && silent.stats().spare_ids == 0;
         let shared = shared.filter(|&port| silent.check_by(now, port));
         let own = silent.active_port().filter(|_| shared.is_none());
         if let Some(port) = own {
@@ -90,8 +92,9 @@ impl Vigil {
             silent.check_ports(now, (path, last_rounds), ways);
         }
         if now >= self.since + LONGEST_PAUSE {
-            self.asked = Some((now, shared.is_some()));
-            if let Some(witness) = witness.filter(|_| shared.is_some()) {
+            let is_paired = shared.is_some() || is_spent;
+            self.asked = Some((now, is_paired));
+            if let Some(witness) = witness.filter(|_| is_paired) {
                 witness.ping();
             }
         }

@@ -165,6 +165,19 @@ fn a_dead_zone_with_a_standby_costs_few_packets_and_no_kept_id() {
 }
 
 #[test]
+fn a_silent_session_with_no_id_left_is_closed_though_the_phone_keeps_moving() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    fleet.run(2000);
+    for (name, gap_ms) in (2..).zip([150; 30].into_iter().chain([3000; 3])) {
+        fleet.dialer.migrate(fleet.now, path(name));
+        fleet.run(gap_ms);
+    }
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
+}
+
+#[test]
 fn only_a_move_within_a_network_that_was_searched_in_vain_is_patient() {
     let sent_after_move = |network| {
         let mut fleet = Fleet::connect();
