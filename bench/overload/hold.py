@@ -26,14 +26,17 @@ def cpu_seconds(pid: int) -> float:
     return sum(int(stat.split()[0]) for stat in stats) / 1e9
 
 
-def pin(pid: int, core: int) -> None:
+def pin(pid: int, cores: set[int]) -> None:
+    """It also goes before the simulator's threads there."""
     for thread in threads(pid):
-        os.sched_setaffinity(int(thread.name), [core])
+        os.sched_setaffinity(int(thread.name), cores)
+        os.setpriority(os.PRIO_PROCESS, int(thread.name), -20)
 
 
 @contextmanager
-def slow(_pid: int, core: int, share: float) -> Iterator[None]:
-    """Takes the rest of the core away, in short slices."""
+def slow(pid: int, share: float) -> Iterator[None]:
+    """Takes the rest of its one core away, in short slices."""
+    (core,) = os.sched_getaffinity(pid)
     command = [sys.executable, __file__, str(core), str(share)]
     with subprocess.Popen(command) as occupier:
         try:
@@ -43,7 +46,7 @@ def slow(_pid: int, core: int, share: float) -> Iterator[None]:
 
 
 @contextmanager
-def quota(pid: int, _core: int, share: float) -> Iterator[None]:
+def quota(pid: int, share: float) -> Iterator[None]:
     is_version_1 = (GROUPS / "cpu").exists()
     parent = GROUPS / "cpu" if is_version_1 else GROUPS
     group = parent / f"homing-overload-{os.getpid()}-{pid}"

@@ -8,7 +8,6 @@ import json
 import math
 import subprocess
 import tempfile
-from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,9 +22,9 @@ WORK = {
     "moves": "handovers",
     "pings": "pings",
 }
-# The load begins at this second, once its phones have connected.
-START = 5
-# Its first seconds are left out of the work done.
+# Before the load, its phones connect at this rate for each backend, which is no overload for a whole core.
+CONNECTS_A_SECOND = 600
+# The load's first seconds are left out of the work done.
 WARM_UP = 2
 # A simulator that is later than this, at p99, did not offer the load that was asked for.
 MOST_LATENESS_MS = 50
@@ -45,8 +44,18 @@ class Case:
     watch_s: int = 0
 
     @property
+    def backends(self) -> int:
+        return 1 if self.role == "backend" else 3
+
+    @property
+    def start(self) -> int:
+        """The second at which the load begins."""
+        early = 0 if self.kind == "handshakes" else self.phones
+        return 3 + early // (CONNECTS_A_SECOND * self.backends)
+
+    @property
     def end(self) -> int:
-        return START + self.load_s
+        return self.start + self.load_s
 
     @property
     def phones(self) -> int:
@@ -57,23 +66,23 @@ class Case:
     def load(self) -> str:
         group = f'[phones.load]\nnetworks = ["load"]\ncount = {self.phones}\n'
         if self.kind == "handshakes":
-            return f'{group}start = "{START}s"\nramp = "{self.load_s}s"\n'
-        group += f'ramp = "{START - 1}s"\n'
+            return f'{group}start = "{self.start}s"\nramp = "{self.load_s}s"\n'
+        group += f'ramp = "{self.start - 1}s"\n'
         event = '[[events]]\nat = "{}s"\ngroup = "load"\n'.format
         if self.kind == "photos":
             burst = 'do = "burst"\nkind = "photo"\nsize = ["100KB", "400KB"]\n'
-            return f'{group}{event(START)}{burst}over = "{self.load_s}s"\n'
+            return f'{group}{event(self.start)}{burst}over = "{self.load_s}s"\n'
         if self.kind == "moves":
             storm = 'do = "storm"\nkind = "hard"\nover = "2s"\n'
             return group + "".join(
-                event(at) + storm for at in range(START, self.end, 2)
+                event(at) + storm for at in range(self.start, self.end, 2)
             )
         return f'{group}ping = {{ size = "200B", every = "200ms" }}\npings_end = "{self.end}s"\n'
 
     def scenario(self) -> str:
         return f"""duration = "{self.end + self.watch_s + 1}s"
 settle = "0s"
-fleet = {{ balancers = 1, backends = {1 if self.role == "backend" else 3} }}
+fleet = {{ balancers = 1, backends = {self.backends} }}
 [networks.cell]
 {NETWORK}
 [networks.load]
@@ -87,7 +96,7 @@ count = {20 * self.load_s}
 {OTHERS}
 {self.load()}
 [[events]]
-at = "{START}s"
+at = "{self.start}s"
 do = "storm"
 group = "bystanders"
 kind = "hard"
@@ -110,7 +119,7 @@ class Outcome:
     @property
     def done(self) -> float:
         """A second, while the load lasted."""
-        loaded = self.work[START + WARM_UP : self.case.end]
+        loaded = self.work[self.case.start + WARM_UP : self.case.end]
         return sum(loaded) / (self.case.load_s - WARM_UP)
 
     @property
@@ -121,6 +130,10 @@ class Outcome:
     def bystanders_p99_ms(self) -> float:
         bystanders = self.report["handover"]["by_group"]["bystanders"]
         return float(bystanders["excess_ms"]["p99"])
+
+    @property
+    def pings_median_ms(self) -> float:
+        return float(self.report["ping_ms"]["all"]["p50"])
 
     def recovery_s(self, peak: float) -> float:
         """How long after its backlog could have cleared the node had done 99% of it, and was quick again."""
@@ -153,10 +166,8 @@ def node_of(simulator: int, role: str) -> int:
     return next(int(pid) for pid in children if roles[pid] == [role])
 
 
-def play(
-    homing: list[str], case: Case, core: int, on_calm: Callable[[], None] = lambda: None
-) -> Outcome:
-    """`homing` is the program and its options. `on_calm` is called a little after the load has ended."""
+def play(homing: list[str], case: Case, cores: set[int]) -> Outcome:
+    """`homing` is the program and its options. The node runs on `cores`."""
     with tempfile.TemporaryDirectory() as scratch, ExitStack() as stack:
         file, out = Path(scratch) / "load.toml", Path(scratch) / "report.json"
         file.write_text(case.scenario())
@@ -184,16 +195,13 @@ def play(
             if not any(it >= second for it in seconds):
                 raise RuntimeError(f"the simulator could not play {case}")
 
-        wait_for(START)
+        wait_for(case.start)
         node = node_of(simulator.pid, case.role)
-        pin(node, core)
-        with HOLDS[case.hold](node, core, case.cores):
+        pin(node, cores)
+        with HOLDS[case.hold](node, case.cores):
             before = cpu_seconds(node)
             wait_for(case.end)
             cores_used = (cpu_seconds(node) - before) / case.load_s
-            if case.watch_s:
-                wait_for(case.end + 1)
-            on_calm()
             list(seconds)
         simulator.wait()
         return Outcome(case, json.loads(out.read_text()), cores_used)

@@ -2,34 +2,43 @@
 """Draws the overload curves of a worker and of a balancer's thread, with real processes.
 
 Short runs find the most that a node keeps up with, in one kind of load. It is then offered several
-times that. A curve is drawn at the largest of `--cores` at which the simulator offers every load on time.
+times that. A run whose load the simulator offered late is void, and needs a smaller share of a core.
 
-It needs root. Each node has a core of its own, and all else shares the others.
+It needs root. Each slowed node has a core of its own, and all else shares the others.
 """
 
 import argparse
 import itertools
+import json
 import math
 import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import replace
+from dataclasses import asdict, replace
+from pathlib import Path
 from queue import Queue
 from threading import Semaphore
 
 from hold import HOLDS
 from play import WORK, Case, Outcome, play
 
-# About what a core does in a second, which is where the search for the peak begins.
-GUESSES = {
-    "backend": {"photos": 700, "handshakes": 1600, "moves": 8000, "pings": 40_000},
+# The share of a core at which the simulator can offer ten times the peak, and about what that peak is.
+SHARES = {
+    "backend": {
+        "photos": (0.15, 100),
+        "handshakes": (0.15, 250),
+        "moves": (0.07, 600),
+        "pings": (0.07, 3500),
+    },
     "balancer": {
-        "photos": 1000,
-        "handshakes": 12_000,
-        "moves": 16_000,
-        "pings": 80_000,
+        "photos": (0.1, 100),
+        "handshakes": (0.06, 700),
+        "moves": (0.06, 900),
+        "pings": (0.06, 5000),
     },
 }
+# Pings that have piled up are cheaper, so their peak is the most that arrive this soon, at the median.
+PROMPT_PINGS_MS = 200
 # A node that does this share of what is offered keeps up.
 KEEPING_UP = 0.95
 # The search for the peak ends when it has been bounded within this ratio.
@@ -46,7 +55,7 @@ class Bench:
             "--balancer-threads",
             "1",
         ]
-        self.loads = Semaphore(args.loads)
+        self.quotas = Semaphore(args.nodes)
         self.cores: Queue[int] = Queue()
         others = sorted(os.sched_getaffinity(0))
         for _ in range(args.nodes):
@@ -54,95 +63,76 @@ class Bench:
         os.sched_setaffinity(0, others)
 
     def play(self, case: Case) -> Outcome:
-        core = self.cores.get()
-        try:
-            with ExitStack() as load:
-                if case.watch_s:
-                    load.enter_context(self.loads)
-                return play(self.homing, case, core, load.close)
-        finally:
-            self.cores.put(core)
+        with ExitStack() as stack:
+            if case.hold == "quota":
+                stack.enter_context(self.quotas)
+                return play(self.homing, case, os.sched_getaffinity(0))
+            core = self.cores.get()
+            stack.callback(self.cores.put, core)
+            return play(self.homing, case, {core})
 
-    def peak(self, case: Case, guess: float) -> float:
-        """Doubles the load until the node falls behind, and then closes in on where it does."""
-        rate, peak, kept_up, fell_behind = guess, 0.0, 0.0, math.inf
+    def find_peak(self, role: str, kind: str, hold: str) -> Case:
+        """Raises the load until the node falls behind, and then closes in on where it does."""
+        share, guess = SHARES[role][kind]
+        case = Case(role, kind, hold, share * self.args.scale)
+        watchers = self.play(replace(case, load_s=4)).cores_used
+        case = replace(case, cores=case.cores + watchers)
+        rate, peak, kept_up, fell_behind = guess * self.args.scale, 0.0, 0.0, math.inf
         while fell_behind > CLOSE_ENOUGH * kept_up and rate >= 5:
-            done = self.play(replace(case, rate=round(rate))).done
-            peak = max(peak, done)
-            if done >= KEEPING_UP * rate:
-                kept_up = rate
+            outcome = self.play(replace(case, rate=round(rate)))
+            if kind == "pings" and outcome.pings_median_ms > PROMPT_PINGS_MS:
+                fell_behind = rate
+            elif outcome.done >= KEEPING_UP * rate:
+                kept_up, peak = rate, max(peak, outcome.done)
             else:
-                fell_behind, kept_up = rate, max(kept_up, done)
-            rate = min(2 * rate, math.sqrt(kept_up * fell_behind))
-        return peak
+                fell_behind, peak = rate, max(peak, outcome.done)
+                kept_up = max(kept_up, peak)
+            rate = min(1.4 * rate, math.sqrt(kept_up * fell_behind) or rate / 1.4)
+        return replace(case, rate=round(peak))
 
-    def overload(self, case: Case, peak: float, times: float) -> Outcome:
+    def overload(self, peak: Case, times: float) -> str:
         # The backlog must be able to clear while the node is watched.
-        load_s = min(12, 2 * int(0.46 * self.args.watch / (times - 1)))
-        rate = round(times * peak)
-        return self.play(
-            replace(case, rate=rate, load_s=max(4, load_s), watch_s=self.args.watch)
+        load_s = max(4, min(12, 2 * int(0.46 * self.args.watch / (times - 1))))
+        rate = round(times * peak.rate)
+        it = self.play(replace(peak, rate=rate, load_s=load_s, watch_s=self.args.watch))
+        broken = it.report["sessions"]["broken"]
+        return (
+            f"{it.done / peak.rate:.0%} {min(it.bystanders_p99_ms, 99_999):.0f} {it.recovery_s(peak.rate):.0f}"
+            f"{f' {broken} BROKEN' if broken else ''}{'' if it.is_on_time else ' late'}"
         )
-
-    def curve(self, role: str, kind: str, hold: str) -> None:
-        for cores in sorted(self.args.cores, reverse=True):
-            case = Case(role, kind, hold, cores)
-            watchers = self.play(replace(case, load_s=4)).cores_used
-            case = replace(case, cores=cores + watchers)
-            peak = self.args.peak or self.peak(case, GUESSES[role][kind] * cores)
-            loads = sorted(self.args.times * self.args.runs)
-            with ThreadPoolExecutor(len(loads)) as pool:
-                runs = [pool.submit(self.overload, case, peak, it) for it in loads]
-            outcomes = [it.result() for it in runs]
-            if all(it.is_on_time for it in outcomes):
-                break
-        rows = [
-            f"{role}, {kind}, {hold}: peak {peak:.0f} a second on {cores} + {watchers:.3f} cores"
-        ]
-        for times, group in itertools.groupby(zip(loads, outcomes), lambda it: it[0]):
-            rows.append(f"  {times:4g}x" + "".join(cell(it, peak) for _, it in group))
-        print(*rows, sep="\n", flush=True)
-
-
-def cell(it: Outcome, peak: float) -> str:
-    broken = it.report["sessions"]["broken"]
-    return (
-        f" | {it.done / peak:4.0%} {min(it.bystanders_p99_ms, 99_999):5.0f} {it.recovery_s(peak):3.0f}"
-        f"{f' {broken} BROKEN' if broken else ''}{'' if it.is_on_time else ' late'}"
-    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--homing", default="target/release/homing")
-    add("--roles", nargs="+", default=list(GUESSES), choices=list(GUESSES))
+    add("--roles", nargs="+", default=list(SHARES), choices=list(SHARES))
     add("--kinds", nargs="+", default=list(WORK), choices=list(WORK))
     add("--holds", nargs="+", default=list(HOLDS), choices=list(HOLDS))
-    add(
-        "--cores",
-        type=float,
-        nargs="+",
-        default=[0.4, 0.2, 0.1, 0.03],
-        help="shares to try",
-    )
-    add(
-        "--times", type=float, nargs="+", default=[2, 4, 10], help="loads over the peak"
-    )
-    add("--peak", type=float, help="a known peak a second, to skip the search")
-    add("--runs", type=int, default=3, help="of each load")
+    add("--scale", type=float, default=1, help="multiplies each node's share of a core")
+    add("--times", type=float, nargs="*", default=[2, 4, 10], help="over the peak")
+    add("--peaks", type=Path, help="reads the peaks from this file, or else saves them")
     add("--watch", type=int, default=60, help="seconds after the load")
     add("--shards", type=int, default=4, help="threads that play a run's phones")
-    add("--nodes", type=int, default=1, help="runs at once")
-    add("--loads", type=int, default=1, help="those of them that may be under overload")
+    add("--nodes", type=int, default=1, help="runs at once, with each hold")
     args = parser.parse_args()
     bench = Bench(args)
-    print(
-        "Each run: work done over the peak, bystanders' p99 in ms, and recovery in s."
-    )
     curves = list(itertools.product(args.roles, args.kinds, args.holds))
-    with ThreadPoolExecutor(args.nodes) as pool:
-        list(pool.map(lambda it: bench.curve(*it), curves))
+    with ThreadPoolExecutor(len(curves) * max(1, len(args.times))) as pool:
+        if args.peaks and args.peaks.exists():
+            peaks = [Case(**it) for it in json.loads(args.peaks.read_text())]
+        else:
+            peaks = list(pool.map(lambda it: bench.find_peak(*it), curves))
+        if args.peaks:
+            args.peaks.write_text(json.dumps([asdict(it) for it in peaks]))
+        rows = {
+            peak: [pool.submit(bench.overload, peak, it) for it in args.times]
+            for peak in peaks
+        }
+        print("Each run: work over the peak, bystanders' p99 in ms, and recovery in s.")
+        for it, runs in rows.items():
+            name = f"{it.role} {it.kind} {it.hold}: {it.rate}/s on {it.cores:.2f} cores"
+            print(name, *(run.result() for run in runs), sep=" | ", flush=True)
 
 
 if __name__ == "__main__":
