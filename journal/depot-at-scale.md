@@ -29,6 +29,9 @@ The ramp took 60 s. The primary lost power at 99 s, and came back as a new stand
 `depot_rehearsal.py` makes the same faults among namespaces, with 30,000 phones and a kill for the power cut. It passed every check, once with each bucket: 17,000 and 17,053 receipts read back. In the first, photos waited up to 4 s
 for the first failover, and the zone cut lost 1,500 pings, which nothing promises without a stream. With `--control`, the judge found all nine kinds of planted fault. The control's first form reached no revocation, and was mended.
 
+**A third rehearsal failed.** It had the later patience of 6 s, and ran beside two builds. Four pings came again or overtaken in the steady period, which was not traced. The manual allows a repeat, so that check is stricter than
+the promise, though it sees only what reaches one machine. Its other checks passed, and all 16,735 receipts read back.
+
 ## The run
 
 | Second | Updates answered | Pings heard | Receipts |
