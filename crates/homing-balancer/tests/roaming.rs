@@ -8,7 +8,7 @@ use std::time::Duration;
 use homing::Client;
 use homing_fleet::WorkerConfig;
 use support::echo::EchoBackend;
-use support::network::Network;
+use support::network::{Network, two_secrets};
 use support::soon;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
@@ -56,7 +56,7 @@ fn sessions_roam_through_the_kernel_and_outlive_its_restart() {
         );
         let backend = network
             .outside
-            .enter(|| EchoBackend::start(worker, 2, Vec::new()));
+            .enter(|| EchoBackend::with_secrets(two_secrets(), worker, 2, Vec::new()));
         soon("the fleet", || {
             (first.is_ready() && backend.server.is_ready()).then_some(())
         });

@@ -16,6 +16,15 @@ pub struct EchoBackend {
 
 impl EchoBackend {
     pub fn start(worker: WorkerConfig, workers: u16, direct_return: Vec<SocketAddr>) -> Self {
+        Self::with_secrets(super::secrets(), worker, workers, direct_return)
+    }
+
+    pub fn with_secrets(
+        secrets: homing_fleet::Secrets,
+        worker: WorkerConfig,
+        workers: u16,
+        direct_return: Vec<SocketAddr>,
+    ) -> Self {
         let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
         let root = identity.cert.der().clone();
         let tls = homing::tls::server_config(vec![root.clone()], identity.signing_key.into(), ALPN)
@@ -24,7 +33,7 @@ impl EchoBackend {
         let fleet = FleetConfig {
             workers,
             direct_return,
-            ..FleetConfig::new(worker, super::secrets())
+            ..FleetConfig::new(worker, secrets)
         };
         Self {
             server: Server::join(fleet, tls, echo).unwrap(),
