@@ -27,6 +27,14 @@ const OPEN: &[(&str, &str, f64)] = &[
     ),
     ("tcp/crowd", "tcp_share", 0.8),
     ("fades/large-update", "update_delay_ms.p99", 500.0),
+    ("fades/cold-edge", "photo_ms.p99", 4000.0),
+    ("fades/slow-fade", "photo_ms.p99", 6000.0),
+    ("fades/longer-path", "groups.rising.photo_ms.p50", 2600.0),
+    (
+        "failures/policed-photos",
+        "networks.policed.bytes_up",
+        9_500_000.0,
+    ),
 ];
 
 fn check(name: &str) {
@@ -62,7 +70,8 @@ scenarios! {
     failures: [depot_fade, short_queue_photos, silent_wifi, slow_photos, very_slow_photos],
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
-    fades: [far_standby, lossy_downlink, worse_standby],
+    fades: [cold_edge, far_standby, longer_path, lossy_downlink, slow_fade, worse_standby],
+    failures: [policed_photos],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, first_minutes, large_photo],
     tcp: [all_day, crowd, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
 }
@@ -90,6 +99,23 @@ fn a_client_that_lets_its_standby_lapse_breaks_p12() {
         settings.transport.standby_refresh = Duration::from_secs(100);
         assert_eq!(violations(&settings), 10);
     }
+}
+
+/// An open bug, which docs/known-issues.md describes.
+#[test]
+fn a_backend_whose_round_trips_have_all_stalled_still_breaks_p12() {
+    let text = r#"duration = "15s"
+        settle = "60s"
+        fleet = { balancers = 2, backends = 2 }
+        networks.wifi = { rtt = ["5ms", "400ms"], loss = "30%", stalls = { every = "3s", for = ["500ms", "2s"] } }
+        networks.cell = { rtt = ["20ms", "400ms"] }
+        phones.all = { count = 200, networks = ["wifi"], standby = "cell", update = { size = ["100B", "3KB"], every = "300ms" } }"#;
+    let breaks_p12 = |seed| {
+        let scenario = Scenario::parse("test", &format!("seed = {seed}\n{text}")).unwrap();
+        let simulation = Simulation::new(Arc::new(scenario), &Settings::default()).unwrap();
+        simulation.run().unwrap().0.verdict(Promise::P12).violations > 0
+    };
+    assert!((1..=30).any(breaks_p12), "it is mended, so turn this round");
 }
 
 #[test]

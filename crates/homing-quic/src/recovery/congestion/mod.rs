@@ -1,7 +1,7 @@
 //! Congestion control: a pace that follows the link's rate, and a window that bounds the queue.
 //!
 //! Every session watches its path's round trips and losses. Only one that has had to hold data back
-//! keeps a [`Model`] of the link. `docs/congestion.md` describes the whole. Times are in
+//! keeps a [`Model`] of the link. `docs/congestion.md` gives the outline. Times are in
 //! microseconds, and rates in bytes a second.
 
 mod contest;
