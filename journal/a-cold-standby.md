@@ -23,7 +23,7 @@ The last change alone takes 3 to 6% off a cold photo's p99 in `bench/run uploads
 **It is not in the product,** because two tests fail with it.
 
 - With two links of 600 kbit/s, the phone moves and comes back (`tests/standby.rs`). That passed while the train left at the first answer, behind a fresh challenge, so the train's base is the suspect. Counting only the latest challenge's answer did not mend it.
-- Seed 10 of the courier's `through_any_deaths_of_apps_and_backends` stores two items out of order. The patch changes no rule of the courier.
+- Seed 10 of the courier's `through_any_deaths_of_apps_and_backends` stores two items out of order. That led to [a bug of the courier's own](bugs/resumed-item-is-passed.md). The patch has not been run since that was mended.
 
 It also sent one photo by cellular in 4 of 8 runs of `tcp/all-day.toml` and `tcp/first-minutes.toml`, against none of 10.
 

@@ -74,6 +74,13 @@ impl Sendings {
         self.0.shrink_to_fit();
     }
 
+    /// Whether a later item waits for this one. Its backend would store that as soon as this was abandoned.
+    pub fn holds_back_another(&self, id: &ItemId) -> bool {
+        let mut items = self.0.iter().skip_while(|it| it.heading.id != *id);
+        let item = items.next();
+        item.is_some_and(|item| items.any(|later| later.rank <= item.rank))
+    }
+
     /// An outcome that waits for no other.
     pub fn next_outcome(&mut self) -> Option<Event> {
         let (index, outcome) = self.0.iter().enumerate().find_map(|(index, item)| {

@@ -136,7 +136,8 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
         std::env::var("SEEDS").map_or(30, |it| it.parse().unwrap()),
         0,
     );
-    for seed in 0..seeds {
+    // Seed 304 stored two items out of order while a resumed item's old stream was always given up.
+    for seed in (0..seeds).chain([304]) {
         println!("seed {seed}");
         let (mut world, mut folder, mut all) = (World::new(seed), Folder::new(), Folder::new());
         world.uplink_bits_per_s = 200_000 + world.dice.below(400_000);

@@ -242,7 +242,9 @@ impl Items {
             // If the silent session woke, the two would share a slow link to send the same bytes.
             for link in older.iter_mut().filter(|_| item.saved.is_some()) {
                 link.act(sessions, |protocol, it| {
-                    protocol.items.abandon(it, id, false)
+                    if !protocol.items.holds_back_another(id) {
+                        protocol.items.abandon(it, id, false);
+                    }
                 });
             }
         }
