@@ -25,3 +25,14 @@ A session of under 5 s keeps the whole pause, so that resets cannot make a tight
 
 In `backend-killed.toml` with 16 balancers on the virtual clock, a ping at the fault went from 1,037, 1,076 and 1,033 to 946, 922 and 1,041 on three seeds.
 We had expected the reconnections' p99 to fall too, but it stayed near 580, probably because one handshake in forty loses a packet. `silent-backends` and `half-vanishes` did not change.
+
+## A rehearsal at full size
+
+At 2e36855c, 72 balancers of 4 cores, 50 backends' machines of 6 and 32 phones' machines of 8 did not carry it. Hosts withheld 19,800 s of CPU, and over half of some machines' time.
+Links were in trouble 53% of the time, and the simulator offered only 91% of the load. No session broke, but the excess was 169 at the median and 3,617 at p99.9, with 552,048 violations of P8, 8,709 of P4 and 1,285 of P12.
+Each machine's link is one thread, and those of the busiest backends' machines took 0.97 of a core.
+
+## The runs
+
+Two runs were fixed beforehand, on one set of machines. Each of 255 machines first keeps its cores half busy for 25 s. Those whose hosts withhold least are used:
+96 balancers and 80 backends' machines of 4 cores, and 40 phones' machines of 8. The file differs from `pelican.toml` only in its number of balancers.
