@@ -96,3 +96,7 @@ From fresh clones of b52b02c3, each held to 2 cores of the busy machine, the dem
 | C10 lets a kept update show again in the app's next run | Looser, as the promise is. It would miss a repeat of one that was confirmed just before the app died. |
 | `service-overwrites-an-old-racer` is gone | Allowed, since it needs 0.2. One of its two replacements is not in CI. |
 | 1fc55aa4, in the simulator's checkers | Each of its seven changes excuses more, and no limit rose. Two can hide the product's own delay: a photo's round trip now includes a queue that its backend made, and a later session's reset excuses a living one that sent nothing. |
+| P3's rule on making way, and a packet's lateness in the simulator | The first is stricter, and the second as strict |
+| The gateways' tests pass `Homing-Role` in a body | As strict. New cases require that the two earlier names are refused. |
+| 436d025f gives a test's backend both secrets | As strict, since only its set-up changed |
+| 8547d035, in the overload benchmark | Easier. Phones connect sooner, the node has priority, and the peak of pings is lower, so its figures do not compare with earlier ones. |
