@@ -36,3 +36,6 @@ Each machine's link is one thread, and those of the busiest backends' machines t
 
 Two runs were fixed beforehand, on one set of machines. Each of 255 machines first keeps its cores half busy for 25 s. Those whose hosts withhold least are used:
 96 balancers and 80 backends' machines of 4 cores, and 40 phones' machines of 8. The file differs from `pelican.toml` only in its number of balancers.
+
+Both were void. Time 0 was set 45 and 40 s ahead, and the command took about that long to reach so many machines. The first played 45 of its 200 shards, and the second none.
+No figure of either was seen. One run on new machines was then fixed, with 80 s of notice.
