@@ -16,7 +16,7 @@ use homing_route::tunnel::{Header, Kind};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use support::echo::EchoBackend;
-use support::network::{Network, new_secret};
+use support::network::{Network, new_secret, two_secrets};
 use support::workers::StubWorker;
 use support::{mint, packet, soon};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -477,7 +477,8 @@ fn no_packet_is_dropped_under_an_old_epoch_that_a_session_still_uses() {
     let keys = support::keys(support::secrets(), network.range);
     let (header, tunnel) = (random_header(&mut rng), rig.balancer.tunnel_addr());
     let worker = WorkerConfig::new(network.address(2, 5002), network.range, vec![tunnel]);
-    let backend = (network.outside).enter(|| EchoBackend::start(worker, 1, Vec::new()));
+    let backend =
+        (network.outside).enter(|| EchoBackend::with_secrets(two_secrets(), worker, 1, Vec::new()));
     soon("the backend", || rig.hears(3).then_some(()));
     // The stubs would answer no handshake.
     let mute = |muted| {
