@@ -24,6 +24,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [leaving-a-poor-path](leaving-a-poor-path.md) | Leaving a poor path |
 | [fades-beside-noq](fades-beside-noq.md) | Fades, with real processes and beside noq |
 | [tcp-in-the-client](tcp-in-the-client.md) | The client's TCP ports |
+| [a-cold-standby](a-cold-standby.md) | A photo beside a cold standby |
+| [port-checks](port-checks.md) | Port checks and the stampede, which are not in the product |
 
 ## The fleet
 
@@ -64,6 +66,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [stalls](stalls.md) | Telling a stall from a queue |
 | [a-balancer-under-a-quota](a-balancer-under-a-quota.md) | A balancer under a CPU quota |
 | [worker-overload](worker-overload.md) | A worker that is short of CPU |
+| [a-worker-past-capacity](a-worker-past-capacity.md) | A real worker past its capacity |
 | [governor](governor.md) | Making photos wait, so that nobody else does |
 | [memory-budget](memory-budget.md) | A budget for what sessions hold |
 | [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |
@@ -123,6 +126,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [bundles](bundles.md) | Bundles in the tunnel |
 | [fewer-workers](fewer-workers.md) | How many workers a backend uses |
 | [keeping-step](keeping-step.md) | Waking in step, and what else was tried for fewer cores |
+| [distance-to-the-floor](distance-to-the-floor.md) | How far each cost is from its floor |
 | [figures-before-credit](figures-before-credit.md) | Figures from before credit and bundles |
 | [fewer-cores](fewer-cores.md) | What a whole fleet costs, and ways past the socket |
 | [balancer-packet-path](balancer-packet-path.md) | How packets get in and out of a balancer |
@@ -144,6 +148,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
 | [one-rig](one-rig.md) | One rig for real processes |
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
+| [checking-the-promises-of-0.3](checking-the-promises-of-0.3.md) | Checking the promises of 0.3 from outside |
 | [failing-seeds](failing-seeds.md) | Why one random scenario in 2,500 broke a promise |
 | [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
 
@@ -156,4 +161,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [fault-runs](fault-runs.md) | Earlier runs of the fleet's fault scenarios |
 | [scale-runs](scale-runs.md) | Every run at scale |
 | [two-million-with-failures](two-million-with-failures.md) | Runs at scale with photos and failed nodes |
+| [losing-a-zone](losing-a-zone.md) | Losing a zone of the largest fleet |
+| [depot-at-scale](depot-at-scale.md) | Receipts, updates and pings at the target, on many machines |
+| [the-whole-target](the-whole-target.md) | Two million phones with all their photos and default settings |
+| [figures-before-the-proof](figures-before-the-proof.md) | The figures of 0.2.0 and c18dcb62, and the first ones of 0.3 |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |

@@ -294,7 +294,7 @@ A short run of e0665b5 passed 13 of 19 stories, on a machine that was also build
 [two receipts from a cloned folder](proving-a-shared-store.md#a-witness-for-the-wrong-folder), and [a restarted balancer that lost its traffic](fewer-cores.md#narrowing-onto-another-processs-sockets).
 `recoveries` lost 3 packets of 9,177, and that was not explained. Three more stories failed or were void on timing while the machine ran late.
 
-The full run of 350c820 passed 18 of 22, five of those six among them. [The results](../docs/results.md#random-scenarios-and-the-audit) list the other four, none of which is mended.
+The full run of 350c820 passed 18 of 22, five of those six among them. [The results](figures-before-the-proof.md#random-scenarios-and-the-audit) list the other four, none of which is mended.
 
 - In `faults`, every packet of a stock client was raced, so each original was a duplicate, and a duplicate never moves the way back. Its replies stayed on a balancer that was cut off for 12 s. The audit's balancers
   have different public addresses, so the worker had no other to use. Following a duplicate while the present way is known to be dead might mend it.

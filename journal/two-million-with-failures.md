@@ -42,7 +42,7 @@ The shorter waits look free until a link does saturate, and then they double its
 
 ## The final runs
 
-The numbers of runs were fixed beforehand, and [the results](../docs/results.md#at-scale) have their figures. The runs without a store were of fecb14d.
+The numbers of runs were fixed beforehand, and [the results](figures-before-the-proof.md#at-scale) have their figures. The runs without a store were of fecb14d.
 Only the store's claims and some checks changed after it.
 
 - **The storm.** The product's late handovers that were read came in it, and lost packets inside the fleet or waited at a worker. Hosts withheld 3,300 to 3,800 s
@@ -69,7 +69,7 @@ So the gain below comes from the product, the layout and the machines' weather t
 
 ### The runs
 
-All are of 350c820, and [the results](../docs/results.md#at-scale) have their figures. The first series had 341 to 461 at p99.9, 82 to 176 late handovers of the product's, and 3,600 to 4,000 for a ping at a fault.
+All are of 350c820, and [the results](figures-before-the-proof.md#at-scale) have their figures. The first series had 341 to 461 at p99.9, 82 to 176 late handovers of the product's, and 3,600 to 4,000 for a ping at a fault.
 
 - **The misses at p99.9.** The bound allows 4,056 handovers over 200. Only 126, 503 and 211 were over it without meeting trouble. In the third run nearly all came in the storm's four seconds. Fourteen of the 16 balancers' machines
   then dropped packets at their cards, two of them over 120,000 each, at 104,000 to 147,000 packets a second. Some workers called the fleet full, so a move that lost a packet took up to 4 s.

@@ -29,6 +29,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
+- [A resumed item is passed by the next](resumed-item-is-passed.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 
@@ -403,6 +404,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
+- [A silent session with no ID left was never closed](spent-session-is-never-closed.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
