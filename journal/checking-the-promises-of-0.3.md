@@ -15,7 +15,7 @@ All else ran at a raised priority on one whose load was 17 to 97. No run was rep
 | P5, secret IDs | | `identity`, `keys` | Held |
 | P6 and P7, unproven addresses | B4, B5 | `addresses` | Held |
 | P8, handover | B6 | `handover` | Held |
-| P9, one ID on one path | B7 | `identity` | No ID was on two paths. The typed end shares P2's fault. |
+| P9, one ID on one path | B7 | `identity` | No ID was on two paths. One typed end never came at b52b02c3. |
 | P10, receipts, items and resumed uploads | C1 to C6, S, I | `photos`, `store` | Held |
 | P11, overload | | `overload`, `stalls` | **Not shown:** see `overload` |
 | P12, updates find a way | P12 (new) | | Held |
@@ -46,7 +46,7 @@ The recorder caught all 63 of its planted faults. Once the rules were mended, th
 
 | Finding | Evidence | State at e2956c40 |
 |---|---|---|
-| A silent session of our client can neither work nor close. With no spare ID it cannot try its successor's port, and each move restarts its deadline. | In `single`, one hung for 86 s after its backend's pause of 14 s. In all three full `faults` of b52b02c3, two sessions of a lost machine never ended. | Open |
+| A silent session of our client can neither work nor close. One cause is that with no spare ID it cannot try its successor's port, and each move restarts its deadline. | In `single`, one hung for 86 s after its backend's pause of 14 s. In all three full `faults` of b52b02c3, two sessions of a lost machine never ended. | Open |
 | A ready balancer lost a burst of packets | 13 of 129,955, and 24 of 115,406, in two of those three, and 8 at e2956c40 | Not traced |
 | In one full `faults`, an ID of an old epoch appeared 13 s after a rotation. | The record was not kept | Not traced |
 | A session of our client broke in a drain, and a drain of 4 s took 10.4 s | The first in both runs of `faults+direct+ipv6`, and the second in three full runs of four | Not traced |
@@ -54,6 +54,21 @@ The recorder caught all 63 of its planted faults. Once the rules were mended, th
 | A backend that alone loses NATS holds its phones' pings for up to 14.5 s | `services`. It says `impaired` after 12 s, and L2 allows 8. No ping is lost. | Open. The manual promises no time. |
 | A lapsed backend that returns announces a revoked driver's arrival again, a few milliseconds before it closes the session | `chaos` and `spinning`. The answer named it in `lapsed`. | Within the promise |
 | A stock client prolongs a drain by starting new uploads after its time | 11.7 s for a drain of 4 s | Within `backend.drain_limit` |
+
+Three of these were then looked at on the wire, in one case each. The lost packets were a photo's, within 0.3 s of their backend's waking, and it answered others, so it probably shed them itself.
+The session that broke was an idle second one behind a NAT that had rebound, which is a stated limit. The long drain waited for two phones that had sent no data for 50 s, where the manual says 10.
+
+## After the fix for the first finding
+
+64c7951e was meant to mend it. On 05fb7422, which has it, six of eight scenarios passed, and four of seven stories. No later commit was run.
+
+| Run | Failure |
+|---|---|
+| `faults` in full, and a short `faults+direct+ipv6` | **P2 is still broken.** Sessions of our client whose machine was lost never ended. Those shown were of phones that keep moving, under replays or loss. So this has another cause than the hang in `single`, which did not recur. |
+| `faults` in full | Also two lost packets, both faults of drains, and an old epoch's ID after 10.7 s |
+| `partitions` | A backend left 8 and 20 s between its probes to one phone, where 4 are allowed. Not traced. |
+| `pair-cut-off` | Against P3, a session that opened as the cut healed was reset at once, and one of quinn's ended by its backend's idle timeout. Not traced. |
+| `fades` | D6, as below |
 
 ## Failures that remain, and are not shown to be the product's
 
