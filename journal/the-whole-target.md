@@ -39,3 +39,15 @@ Two runs were fixed beforehand, on one set of machines. Each of 255 machines fir
 
 Both were void. Time 0 was set 45 and 40 s ahead, and the command took about that long to reach so many machines. The first played 45 of its 200 shards, and the second none.
 No figure of either was seen. One run on new machines was then fixed, with 80 s of notice.
+
+## The result
+
+[The results](../docs/results.md#at-scale) have that run's figures. It had the product code of 436d025f, with thin LTO, and offered 99.7% of the load. P1, P3, P5, P6, P7 and P9 held.
+
+- The chosen machines were poor. Their hosts withheld 3 to 9% in the trial, by role, and 21,535 s in the run.
+- Of 4,060,522 handovers, 1,041,545 had an excess over 200, and 384,325 of those met no trouble. A link counts as troubled only from 40 ms, and a handover crosses eight, so this does not show that they are the product's.
+- Phones raised 104,909 false alarms, and 10,765 sessions made way. 1,163,003 photos were confirmed, 1,106 restarted and 1,415 were unfinished at the end.
+- Balancers' sockets dropped 531,966 datagrams, though a balancer took only 0.36 of a core on average.
+
+Our guess is that stalls read as overload, so that nodes shed and phones are told to wait. That would explain reconnections of 13 s. It was not traced, and c18dcb62 was not
+played on the same machines, so **this run cannot tell a regression from the machines.** That control is the next step.
