@@ -55,18 +55,27 @@ def check(name: str, control: bool, verbose: bool) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="faults/run", description=__doc__)
-    parser.add_argument("names", nargs="*", help="cases to play [default: all]")
+    parser.add_argument(
+        "names",
+        nargs="*",
+        help="cases, or the files and folders that hold them [default: all]",
+    )
     parser.add_argument(
         "--control", action="store_true", help="leave the triggers out: all must pass"
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--verbose", action="store_true", help="print every log")
     args = parser.parse_args()
-    if unknown := {*args.names, *KNOWN} - set(CASES):
+    called = {
+        name: {name, *it.play.__module__.split(".")} for name, it in CASES.items()
+    }
+    unknown = {*args.names}.difference(*called.values()) | KNOWN.keys() - CASES.keys()
+    if unknown:
         parser.error(f"there is no case named {', '.join(sorted(unknown))}")
+    chosen = [it for it in CASES if not args.names or called[it] & {*args.names}]
     right: list[bool] = []
     for alone, jobs in (False, args.jobs), (True, 1):
-        names = [it for it in args.names or CASES if CASES[it].alone == alone]
+        names = [it for it in chosen if CASES[it].alone == alone]
         with ThreadPoolExecutor(jobs) as pool:
             right += pool.map(lambda it: check(it, args.control, args.verbose), names)
     print(f"{sum(right)} passed, {len(right) - sum(right)} failed")

@@ -3,8 +3,10 @@
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 STARTED = time.monotonic()
+T = TypeVar("T")
 
 
 class Broken(Exception):
@@ -48,10 +50,17 @@ def need(met: object, otherwise: str) -> None:
         raise RuntimeError(otherwise)
 
 
-def until(test: Callable[[], object], seconds: float) -> bool:
+def given(value: T | None, otherwise: str = "the case lacks a part") -> T:
+    """A value that the case relies on."""
+    if value is None:
+        raise RuntimeError(otherwise)
+    return value
+
+
+def until(test: Callable[[], object], seconds: float, pause: float = 0.01) -> bool:
     end = time.monotonic() + seconds
     while not (met := bool(test())) and time.monotonic() < end:
-        time.sleep(0.01)
+        time.sleep(pause)
     return met
 
 

@@ -14,6 +14,8 @@ from rig import network
 from rig.case import need, until
 from rig.process import ROOT, Server
 
+RECENT = ROOT / ".tools/nats/bin/nats-server"
+
 
 class Nats(Server):
     """Server N, with the settings of `deploy/nats.conf` and any `more`. It is not started yet."""
@@ -25,6 +27,7 @@ class Nats(Server):
         jetstream: bool = False,
         host: str = "127.0.0.1",
         enter: Sequence[str] = (),
+        program: str | Path = "nats-server",
     ) -> None:
         name, self.host, self.jetstream = f"n{number}", host, jetstream
         self.port, self.route_port = (
@@ -32,7 +35,7 @@ class Nats(Server):
         )
         self.url, self.routes = f"nats://{host}:{self.port}", ""
         self.config = Path(f"nats-{name}.conf").absolute()
-        server = "env", "GOMAXPROCS=2", "nats-server", "-c", self.config
+        server = "env", "GOMAXPROCS=2", program, "-c", self.config
         super().__init__(name, *server, enter=enter)
         self.configure(more)
 

@@ -41,6 +41,11 @@ def tool(name: str) -> Path:
     return Path(shutil.which(name) or ROOT / ".tools" / name / "bin" / name)
 
 
+def release(commit: str, program: str = "homing") -> Path:
+    """An earlier release's program, from where `rig/build-release` puts it."""
+    return Path.home() / ".cache/homing" / commit / program
+
+
 def as_group(number: int) -> list[str]:
     """Goes before a command, so that a firewall can tell its packets by `meta skgid`."""
     return ["setpriv", "--clear-groups", f"--regid={number}"]

@@ -5,7 +5,7 @@ import pkgutil
 
 from rig.case import CASES
 
-for module in pkgutil.iter_modules(__path__):
-    importlib.import_module(f"{__name__}.{module.name}")
+for module in pkgutil.walk_packages(__path__, f"{__name__}."):
+    importlib.import_module(module.name)
 
 __all__ = ["CASES"]

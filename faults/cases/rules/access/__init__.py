@@ -1,0 +1,1 @@
+"""One function says who may be served, and its default is no."""

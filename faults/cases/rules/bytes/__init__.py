@@ -1,0 +1,1 @@
+"""What was acknowledged or finished arrives, and then its true ending does."""

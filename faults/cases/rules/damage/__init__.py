@@ -1,0 +1,1 @@
+"""A fault stops only what needs the faulty thing."""

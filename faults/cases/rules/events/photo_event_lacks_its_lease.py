@@ -1,0 +1,16 @@
+import json
+
+from faults.kit.dispatch import App, start
+from rig.case import case, expect, need, until
+
+
+@case()
+def photo_event_lacks_its_lease(control: bool) -> None:
+    """A photo's event must have an arrival's fields. The control looks at the arrival."""
+    fleet, dispatcher = start()
+    events = dispatcher.follow("arrived.ann" if control else "photo.ann")
+    App(fleet).do("upload parcel")
+    need(until(lambda: events, 20), "no event comes")
+    fields = {"driver", "session", "backend", "lease", "time_ms", "number"}
+    lacking = fields - set(json.loads(events[0].data))
+    expect(not lacking, f"the event lacks {lacking}")

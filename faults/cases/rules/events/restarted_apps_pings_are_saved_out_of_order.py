@@ -1,0 +1,47 @@
+import json
+import random
+import time
+
+from faults.kit.dispatch import App, start, stored
+from rig.case import case, expect, need, until
+from rig.nats import Nats, join
+
+
+@case(tries=6)
+def restarted_apps_pings_are_saved_out_of_order(control: bool) -> None:
+    """An app restarts, onto another backend, while the stream of pings is away. In the control the stream stays."""
+    plain, *others = servers = join(*(Nats(n, jetstream=n > 0) for n in range(4)))
+    others[0].add_stream("E", "homing.ping.*")
+    holder = servers[others[0].leader("E")]
+    fleet, dispatcher = start(2, "dispatch.streams.ping=E", server=plain)
+    pings, arrivals = dispatcher.follow("ping.ann"), dispatcher.follow("arrived.ann")
+
+    def run_app() -> tuple[App, str]:
+        before, app = len(arrivals), App(fleet)
+        need(until(lambda: len(arrivals) > before, 30), "Ann does not arrive")
+        return app, json.loads(arrivals[-1].data)["backend"]
+
+    def report(app: App, numbers: range) -> None:
+        app.do(*(f"say {it}" for it in numbers))
+        last = str(numbers[-1]).encode()
+        need(until(lambda: any(it.data == last for it in pings), 30), "none is heard")
+
+    app, first = run_app()
+    if not control:
+        holder.kill()
+    report(app, range(1, 11))
+    app.kill()
+    time.sleep(1.5)
+    backend = first
+    while backend == first:
+        app, backend = run_app()
+        if backend == first:
+            app.kill()
+    report(app, range(11, 14))
+    # Each backend tries again every 3 s, and the first to do so after the outage goes first.
+    time.sleep(random.uniform(0, 3))
+    if not control:
+        holder.start()
+    need(until(lambda: len(stored(holder)) == 13, 60), "the stream lacks some")
+    kept = [int(it) for it in stored(holder)]
+    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")

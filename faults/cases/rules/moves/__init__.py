@@ -1,0 +1,1 @@
+"""A ledger moves whole, or not at all."""

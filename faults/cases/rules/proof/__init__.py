@@ -1,0 +1,1 @@
+"""A receipt rests on proof from after its write, and never on an earlier look."""

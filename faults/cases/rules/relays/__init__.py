@@ -1,0 +1,1 @@
+"""What works straight to a service works through Homing."""

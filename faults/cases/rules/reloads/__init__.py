@@ -1,0 +1,1 @@
+"""Start, reload and `homing check` judge settings and files by the same code."""

@@ -1,0 +1,1 @@
+"""No client's bytes can become part of another request."""

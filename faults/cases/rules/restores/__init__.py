@@ -1,0 +1,1 @@
+"""Unknown is neither equal nor different, and erased stays erased."""

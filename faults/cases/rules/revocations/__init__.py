@@ -1,0 +1,1 @@
+"""A backend serves only while it knows the revocations."""

@@ -1,0 +1,46 @@
+import json
+
+from faults.kit.dispatch import App, add_backend, start
+from rig.case import case, expect, need, until
+from rig.postgres import Ledger
+
+
+@case()
+def leaseless_backend_is_never_announced_gone(control: bool) -> None:
+    """A backend starts, serves a driver and dies, all while the ledger is down. In the control it starts just before."""
+    ledger = Ledger()
+    fleet, dispatcher = start(ledger=ledger)
+    arrivals, departures, ends = (
+        dispatcher.follow(f"{kind}.*") for kind in ("arrived", "departed", "gone")
+    )
+    newcomer = add_backend(fleet)
+    if control:
+        newcomer.start()
+        need(
+            until(lambda: newcomer.metric("homing_dispatch_roll ") == 2, 30), "no lease"
+        )
+    ledger.primary.stop()
+    if not control:
+        newcomer.start()
+
+    def served() -> list[dict[str, object]]:
+        bodies = (json.loads(it.data) for it in arrivals)
+        return [it for it in bodies if it["backend"] in newcomer.process.log()]
+
+    for number in range(60):
+        App(fleet, f"driver{number}").do("ping")
+        if until(served, 0.5):
+            break
+    need(served(), "the new backend gets no driver")
+    arrival = served()[0]
+    newcomer.kill()
+    ledger.primary.start()
+    need(
+        dispatcher.settle("update.nobody", Sequence=1) == "offline", "there is no roll"
+    )
+
+    def has_ended() -> bool:
+        bodies = (json.loads(it.data) for it in ends + departures)
+        return any(it["backend"] == arrival["backend"] for it in bodies)
+
+    expect(until(has_ended, 40), f"neither `gone` nor `departed` follows {arrival}")

@@ -1,0 +1,1 @@
+"""A good token is never called bad."""

@@ -1,0 +1,1 @@
+"""The sites, clients and services that the cases of several rules share."""
