@@ -66,10 +66,17 @@ impl TcpGateway {
     /// Serves a session until it ends. It forwards whoever completed the handshake, so demand client
     /// certificates in the TLS settings.
     pub async fn serve(self, session: Session) {
+        Self::serve_with(session, || Some(self.clone())).await;
+    }
+
+    /// Like [`Self::serve`], but asks for a gateway at each stream. It stops at the first `None`.
+    pub async fn serve_with(session: Session, mut current: impl FnMut() -> Option<Self>) {
         session.allow_moving(0);
         let tab = Tab::open(session.clone());
-        while let Ok((send, recv)) = session.accept_bi().await {
-            tokio::spawn(self.clone().forward(send, recv, None, tab.clone()));
+        while let Ok((send, recv)) = session.accept_bi().await
+            && let Some(gateway) = current()
+        {
+            tokio::spawn(gateway.forward(send, recv, None, tab.clone()));
         }
     }
 

@@ -51,13 +51,14 @@ pub struct HttpGateway {
     response_timeout: Duration,
 }
 
-/// What a session's requests share.
+/// A request's gateway, and what it shares with the others of its session.
+#[derive(Clone)]
 struct Client {
     gateway: HttpGateway,
     tab: Tab,
-    vouched: Mutex<Vouched>,
-    departed: Departed,
-    requests: Mutex<Requests>,
+    vouched: Arc<Mutex<Vouched>>,
+    departed: Arc<Departed>,
+    requests: Arc<Mutex<Requests>>,
 }
 
 #[derive(Default)]
@@ -100,22 +101,34 @@ impl HttpGateway {
 
     /// Serves a session until it ends, or has drained.
     pub async fn serve(self, session: Session) {
+        Self::serve_with(session, || Some(self.clone())).await;
+    }
+
+    /// Like [`Self::serve`], but asks for a gateway at each request. It stops at the first `None`.
+    pub async fn serve_with(session: Session, mut current: impl FnMut() -> Option<Self>) {
+        let Some(gateway) = current() else { return };
         let client = Arc::new(Client {
-            gateway: self,
+            gateway,
             tab: Tab::open(session.clone()),
-            vouched: Mutex::new(Vouched::new(&session, None)),
-            departed: Departed::default(),
-            requests: Mutex::default(),
+            vouched: Arc::new(Mutex::new(Vouched::new(&session, None))),
+            departed: Arc::default(),
+            requests: Arc::default(),
         });
         // In a task of their own, the other streams are not polled for each request.
         tokio::spawn(client.clone().serve_other_streams());
-        while let Ok((mut send, mut recv)) = poll_fn(|cx| session.poll_accept_bi(cx)).await {
+        while let Ok((mut send, mut recv)) = poll_fn(|cx| session.poll_accept_bi(cx)).await
+            && let Some(gateway) = current()
+        {
             let mut requests = client.requests.lock();
             if requests.are_refused {
                 exchange::reject(&mut send, &mut recv);
             } else {
                 requests.accepted += 1;
-                tokio::spawn(exchange::run(client.clone(), send, recv));
+                let client = Client {
+                    gateway,
+                    ..Client::clone(&client)
+                };
+                tokio::spawn(exchange::run(Arc::new(client), send, recv));
             }
         }
     }
