@@ -27,7 +27,7 @@ pub use jwt::JwtVerifier;
 pub use name::{InvalidName, Name};
 pub use protocol::{
     ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Progress, Refusal,
-    UpdateError, UpdateId, UpdateOutcome,
+    UpdateError, UpdateId, UpdateLabel, UpdateOutcome,
 };
 #[cfg(feature = "server")]
 pub use server::{

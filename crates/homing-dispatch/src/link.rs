@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use homing_courier::{Courier, Presence};
-use homing_ledger::{KeptId, Lease, Revocation};
+use homing_courier::Courier;
+use homing_ledger::{Lease, Revocation};
 
 use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
 use crate::lease::Query;
-use crate::message::{Answer, BackendId, Message, Push, Since, Verdict};
+use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since, Verdict};
 use crate::outbox::Letter;
 use crate::queries::{Queries, enforce};
 use crate::service::Shared;
@@ -57,8 +57,20 @@ impl Host for Link {
         named.collect()
     }
 
-    fn presence(&self, driver: &str) -> Option<Presence> {
-        self.courier.presence(&driver.parse().ok()?)
+    fn presence(&self, driver: &str) -> Option<Sighting> {
+        let presence = self.courier.presence(&driver.parse().ok()?)?;
+        Some(Sighting {
+            heard_ago: presence.heard_ago,
+            json: self.shared.events.describe(&presence).to_string(),
+        })
+    }
+
+    fn repeats_kept(&self, driver: &str) -> bool {
+        (driver.parse()).is_ok_and(|driver| self.courier.repeats_kept_updates(&driver))
+    }
+
+    fn ledger_parts(&self) -> usize {
+        self.queries.parts()
     }
 
     fn unix_micros(&self) -> u64 {
@@ -96,7 +108,7 @@ impl Host for Link {
                 result: answer.verdict.name(),
                 sequence: answer.sequence,
                 error: answer.error,
-                presence: answer.presence.map(|it| self.shared.events.describe(&it)),
+                presence: answer.presence.and_then(|it| it.json.parse().ok()),
                 via: (answer.verdict == Verdict::Read)
                     .then(|| self.shared.events.backend.to_string()),
                 lapsed: answer.lapsed.iter().map(BackendId::to_string).collect(),
@@ -110,10 +122,8 @@ impl Host for Link {
         self.deliveries.begin(push);
     }
 
-    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, body: &[u8]) -> bool {
-        self.deliveries
-            .send_kept(driver, session, id, body)
-            .is_some()
+    fn send_kept(&mut self, driver: &str, attempt: KeptTry, body: &[u8]) -> bool {
+        self.deliveries.send_kept(driver, attempt, body).is_some()
     }
 
     fn query(&mut self, query: Query) {

@@ -31,8 +31,8 @@ struct List {
     last_started_at: Duration,
 }
 
-/// A list's reply subject, and its drivers by their results.
-pub type Gathered = (Option<String>, BTreeMap<&'static str, Vec<String>>);
+/// A list's request, and its drivers by their results.
+pub type Gathered = (Push, BTreeMap<&'static str, Vec<String>>);
 
 impl Lists {
     /// Says whether there was room.
@@ -89,7 +89,7 @@ impl Lists {
             let verdict = started.map_or(Verdict::BackedUp, |it| it.unwrap_or(Verdict::Unknown));
             results.entry(verdict.name()).or_default().push(driver);
         }
-        Some((list.push.reply, results))
+        Some((list.push, results))
     }
 }
 
@@ -130,7 +130,7 @@ mod tests {
         assert_eq!(lists.hear(reply, Verdict::Unknown), None);
         assert!(lists.next(PATIENCE / 2, "").is_some() && lists.next(PATIENCE / 2, "").is_none());
 
-        assert_eq!(lists.take_finished(PATIENCE), None);
+        assert!(lists.take_finished(PATIENCE).is_none());
         let (_, results) = lists.take_finished(2 * PATIENCE).unwrap();
         assert_eq!(results["read"], ["7"]);
         assert_eq!(results["unknown"].len(), first.len());

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_courier::{Presence, UpdateId, UpdateOutcome};
+use homing_courier::{UpdateId, UpdateLabel, UpdateOutcome};
 use homing_ledger::{Keep, KeptId, Revocation};
 use serde::{Deserialize, Serialize};
 
@@ -63,12 +63,24 @@ pub enum Message {
 }
 
 impl Message {
+    /// A request's [`Journey`] follows the message, where a backend that knows of none ignores it.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
-        postcard::to_allocvec(&(FORMAT, from, self)).expect("a Vec takes any write")
+        let encoded = match self {
+            Self::Route(push) | Self::Deliver(push) => {
+                postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
+            }
+            _ => postcard::to_allocvec(&(FORMAT, from, self)),
+        };
+        encoded.expect("a Vec takes any write")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<(BackendId, Self)> {
-        postcard::from_bytes(bytes.strip_prefix(&FORMAT)?).ok()
+        let ((from, mut message), rest) =
+            postcard::take_from_bytes(bytes.strip_prefix(&FORMAT)?).ok()?;
+        if let Self::Route(push) | Self::Deliver(push) = &mut message {
+            push.journey = postcard::from_bytes(rest).unwrap_or_default();
+        }
+        Some((from, message))
     }
 }
 
@@ -125,6 +137,51 @@ pub struct Push {
     /// The only session here that it may go on.
     #[serde(skip)]
     pub session: Option<Since>,
+    #[serde(skip)]
+    pub journey: Journey,
+}
+
+/// What a request has gathered on its way through the backends.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Journey {
+    /// How long it has waited for phones.
+    pub waited: Duration,
+    /// The ledger has been asked whether it is replaced.
+    pub is_checked: bool,
+    /// The session that was heard last, of those that a request for presence has met.
+    pub sighting: Option<Box<Sighting>>,
+}
+
+/// How one session is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub heard_ago: Duration,
+    /// The answer's fields, as a JSON object.
+    pub json: String,
+}
+
+/// One sending of an update from a mailbox.
+#[derive(Clone, Copy, Debug)]
+pub struct KeptTry {
+    pub id: KeptId,
+    pub session: Since,
+    /// How often the session's phone has said that it cannot tell whether the update was read.
+    pub doubts: u32,
+}
+
+impl KeptTry {
+    /// A phone that doubts an ID never shows it, so each further try has another.
+    pub fn label(self) -> UpdateLabel {
+        let mut label = kept_label(self.id);
+        if self.doubts > 0 {
+            let sender = mix(mix(self.id.slot ^ mix(self.id.sequence)) ^ u64::from(self.doubts));
+            label.id = UpdateId {
+                sender,
+                sequence: 0,
+            };
+        }
+        label
+    }
 }
 
 impl Push {
@@ -136,16 +193,16 @@ impl Push {
     /// What the phone knows it by, once it has a sequence. An update without an order is its own
     /// sender, so the phone shows it once, and compares it with no other. The sequence 0 makes it the
     /// first that the phone forgets.
-    pub fn id(&self) -> Option<UpdateId> {
+    pub fn label(&self) -> Option<UpdateLabel> {
         if let Some(id) = self.kept_id() {
-            return Some(update_id(id));
+            return Some(kept_label(id));
         }
         let sequence = self.sequence?;
         let (sender, sequence) = match self.is_ordered() {
             true => (self.sender, sequence),
             false => (self.sender ^ mix(sequence), 0),
         };
-        Some(UpdateId { sender, sequence })
+        Some(UpdateId { sender, sequence }.into())
     }
 
     /// What to ask of the ledger, if it is to be kept.
@@ -161,6 +218,11 @@ impl Push {
         })
     }
 
+    /// What the ledger knows it by, if it has a key.
+    pub fn keyed_id(&self) -> Option<KeptId> {
+        self.kept_id().filter(|it| it.has_key)
+    }
+
     fn kept_id(&self) -> Option<KeptId> {
         let (Purpose::KeptUpdate { key, .. }, Some(sequence)) = (self.purpose, self.sequence)
         else {
@@ -170,6 +232,7 @@ impl Push {
             sequence,
             slot: mix(mix(!self.sender) ^ key.unwrap_or(sequence)),
             has_key: key.is_some(),
+            sender: key.map(|_| self.sender),
         })
     }
 
@@ -180,16 +243,28 @@ impl Push {
 }
 
 /// To a phone each slot is a sender, so only an update with the same key can supersede a kept one.
-pub fn update_id(id: KeptId) -> UpdateId {
-    UpdateId {
-        sender: id.slot,
-        sequence: if id.has_key { id.sequence } else { 0 },
+/// Its identity is what a plain try would have as its ID.
+fn kept_label(kept: KeptId) -> UpdateLabel {
+    let KeptId { slot, sequence, .. } = kept;
+    let (place, sender) = match kept.has_key {
+        true => (sequence, kept.sender),
+        false => (0, Some(!unmix(unmix(slot) ^ sequence))),
+    };
+    let id = UpdateId {
+        sender: slot,
+        sequence: place,
+    };
+    UpdateLabel {
+        id,
+        identity: sender.map_or(id, |sender| UpdateId { sender, sequence }),
+        is_kept: true,
     }
 }
 
-/// The sequence that stands for a time. It names an update, and gives it no order.
-pub fn picked_sequence(unix_micros: u64) -> u64 {
-    PICKED.start + unix_micros % (PICKED.end - PICKED.start)
+/// A sequence that names an update, and gives it no order. Each of 65,536 `picker`s has its own.
+pub fn picked_sequence(picker: u64, count: u64) -> u64 {
+    const SHARE: u64 = (PICKED.end - PICKED.start) >> 16;
+    PICKED.start + picker % (1 << 16) * SHARE + count % SHARE
 }
 
 /// When a session began, which tells a driver's newest from the others.
@@ -220,7 +295,7 @@ pub struct Answer {
     /// With `invalid`: what is wrong.
     pub error: Option<String>,
     /// With `online`.
-    pub presence: Option<Presence>,
+    pub presence: Option<Box<Sighting>>,
 }
 
 impl Answer {
@@ -303,4 +378,52 @@ pub fn mix(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
+}
+
+/// The inverse of [`mix`].
+fn unmix(value: u64) -> u64 {
+    let value = (value ^ (value >> 31) ^ (value >> 62)).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    let value = (value ^ (value >> 27) ^ (value >> 54)).wrapping_mul(0x96de_1b17_3f11_9089);
+    value ^ (value >> 30) ^ (value >> 60)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_update_has_one_identity_whatever_its_headers() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        for _ in 0..1000 {
+            let (sender, sequence) = (dice.u64(..), dice.u64(..PICKED.start));
+            let kept = |key| Purpose::KeptUpdate { seconds: 1, key };
+            for purpose in [Purpose::Update, kept(None), kept(Some(dice.u64(..)))] {
+                let push = Push {
+                    purpose,
+                    sender,
+                    sequence: Some(sequence),
+                    ..Push::default()
+                };
+                assert_eq!(
+                    push.label().unwrap().identity,
+                    UpdateId { sender, sequence }
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_request_is_read_with_its_journey_or_without() {
+        let (mut push, from) = (Push::default(), BackendId(1));
+        push.journey.waited = Duration::from_secs(3);
+        let message = Message::Deliver(push);
+        let bare = postcard::to_allocvec(&(FORMAT, from, &message)).unwrap();
+        assert!(message.encode(from).starts_with(&bare));
+        for (bytes, waited) in [(message.encode(from), 3), (bare, 0)] {
+            let decoded = Message::decode(&bytes).unwrap().1;
+            assert!(
+                matches!(decoded, Message::Deliver(it) if it.journey.waited.as_secs() == waited)
+            );
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use homing_courier::Courier;
 use homing_ledger::{ClearExpired, Error, Goodbye, Lapse, Ledger, Revocation};
 use tokio::runtime::Handle;
@@ -12,6 +13,10 @@ use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
 use crate::message::BackendId;
 
 const GOODBYE_LIMIT: Duration = Duration::from_secs(1);
+/// How long an update waits for its key's mark to be read or raised, before it goes on without.
+const MARK_LIMIT: Duration = Duration::from_secs(1);
+/// What phones and the commit may take together. With a mark and a roll call, an answer takes under 10 s.
+const KEEP_LIMIT: Duration = Duration::from_millis(7500);
 
 /// What a backend needs to hold a lease.
 #[derive(Clone)]
@@ -52,6 +57,10 @@ impl Queries {
             running: JoinSet::new(),
             is_failing: false,
         }
+    }
+
+    pub fn parts(&self) -> usize {
+        self.ledger.parts()
     }
 
     pub fn begin(&mut self, query: Query) {
@@ -98,11 +107,25 @@ async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
             Outcome::Revoked(ledger.revoke(&revoke).await.map_err(note).ok(), reply)
         }
         Query::Mend(revocation) => Outcome::Mended(ledger.revoke(&revocation.into()).await.ok()),
-        Query::Keep(keep, push) => Outcome::Kept(ledger.run(&keep).await.ok(), push),
-        Query::Collect(mailboxes) => Outcome::Collected(ledger.run_all(mailboxes).await.ok()),
+        Query::Keep(keep, push) => {
+            let limit = KEEP_LIMIT.saturating_sub(push.journey.waited);
+            Outcome::Kept(within(limit, ledger.run(&keep)).await.ok(), push)
+        }
+        Query::Check(check, push) => {
+            Outcome::Checked(within(MARK_LIMIT, ledger.run(&check)).await.ok(), push)
+        }
+        Query::Retire(retire, push) => {
+            Outcome::Retired(within(MARK_LIMIT, ledger.run(&retire)).await.ok(), push)
+        }
+        Query::Collect(part, mailboxes) => {
+            Outcome::Collected(part, ledger.run_all(mailboxes).await.ok())
+        }
         Query::Lapse(quiet) => changed(ledger.run(&Lapse(quiet)).await),
         Query::Announced(end) => changed(ledger.run(&end).await),
-        Query::ClearExpired => changed(ledger.run_everywhere(&ClearExpired).await),
+        Query::ClearExpired => {
+            join_all((0..ledger.parts()).map(|part| ledger.run_on(part, &ClearExpired))).await;
+            Outcome::Changed
+        }
     };
     (outcome, error)
 }

@@ -122,7 +122,11 @@ impl Switchboard {
         match settled {
             Settled::Update(push, verdict) => self.agent.delivered(now, push, verdict),
             Settled::Again(push) => self.agent.deliver(now, push),
-            Settled::Kept(driver, id) => self.agent.kept_answered(now, driver.as_str(), id),
+            Settled::Kept(driver, attempt, outcome) => {
+                self.agent
+                    .kept_answered(now, driver.as_str(), attempt, outcome)
+            }
+            Settled::Moved(driver) => self.agent.moved(now, driver.as_str().into()),
         }
     }
 
@@ -133,9 +137,11 @@ impl Switchboard {
         {
             self.queue(Stage::New, push);
         }
-        while let Some((reply, results)) = self.lists.take_finished(now) {
-            if let Some(reply) = reply {
-                let answer = json!({"result": "each", "drivers": results}).to_string();
+        while let Some((push, results)) = self.lists.take_finished(now) {
+            if let Some(reply) = push.reply {
+                let answer =
+                    json!({"result": "each", "sequence": push.sequence, "drivers": results})
+                        .to_string();
                 self.agent
                     .host
                     .post(Letter::new(reply, answer.into_bytes()));
@@ -174,11 +180,15 @@ impl Switchboard {
                 let purpose = Purpose::Presence;
                 self.queue(Stage::New, Push { purpose, ..push });
             }),
-            None if subject == Some("updates") => request::list(message).map(|(push, drivers)| {
-                if !self.lists.add(self.started.elapsed(), push, drivers) {
-                    self.agent.host.answer(reply, Verdict::BackedUp.into());
-                }
-            }),
+            None if subject == Some("updates") => {
+                request::list(message).map(|(mut push, drivers)| {
+                    push.sequence
+                        .get_or_insert_with(|| self.agent.pick_sequence());
+                    if !self.lists.add(self.started.elapsed(), push, drivers) {
+                        self.agent.host.answer(reply, Verdict::BackedUp.into());
+                    }
+                })
+            }
             Some(("revoke", name)) => request::revocation(name, message, unix_micros() / 1_000_000)
                 .map(|request| {
                     let (driver, until_s) = (&request.driver, request.until_s);

@@ -58,7 +58,7 @@ pub use rules::events::{
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
-pub use rules::kept::{ClearExpired, Collect, Keep, Kept, KeptId, KeptPage};
+pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::photos::{Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest};
 pub use rules::receipts::{Claim, Claimed, Quota};

@@ -802,6 +802,7 @@ async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
             sequence,
             slot,
             has_key: true,
+            sender: Some(1),
         },
         body: vec![0; 65_536],
         for_us: 3_600_000_000,
@@ -835,6 +836,61 @@ async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
         pages += 1;
     }
     assert!(pages > 8 && read.into_iter().eq((0..5).chain(6..64).chain([u64::MAX])));
+}
+
+async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
+    let driver = || "ann".to_owned();
+    let id = |slot, sequence| KeptId {
+        sequence,
+        slot,
+        has_key: true,
+        sender: Some(u64::MAX),
+    };
+    let keep = |id, for_us| Keep {
+        driver: driver(),
+        id,
+        body: vec![1],
+        for_us,
+    };
+    let collect = |answered| Collect {
+        driver: driver(),
+        answered,
+    };
+    let hour = 3_600_000_000;
+    // The replacement is read from the mailbox, expires there, or is read at once.
+    let first = vec![
+        keep(id(0, 2), hour),
+        keep(id(1, 2), 0),
+        keep(id(2, 1), hour),
+    ];
+    ledger.run(first).await;
+    ledger
+        .run(Retire {
+            driver: driver(),
+            id: id(2, 2),
+        })
+        .await;
+    assert_eq!(ledger.run(collect(vec![id(0, 2)])).await.updates, []);
+    ledger.run(ClearExpired).await;
+    for slot in 0..3 {
+        let asked = [1, 2].map(|it| IsReplaced {
+            driver: driver(),
+            id: id(slot, it),
+        });
+        assert_eq!(ledger.run(Vec::from(asked)).await, [true, false]);
+        let tries = Vec::from([1, 3].map(|it| keep(id(slot, it), hour)));
+        assert_eq!(ledger.run(tries).await, [Kept::Superseded, Kept::Yes]);
+    }
+    let page = ledger.run(collect(Vec::new())).await;
+    assert_eq!(page.updates, [0, 1, 2].map(|it| (id(it, 3), vec![1])));
+
+    // One that found no room replaces nothing.
+    let large = Keep {
+        body: vec![0; 4 << 20],
+        ..keep(id(3, 2), hour)
+    };
+    assert_eq!(ledger.run(large).await, Kept::Full);
+    assert_eq!(ledger.run(keep(id(3, 1), hour)).await, Kept::Yes);
 }
 
 async fn a_goodbye_is_final(mut ledger: Subject) {
@@ -1044,6 +1100,7 @@ suite!(
     renewals_tell_what_the_others_have,
     a_goodbye_is_final,
     a_mailbox_is_bounded_and_comes_in_pages,
+    a_key_keeps_its_highest_sequence,
     a_copy_that_takes_only_changes_equals_the_whole_roll,
     no_order_of_requests_loses_or_doubles_a_photo,
 );

@@ -130,6 +130,11 @@ impl Courier {
         Ok(())
     }
 
+    /// Why updates are held back, for as long as the disk refuses to record them.
+    pub fn why_updates_wait(&self) -> Option<String> {
+        self.client.why_updates_wait()
+    }
+
     /// Queues a ping in memory. It is sent on one session after another until a backend has passed
     /// it on. It throws `PingBacklog` if 1,024 pings or 512 KiB are waiting already.
     pub async fn ping(&self, data: Vec<u8>) -> Result<(), HomingError> {

@@ -298,9 +298,9 @@ impl Driver {
         }
         loop {
             if !self.updates.is_occupied()
-                && let Some((id, is_kept, update)) = self.phone.next_update(&mut self.links)
+                && let Some((label, update)) = self.phone.next_update(&mut self.links)
             {
-                self.updates.offer((id, is_kept, update.to_vec()));
+                self.updates.offer((label, update.to_vec()));
             }
             let now_us = self.now_us();
             let events = self.phone.advance(&mut self.links, now_us);

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 
 use super::gate::Gate;
 use super::queue::Queue;
-use super::update_log::{Logged, UpdateLog};
+use super::update_log::UpdateLog;
 use crate::Name;
+use crate::protocol::HandedOver;
 
 /// Once it is open, it is touched only through its gate.
 #[derive(Debug)]
@@ -34,7 +35,7 @@ pub(super) struct Folder {
 impl Folder {
     /// Also gives the updates that earlier runs handed over, oldest first. It fails if the folder
     /// belongs to another than `driver`.
-    pub fn open(root: &Path, driver: &Name) -> io::Result<(Self, Vec<Logged>)> {
+    pub fn open(root: &Path, driver: &Name) -> io::Result<(Self, Vec<HandedOver>)> {
         let layout = root.join("v1");
         let photos = layout.join("photos");
         (DirBuilder::new().recursive(true).mode(0o700)).create(&photos)?;

@@ -8,6 +8,7 @@ mod gate;
 mod hello;
 mod queue;
 mod update_log;
+mod update_record;
 mod updates;
 
 use std::io;
@@ -25,9 +26,8 @@ pub use self::credentials::TokenSource;
 use self::driver::{Command, Driver, Reply};
 use self::folder::{Folder, check_driver};
 use self::gate::Gate;
-use self::update_log::Logged;
 pub use self::updates::Updates;
-use crate::protocol::{MAX_MESSAGE_BYTES, Phone};
+use crate::protocol::{HandedOver, MAX_MESSAGE_BYTES, Phone};
 use crate::{Fault, Item, ItemId, Name, PingBacklog, PingOutcome, Progress, Refusal, token};
 
 const COMMAND_BACKLOG: usize = 64;
@@ -271,6 +271,11 @@ impl CourierClient {
         self.0.rejection.clone()
     }
 
+    /// Why updates are held back, for as long as the disk refuses to record them.
+    pub fn why_updates_wait(&self) -> Option<String> {
+        self.0.folder.as_ref()?.update_log.lock().failure.clone()
+    }
+
     /// Says that the phone has woken or has a new network, so a token source that has been failing
     /// is asked again at once.
     pub fn wake(&self) {
@@ -321,7 +326,7 @@ impl CourierClient {
         driver: Option<Name>,
         token: Option<String>,
         source: Option<TokenSource>,
-        folder: Option<(Folder, Vec<Logged>)>,
+        folder: Option<(Folder, Vec<HandedOver>)>,
     ) -> (Self, Updates) {
         let (commands, received) = mpsc::channel(COMMAND_BACKLOG);
         let mut instance = crate::random_number();
@@ -330,12 +335,7 @@ impl CourierClient {
         }
         let (mut phone, mut tasks) = (Phone::new(instance), Vec::new());
         let folder = folder.map(|(folder, logged)| {
-            for update in logged {
-                match update.is_doubtful {
-                    true => phone.doubt_update(update.id),
-                    false => phone.remember_update(update.id),
-                }
-            }
+            logged.into_iter().for_each(|it| phone.remember_update(it));
             let sender = folder.queue.clone().send_all(commands.clone());
             tasks.push(tokio::spawn(sender).abort_handle());
             Arc::new(folder)

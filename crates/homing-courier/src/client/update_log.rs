@@ -1,117 +1,124 @@
-//! The phone's [`Memory`] of the updates that were read, as a file of bounded size.
+//! The phone's [`Memory`] of the updates that it has handed over, as a file of bounded size.
 //!
-//! Each ID takes one record, which is reused once the memory has given that ID up.
+//! Each update takes one record, and a second if its identity is not its ID. They are reused once
+//! the memory has given that update up.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::UpdateId;
-use crate::protocol::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+use parking_lot::Mutex;
 
-/// A record is a `u64` that counts the updates from 1, an update's ID, unused bytes, and a last
-/// byte that is 1 while the update is being handed over. For a kept update that byte is 2, and a
-/// later run ignores the record.
-/// Its size keeps it inside one sector, so a loss of power cannot tear it.
-const RECORD_BYTES: usize = 32;
-const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * RECORD_BYTES;
+use super::update_record::{BLANK, Encoded, RECORD_BYTES, Record, Says};
+use crate::protocol::{HandedOver, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+use crate::{UpdateId, UpdateLabel};
 
-const KEPT_AND_UNCONFIRMED: u8 = 2;
-
-type Record = [u8; RECORD_BYTES];
-
-/// An update that an earlier run of the application handed over.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Logged {
-    pub id: UpdateId,
-    /// The application may have got it, but never confirmed it.
-    pub is_doubtful: bool,
-}
+const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * 2 * RECORD_BYTES;
 
 #[derive(Debug)]
 struct HandOver {
-    offset: u64,
-    /// The update's record once it has been read.
+    /// The first is that of `record`.
+    offsets: Vec<u64>,
     record: Record,
     was_shown: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct UpdateLog {
-    /// A record survives the application at once, and a loss of power once this is synced.
-    pub file: Arc<File>,
+    /// A record survives the application at once, and a loss of power after [`Self::save`].
+    file: Arc<File>,
     count: u64,
     memory: Memory,
-    offsets: HashMap<UpdateId, u64>,
+    /// Where the records are of each update that has this ID. The oldest update is first.
+    offsets: HashMap<UpdateId, VecDeque<Vec<u64>>>,
     free: Vec<u64>,
     end: u64,
     handing_over: Option<HandOver>,
-    /// Records that the disk has not taken, by offset. Each write tries them again.
-    unwritten: BTreeMap<u64, Record>,
+    /// Records that the disk is not known to have, by offset.
+    unsaved: BTreeMap<u64, Encoded>,
+    /// Why the last save failed, if it did.
+    pub failure: Option<String>,
 }
 
 impl UpdateLog {
-    /// Also gives the updates in the log, oldest first.
-    pub fn open(path: &Path) -> io::Result<(Self, Vec<Logged>)> {
+    /// Also gives the updates in the log, oldest first. A damaged record says nothing.
+    pub fn open(path: &Path) -> io::Result<(Self, Vec<HandedOver>)> {
         let mut options = File::options();
         let mut file = options.read(true).write(true).create(true).open(path)?;
+        // Queued photos may fill the disk, so the log takes all its room at once, if there is any.
+        let length = file.metadata()?.len();
+        _ = file.write_all_at(&vec![0; LOG_BYTES.saturating_sub(length as usize)], length);
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
-        // Queued photos may fill the disk, so the log takes all its room at once, if there is any.
-        let room = vec![0; LOG_BYTES.saturating_sub(bytes.len())];
-        if file.write_all_at(&room, bytes.len() as u64).is_ok() {
-            bytes.extend(room);
-        }
-        // An earlier run may have died short of this step, and its updates will be called read.
-        file.sync_data()?;
-        let records = bytes.as_chunks::<RECORD_BYTES>().0;
+        let stored = bytes.as_chunks::<RECORD_BYTES>().0;
         let mut log = Self {
             file: Arc::new(file),
             count: 0,
             memory: Memory::default(),
             offsets: HashMap::new(),
             free: Vec::new(),
-            end: size_of_val(records) as u64,
+            end: size_of_val(stored) as u64,
             handing_over: None,
-            unwritten: BTreeMap::new(),
+            unsaved: BTreeMap::new(),
+            failure: None,
         };
-        let offsets = (0..).step_by(RECORD_BYTES);
-        let mut records: Vec<_> = records.iter().map(decode).zip(offsets).collect();
-        records.sort_by_key(|(record, _)| record.map(|(count, _)| count));
-        let mut ids = Vec::new();
-        for (record, offset) in records {
-            match record {
-                Some((count, logged)) => {
-                    log.count = count;
-                    log.place(logged.id, offset);
-                    ids.push(logged);
-                }
-                None => log.free.push(offset),
+        let (mut records, mut identities) = (Vec::new(), HashMap::new());
+        for (bytes, offset) in stored.iter().zip((0..).step_by(RECORD_BYTES)) {
+            let Some(record) = Record::decode(bytes) else {
+                log.free.push(offset);
+                continue;
+            };
+            log.count = log.count.max(record.count);
+            if Record::lacks_checksum(bytes) {
+                log.write(offset, record.encode());
+            }
+            match record.says {
+                Says::KeptAndUnconfirmed => log.free.push(offset),
+                Says::Identity => _ = identities.insert(record.count, (record.id, offset)),
+                Says::Confirmed | Says::Unconfirmed => records.push((record, offset)),
             }
         }
-        Ok((log, ids))
+        // An earlier run may have died short of this step, and its updates will be called read.
+        log.file.sync_data()?;
+        records.sort_by_key(|(record, _)| record.count);
+        let mut updates = Vec::new();
+        for (record, offset) in records {
+            let (identity, second) = identities.remove(&record.count).unzip();
+            let update = HandedOver {
+                id: record.id,
+                identity: identity.unwrap_or(record.id),
+                is_confirmed: record.says == Says::Confirmed,
+            };
+            log.place(update, [offset].into_iter().chain(second).collect());
+            updates.push(update);
+        }
+        log.free.extend(identities.into_values().map(|it| it.1));
+        Ok((log, updates))
     }
 
     /// Says that the application is about to get this update. Unless it is kept, no later run shows it.
-    pub fn begin(&mut self, id: UpdateId, is_kept: bool) {
-        let offset = self.free.pop().unwrap_or(self.end);
-        self.end = self.end.max(offset + RECORD_BYTES as u64);
+    pub fn begin(&mut self, label: UpdateLabel) {
         self.count = self.count.saturating_add(1);
-        self.place(id, offset);
-        let mut record = [0; RECORD_BYTES];
-        let fields = [&self.count.to_be_bytes()[..], &id.encode()].concat();
-        record[..fields.len()].copy_from_slice(&fields);
+        let record = |id, says| Record {
+            count: self.count,
+            id,
+            says,
+        };
+        let first = match label.is_kept {
+            true => record(label.id, Says::KeptAndUnconfirmed),
+            false => record(label.id, Says::Unconfirmed),
+        };
+        let second = (label.identity != label.id).then(|| record(label.identity, Says::Identity));
+        let offsets = Vec::from_iter([first].into_iter().chain(second).map(|it| self.add(it)));
+        self.place(HandedOver::confirmed(label), offsets.clone());
         self.handing_over = Some(HandOver {
-            offset,
-            record,
+            offsets,
+            record: first,
             was_shown: false,
         });
-        record[RECORD_BYTES - 1] = if is_kept { KEPT_AND_UNCONFIRMED } else { 1 };
-        self.unwritten.insert(offset, record);
-        self.write();
     }
 
     pub fn shown(&mut self) {
@@ -122,37 +129,67 @@ impl UpdateLog {
 
     /// Says that the application has dealt with the update, so that a later run calls it read.
     pub fn confirm(&mut self) {
-        let read = self.handing_over.take().map(|it| (it.offset, it.record));
-        self.unwritten.extend(read);
-        self.write();
+        if let Some(mut update) = self.handing_over.take() {
+            update.record.says = Says::Confirmed;
+            self.write(update.offsets[0], update.record.encode());
+        }
     }
 
     /// An update that the application was never given is left for the next run to show.
     pub fn close(&mut self) {
-        let unshown = self.handing_over.take().filter(|it| !it.was_shown);
-        (self.unwritten).extend(unshown.map(|it| (it.offset, [0; RECORD_BYTES])));
-        self.write();
+        if let Some(unshown) = self.handing_over.take().filter(|it| !it.was_shown) {
+            (self.unsaved).extend(unshown.offsets.into_iter().map(|it| (it, BLANK)));
+        }
+        for (offset, record) in std::mem::take(&mut self.unsaved) {
+            self.write(offset, record);
+        }
     }
 
-    fn write(&mut self) {
-        (self.unwritten).retain(|offset, record| self.file.write_all_at(record, *offset).is_err());
+    /// Says whether all that the log has been told will now survive a loss of power. The log is not
+    /// locked while the disk is waited for.
+    pub fn save(log: &Mutex<Self>) -> bool {
+        let mut log = log.lock();
+        let (file, records) = (log.file.clone(), log.unsaved.clone());
+        // A sync that fails may drop what was written before it, so each try writes again.
+        let saved = (records.iter())
+            .try_for_each(|(offset, record)| file.write_all_at(record, *offset))
+            .and_then(|()| parking_lot::MutexGuard::unlocked(&mut log, || file.sync_data()));
+        if saved.is_ok() {
+            (log.unsaved).retain(|offset, record| records.get(offset) != Some(record));
+        }
+        let explain =
+            |error| format!("updates wait until the phone's disk has room and works: {error}");
+        log.failure = saved.err().map(explain);
+        log.failure.is_none()
     }
 
-    fn place(&mut self, id: UpdateId, offset: u64) {
-        self.free.extend(self.offsets.insert(id, offset));
-        let forgotten = self.memory.remember(id);
-        (self.free).extend(forgotten.and_then(|id| self.offsets.remove(&id)));
+    fn add(&mut self, record: Record) -> u64 {
+        let offset = self.free.pop().unwrap_or(self.end);
+        self.end = self.end.max(offset + RECORD_BYTES as u64);
+        self.write(offset, record.encode());
+        offset
     }
-}
 
-fn decode(record: &Record) -> Option<(u64, Logged)> {
-    let (count, id) = record.split_first_chunk()?;
-    let count = u64::from_be_bytes(*count);
-    let logged = Logged {
-        id: UpdateId::decode(id).ok()?,
-        is_doubtful: record[RECORD_BYTES - 1] != 0,
-    };
-    (count > 0 && record[RECORD_BYTES - 1] != KEPT_AND_UNCONFIRMED).then_some((count, logged))
+    /// The next [`Self::save`] reports a failure.
+    fn write(&mut self, offset: u64, record: Encoded) {
+        _ = self.file.write_all_at(&record, offset);
+        self.unsaved.insert(offset, record);
+    }
+
+    fn place(&mut self, update: HandedOver, offsets: Vec<u64>) {
+        self.offsets
+            .entry(update.id)
+            .or_default()
+            .push_back(offsets);
+        if let Some(forgotten) = self.memory.remember(update)
+            && let Some(places) = self.offsets.get_mut(&forgotten)
+        {
+            self.free.extend(places.pop_front().into_iter().flatten());
+            if places.is_empty() {
+                self.offsets.remove(&forgotten);
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -170,16 +207,66 @@ mod tests {
             sender: 1,
             sequence: 2,
         };
-        log.begin(id, false);
+        log.begin(id.into());
         log.confirm();
+        let log = Mutex::new(log);
+        assert!(!UpdateLog::save(&log) && log.lock().failure.is_some());
         assert_eq!(UpdateLog::open(&path).unwrap().1, []);
-        log.file = writable;
-        log.close();
-        let is_doubtful = false;
+        log.lock().file = writable;
+        log.lock().close();
         assert_eq!(
             UpdateLog::open(&path).unwrap().1,
-            [Logged { id, is_doubtful }]
+            [HandedOver::confirmed(id.into())]
         );
+        assert!(UpdateLog::save(&log) && log.lock().failure.is_none());
+    }
+
+    #[test]
+    fn a_kept_updates_identity_outlasts_its_run_once_it_is_confirmed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("updates");
+        let label = |sequence| UpdateLabel {
+            id: UpdateId {
+                sender: 9,
+                sequence,
+            },
+            identity: UpdateId {
+                sender: 1,
+                sequence,
+            },
+            is_kept: true,
+        };
+        UpdateLog::open(&path).unwrap().0.begin(label(1));
+        let labels = [label(2).identity.into(), label(3)];
+        let (mut log, _) = UpdateLog::open(&path).unwrap();
+        for label in labels {
+            log.begin(label);
+            log.confirm();
+        }
+        assert_eq!(
+            UpdateLog::open(&path).unwrap().1,
+            labels.map(HandedOver::confirmed)
+        );
+    }
+
+    #[test]
+    fn records_that_have_no_checksum_are_read_and_get_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("updates");
+        // The last two bytes are who chose the sequence, which one release noted, and the stage.
+        let records = [[1, 7, 5, 0x0200], [2, 7, 6, 0x0001], [3, 8, 0, 0x0002]];
+        let bytes = records
+            .as_flattened()
+            .iter()
+            .flat_map(|it: &u64| it.to_be_bytes());
+        std::fs::write(&path, Vec::from_iter(bytes)).unwrap();
+        for _ in 0..2 {
+            let updates = UpdateLog::open(&path).unwrap().1.into_iter();
+            let updates = updates.map(|it| (it.id.sender, it.id.sequence, it.is_confirmed));
+            assert!(updates.eq([(7, 5, true), (7, 6, false)]));
+            let bytes = std::fs::read(&path).unwrap();
+            assert!(!Record::lacks_checksum(bytes.first_chunk().unwrap()));
+        }
     }
 
     #[test]
@@ -197,18 +284,20 @@ mod tests {
             for run in ids.chunks(900) {
                 let (mut log, _) = UpdateLog::open(&path).unwrap();
                 for &id in run {
-                    log.begin(id, false);
+                    log.begin(id.into());
                     log.confirm();
-                    unbroken.remember(id);
+                    unbroken.remember(HandedOver::confirmed(id.into()));
                 }
             }
             let (log, _) = UpdateLog::open(&path).unwrap();
-            assert!(
-                log.end as usize <= (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * RECORD_BYTES
-            );
+            assert!(log.end as usize <= LOG_BYTES);
+            let used = log.end as usize / RECORD_BYTES - log.free.len();
+            assert!(used <= REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1);
             for &id in ids.iter().step_by(7) {
-                assert_eq!(log.memory.recall(id), unbroken.recall(id));
-                assert!(unbroken.recall(id).is_some() || senders > REMEMBERED_SENDERS as u64);
+                assert_eq!(log.memory.recall(id.into()), unbroken.recall(id.into()));
+                assert!(
+                    unbroken.recall(id.into()).is_some() || senders > REMEMBERED_SENDERS as u64
+                );
             }
         }
     }

@@ -1,18 +1,25 @@
 //! The hand-over of updates to the application, one at a time, so that "read" means read.
+//!
+//! The disk has an update before the application is shown it, and has a kept update's confirmation
+//! before a backend is told of that.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, error::TryRecvError};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
 
 use super::folder::Folder;
 use super::gate::Gate;
 use super::update_log::UpdateLog;
-use crate::UpdateId;
+use crate::UpdateLabel;
 
-/// An update's ID, whether it is kept, and its bytes.
-type Offer = (UpdateId, bool, Vec<u8>);
+/// Between tries of a disk that is full or failing.
+const DISK_PAUSE: Duration = Duration::from_secs(1);
+
+type Offer = (UpdateLabel, Vec<u8>);
 
 /// Route updates. Leaving them unread holds back later updates, but no photo or ping. Drop it to
 /// discard them, except for those that dispatch keeps, which wait for a later run.
@@ -30,8 +37,8 @@ pub struct Updates {
 #[derive(Debug, Default)]
 struct Next {
     update: Vec<u8>,
-    syncing: Option<JoinHandle<()>>,
-    is_synced: bool,
+    saving: Option<JoinHandle<Option<()>>>,
+    is_saved: bool,
     was_shown: bool,
     /// The application will confirm it by asking for another.
     was_received: bool,
@@ -41,7 +48,10 @@ struct Next {
 pub(super) struct Hatch {
     offers: mpsc::Sender<Offer>,
     confirmed: mpsc::Receiver<()>,
-    is_occupied: bool,
+    offered: Option<UpdateLabel>,
+    folder: Option<Arc<Folder>>,
+    /// The confirmation of the update on offer, on its way to the disk.
+    saving: Option<JoinHandle<Option<()>>>,
 }
 
 pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, Updates) {
@@ -50,7 +60,9 @@ pub(super) fn channel(gate: Arc<Gate>, folder: Option<Arc<Folder>>) -> (Hatch, U
     let hatch = Hatch {
         offers: offering,
         confirmed,
-        is_occupied: false,
+        offered: None,
+        folder: folder.clone(),
+        saving: None,
     };
     let updates = Updates {
         offers: offered,
@@ -73,14 +85,18 @@ impl Updates {
         self.show(true)
     }
 
-    /// Like [`Self::recv`], but it waits for nothing except the disk.
+    /// Like [`Self::recv`], but it waits for nothing except one try of the disk.
     pub fn try_recv(&mut self) -> Result<Vec<u8>, TryRecvError> {
         self.confirm_received();
         if self.next.is_none() {
             let offer = self.offers.try_recv()?;
             self.record(offer).ok_or(TryRecvError::Disconnected)?;
         }
-        self.folder.as_deref().map(sync);
+        if let Some(folder) = &self.folder
+            && !try_save(folder).ok_or(TryRecvError::Disconnected)?
+        {
+            return Err(TryRecvError::Empty);
+        }
         self.show(true).ok_or(TryRecvError::Disconnected)
     }
 
@@ -95,7 +111,6 @@ impl Updates {
     /// shows any other, and its outcome is unknown.
     pub fn confirm(&mut self) {
         if self.next.take_if(|next| next.was_shown).is_some() {
-            // If a loss of power undoes this, a retry is called unknown, and is still not shown.
             self.log(UpdateLog::confirm);
             _ = self.confirmed.try_send(());
         }
@@ -114,18 +129,19 @@ impl Updates {
             self.record(offer)?;
         }
         if let (Some(next), Some(folder)) = (&mut self.next, &self.folder)
-            && !next.is_synced
+            && !next.is_saved
         {
-            let folder = folder.clone();
-            let begin = || self.runtime.spawn_blocking(move || sync(&folder));
-            _ = next.syncing.get_or_insert_with(begin).await;
-            next.is_synced = true;
+            let begin = || self.runtime.spawn(save(folder.clone()));
+            let saved = next.saving.get_or_insert_with(begin).await;
+            next.saving = None;
+            saved.ok()??;
+            next.is_saved = true;
         }
         Some(())
     }
 
-    fn record(&mut self, (id, is_kept, update): Offer) -> Option<()> {
-        self.log(|log| log.begin(id, is_kept))?;
+    fn record(&mut self, (label, update): Offer) -> Option<()> {
+        self.log(|log| log.begin(label))?;
         self.next = Some(Next {
             update,
             ..Next::default()
@@ -151,28 +167,43 @@ impl Updates {
     }
 }
 
-fn sync(folder: &Folder) {
-    let file = folder.update_log.lock().file.clone();
-    _ = folder.gate.pass(|| file.sync_data());
+/// Returns once the log is on the disk, or gives `None` if the client closes first.
+async fn save(folder: Arc<Folder>) -> Option<()> {
+    loop {
+        let folder = folder.clone();
+        if spawn_blocking(move || try_save(&folder)).await.ok()?? {
+            return Some(());
+        }
+        sleep(DISK_PAUSE).await;
+    }
+}
+
+fn try_save(folder: &Folder) -> Option<bool> {
+    folder.gate.pass(|| UpdateLog::save(&folder.update_log))
 }
 
 impl Hatch {
     pub fn is_occupied(&self) -> bool {
-        self.is_occupied
+        self.offered.is_some()
     }
 
     pub fn offer(&mut self, offer: Offer) {
-        self.is_occupied = true;
+        self.offered = Some(offer.0);
         _ = self.offers.try_send(offer);
     }
 
     /// Waits for the update on offer to go, and says whether the application read it. It is cancel-safe.
     pub async fn emptied(&mut self) -> bool {
-        if !self.is_occupied {
+        let Some(label) = self.offered else {
             return std::future::pending().await;
+        };
+        let was_read = self.saving.is_some() || self.confirmed.recv().await.is_some();
+        // If a plain update's confirmation is lost, a retry is called unknown, and is still not shown.
+        if let Some(folder) = self.folder.as_ref().filter(|_| was_read && label.is_kept) {
+            let begin = || tokio::spawn(save(folder.clone()));
+            _ = self.saving.get_or_insert_with(begin).await;
         }
-        let was_read = self.confirmed.recv().await.is_some();
-        self.is_occupied = false;
+        (self.offered, self.saving) = (None, None);
         was_read
     }
 }

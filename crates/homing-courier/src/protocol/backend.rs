@@ -19,8 +19,8 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{
-    Fault, Heading, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, Saved, UpdateId,
-    UpdateOutcome, UploadProgress, Wait,
+    Fault, Heading, MAX_MESSAGE_BYTES, Mark, Origin, Owner, PingOutcome, Refusal, Saved,
+    UpdateLabel, UpdateOutcome, UploadProgress, Wait,
 };
 use crate::token::KeyId;
 use crate::{ItemId, Name, TokenError, TokenKey, token};
@@ -375,8 +375,7 @@ impl BackendSession {
     pub fn send_update(
         &mut self,
         session: &mut Connection,
-        id: UpdateId,
-        is_kept: bool,
+        label: UpdateLabel,
         update: &[u8],
         now_us: u64,
     ) -> Result<bool, UpdateError> {
@@ -397,14 +396,27 @@ impl BackendSession {
         self.answer_pings(true);
         let answers = self.origin.is_some();
         if answers {
-            let body = Vec::from_iter(id.encode().into_iter().chain(is_kept.then_some(1)));
-            self.outbox.push_message(kind::UPDATE_ID, &body);
+            self.outbox.push_message(kind::UPDATE_ID, &label.encode());
         }
         self.outbox.push_message(kind::UPDATE, update);
         let end = (!answers).then_some(self.outbox.end());
         self.unanswered.push(update.len(), end, now_us);
         self.write_control(session, now_us);
         Ok(answers)
+    }
+
+    /// Sends something that a living phone acknowledges, however many updates it has left unread.
+    pub fn nudge(&mut self, session: &mut Connection, now_us: u64) {
+        if self.outbox.is_empty() {
+            self.outbox.push_message(kind::NUDGE, &[]);
+            self.write_control(session, now_us);
+        }
+    }
+
+    /// Whether the phone is known to show a kept update again after a run that did not confirm it.
+    /// Phones began to do that when they began to resume uploads. One with no origin remembers nothing.
+    pub fn repeats_kept_updates(&self) -> bool {
+        self.resumes || self.origin.is_none()
     }
 
     /// Says whether to pass on a reported ping. If so, call [`Self::settle_ping`] or

@@ -53,6 +53,28 @@ pub struct UpdateId {
     pub sequence: u64,
 }
 
+/// All that a phone is told of an update beside its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct UpdateLabel {
+    /// Its place in an order. Only a higher sequence of this sender overtakes it.
+    pub id: UpdateId,
+    /// What all its tries share, whichever order each is in. A phone shows one of them.
+    pub identity: UpdateId,
+    /// Each run of the application is shown it, until one confirms it.
+    pub is_kept: bool,
+}
+
+/// A plain update.
+impl From<UpdateId> for UpdateLabel {
+    fn from(id: UpdateId) -> Self {
+        Self {
+            id,
+            identity: id,
+            is_kept: false,
+        }
+    }
+}
+
 /// What became of an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UpdateOutcome {
@@ -93,6 +115,27 @@ impl UpdateId {
         Ok(Self {
             sender: body.try_get_u64()?,
             sequence: body.try_get_u64()?,
+        })
+    }
+}
+
+impl UpdateLabel {
+    pub(super) fn encode(self) -> Vec<u8> {
+        let mut body = self.id.encode().to_vec();
+        if self != self.id.into() {
+            body.put_u8(self.is_kept.into());
+            body.put_slice(&self.identity.encode());
+        }
+        body
+    }
+
+    pub(super) fn decode(body: &[u8]) -> Result<Self, Fault> {
+        let id = UpdateId::decode(body)?;
+        let identity = body.get(UpdateId::BYTES + 1..).unwrap_or_default();
+        Ok(Self {
+            id,
+            identity: UpdateId::decode(identity).unwrap_or(id),
+            is_kept: body.get(UpdateId::BYTES) == Some(&1),
         })
     }
 }

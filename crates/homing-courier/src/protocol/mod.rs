@@ -25,10 +25,10 @@ mod wire;
 pub use backend::{BackendSession, Config, Desk, Load, Report, UpdateError};
 pub use heading::{Heading, Resumption, Saved};
 pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
-pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateOutcome};
+pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateLabel, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
-    End, Memory, Outgoing, Persistence, Phone, PhoneEvent, PingBacklog, Progress,
+    End, HandedOver, Memory, Outgoing, Persistence, Phone, PhoneEvent, PingBacklog, Progress,
     REMEMBERED_SENDERS, REMEMBERED_UPDATES, ServiceOpening, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};

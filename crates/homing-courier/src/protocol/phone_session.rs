@@ -11,7 +11,8 @@ use super::wire::{
     self, CONTROL_STREAM, Deframer, PROBE_BYTES, PROBE_STREAM, Piece, kind, priority,
 };
 use super::{
-    Fault, LoadPlan, Origin, Outgoing, Owner, PingOutcome, Refusal, Saved, UpdateId, UpdateOutcome,
+    Fault, LoadPlan, Origin, Outgoing, Owner, PingOutcome, Refusal, Saved, UpdateLabel,
+    UpdateOutcome,
 };
 use crate::{ItemId, Name, token};
 
@@ -55,9 +56,8 @@ impl Contents {
 pub enum Event {
     /// The token was accepted. The owner is given in a load test.
     Welcomed(Option<Owner>),
-    /// Each update that has an ID needs [`PhoneSession::answer_update`], in their order. Beside the ID
-    /// is whether the update is kept.
-    Update(Option<(UpdateId, bool)>, Vec<u8>),
+    /// Each update that has a label needs [`PhoneSession::answer_update`], in their order.
+    Update(Option<UpdateLabel>, Vec<u8>),
     /// This became of the pings below this number, that have had no outcome yet.
     PingsSettled(u64, PingOutcome),
     /// The backend wants again every ping that has no outcome.
@@ -103,8 +103,8 @@ pub struct PhoneSession {
     stamp_us: u64,
     /// The number that the backend will give the next ping, unless it is told another.
     next_ping: u64,
-    /// The ID of the update that comes next.
-    update_id: Option<(UpdateId, bool)>,
+    /// The label of the update that comes next.
+    update_label: Option<UpdateLabel>,
     probes: Probes,
     pub(super) items: Sendings,
 }
@@ -136,7 +136,7 @@ impl PhoneSession {
             updates: pattern(Flow::Update),
             stamp_us: 0,
             next_ping: 0,
-            update_id: None,
+            update_label: None,
             probes: Probes {
                 outbox: Outbox::default(),
                 to_send: pattern(Flow::Probe),
@@ -322,11 +322,8 @@ impl PhoneSession {
                 match kind {
                     kind::WELCOME if bytes.is_empty() => emit(Event::Welcomed(None)),
                     kind::WELCOME => emit(Event::Welcomed(Some(Owner::decode(bytes)?))),
-                    kind::UPDATE_ID => {
-                        let is_kept = bytes.get(UpdateId::BYTES) == Some(&1);
-                        self.update_id = Some((UpdateId::decode(bytes)?, is_kept));
-                    }
-                    kind::UPDATE => emit(Event::Update(self.update_id.take(), bytes.to_vec())),
+                    kind::UPDATE_ID => self.update_label = Some(UpdateLabel::decode(bytes)?),
+                    kind::UPDATE => emit(Event::Update(self.update_label.take(), bytes.to_vec())),
                     kind::PINGS_SETTLED => {
                         let below = bytes.try_get_u64()?;
                         emit(Event::PingsSettled(below, PingOutcome::decode(bytes)))

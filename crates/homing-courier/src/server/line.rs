@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::observe::TimedUploads;
 use super::{Courier, Departure, Presence, Visit};
 use crate::protocol::BackendSession;
-use crate::{Fault, UpdateError, UpdateId, UpdateOutcome};
+use crate::{Fault, UpdateError, UpdateId, UpdateLabel, UpdateOutcome};
 
 pub(super) struct Line {
     pub session: Session,
@@ -35,7 +35,7 @@ pub(super) struct State {
     closed_for: Option<Box<Departure>>,
 }
 
-/// The first update that the phone has not been heard since.
+/// The first try of an update that the phone has not been heard since.
 struct Unheard {
     sent_us: u64,
     /// The bytes that had come by then.
@@ -116,26 +116,24 @@ impl Line {
         self.needs_new_alarm.swap(false, Ordering::SeqCst)
     }
 
-    /// `id` is called under the session's lock, so that IDs drawn from a counter go out in order.
+    /// `label` is called under the session's lock, so that IDs drawn from a counter go out in order.
+    /// A try that finds no room still finds out whether the phone is silent.
     pub fn send_update(
         &self,
-        id: impl FnOnce() -> UpdateId,
-        is_kept: bool,
+        label: impl FnOnce() -> UpdateLabel,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let state = &mut *self.state.lock();
-        let (id, now_us) = (id(), self.clock.now_us());
-        let heard = self.bytes_heard();
-        let answers = (self.session).with_connection(|session| {
-            state
-                .protocol
-                .send_update(session, id, is_kept, update, now_us)
-        })?;
-        if state
-            .unheard
-            .as_ref()
-            .is_none_or(|it| it.bytes_heard != heard)
+        let (label, now_us, heard) = (label(), self.clock.now_us(), self.bytes_heard());
+        let protocol = &mut state.protocol;
+        let sent =
+            (self.session).with_connection(|it| protocol.send_update(it, label, update, now_us));
+        if matches!(sent, Ok(_) | Err(UpdateError::Backlog))
+            && (state.unheard.as_ref()).is_none_or(|it| it.bytes_heard != heard)
         {
+            if sent.is_err() {
+                (self.session).with_connection(|it| protocol.nudge(it, now_us));
+            }
             state.unheard = Some(Box::new(Unheard {
                 sent_us: now_us,
                 bytes_heard: heard,
@@ -143,8 +141,17 @@ impl Line {
             }));
         }
         let (answer, outcome) = oneshot::channel();
-        state.waiting.extend(answers.then_some((answer, now_us)));
-        Ok(PendingUpdate { id, outcome })
+        state.waiting.extend(sent?.then_some((answer, now_us)));
+        Ok(PendingUpdate {
+            id: label.id,
+            outcome,
+        })
+    }
+
+    /// Whether it will be silent unless the phone is heard soon.
+    pub fn is_in_doubt(&self) -> bool {
+        (self.state.lock().unheard.as_ref())
+            .is_some_and(|it| it.bytes_heard == self.bytes_heard() && !self.has_lasted(it))
     }
 
     pub fn is_silent(&self) -> bool {

@@ -32,7 +32,7 @@ use self::roster::Roster;
 use self::task::SessionTask;
 pub use self::tunnels::Tunnel;
 use self::vetting::Vetting;
-use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId};
+use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId, UpdateLabel};
 
 const NOTICE_BACKLOG: usize = 4096;
 
@@ -144,13 +144,26 @@ impl Courier {
             .is_some_and(|(_, line)| line.is_silent())
     }
 
-    /// How the session that [`Self::visit`] gives is doing.
-    pub fn presence(&self, driver: &Name) -> Option<Presence> {
-        self.session(driver)
-            .map(|(visit, line)| line.presence(visit))
+    /// Whether the session that [`Self::visit`] gives will be silent unless its phone is heard soon.
+    pub fn is_in_doubt(&self, driver: &Name) -> bool {
+        (self.session(driver)).is_some_and(|(_, line)| line.is_in_doubt())
     }
 
-    /// The same, but only once for each time that the driver falls [silent](Self::is_silent).
+    /// Whether that session's phone is known to show a kept update to each run until one confirms it.
+    pub fn repeats_kept_updates(&self, driver: &Name) -> bool {
+        (self.session(driver))
+            .is_some_and(|(_, line)| line.state.lock().protocol.repeats_kept_updates())
+    }
+
+    /// How the driver's session here that was heard last is doing.
+    pub fn presence(&self, driver: &Name) -> Option<Presence> {
+        let sessions = self.0.roster.lock().sessions(driver).to_vec();
+        let all = sessions.iter().map(|(visit, line)| line.presence(*visit));
+        all.min_by_key(|it| it.heard_ago)
+    }
+
+    /// How the session that [`Self::visit`] gives is doing, once for each time that the driver falls
+    /// [silent](Self::is_silent).
     pub fn take_new_silence(&self, driver: &Name) -> Option<Presence> {
         let (visit, line) = self.session(driver)?;
         line.take_new_silence().then(|| line.presence(visit))
@@ -164,7 +177,7 @@ impl Courier {
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
         self.served(self.session(driver))?
-            .send_update(id, false, update)
+            .send_update(|| id().into(), update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -175,23 +188,21 @@ impl Courier {
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         self.served(self.session(driver))?
-            .send_update(|| id, false, update)
+            .send_update(|| id.into(), update)
     }
 
-    /// Like [`Self::send_numbered_update`], but on this session or none. If the caller keeps the update
-    /// until it is answered, each run of the application is shown it until one confirms it.
+    /// Like [`Self::send_numbered_update`], but on this session or none, and under any label.
     pub fn send_update_on(
         &self,
         driver: &Name,
         visit: Visit,
-        id: UpdateId,
-        is_kept: bool,
+        label: UpdateLabel,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
         let session = (self.0.roster.lock().sessions(driver).iter())
             .find(|it| it.0 == visit)
             .cloned();
-        self.served(session)?.send_update(|| id, is_kept, update)
+        self.served(session)?.send_update(|| label, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the

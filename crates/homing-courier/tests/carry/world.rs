@@ -211,7 +211,7 @@ impl World {
             .ok_or(UpdateError::NoSession)?;
         let connection = backend.listener.session_mut(SessionId(key)).unwrap();
         let (update, now_us) = (id.sequence.to_be_bytes(), self.now.as_micros());
-        if (served.protocol).send_update(connection, id, false, &update, now_us)? {
+        if (served.protocol).send_update(connection, id.into(), &update, now_us)? {
             served.unanswered.push_back(id);
         }
         Ok(())

@@ -417,7 +417,11 @@ async fn a_kept_update_comes_to_each_run_until_one_confirms_it() {
         let (courier, updates) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
         soon(courier.upload(0.into(), vec![0])).await.unwrap();
         let visit = depot.courier.visit(&driver()).unwrap();
-        let sent = (depot.courier).send_update_on(&driver(), visit, id(1), true, b"route");
+        let label = homing_courier::UpdateLabel {
+            is_kept: true,
+            ..id(1).into()
+        };
+        let sent = (depot.courier).send_update_on(&driver(), visit, label, b"route");
         (courier, updates, sent.unwrap())
     };
     let (courier, mut updates, _) = run().await;

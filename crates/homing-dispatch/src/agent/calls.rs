@@ -6,7 +6,7 @@ use std::time::Duration;
 use homing_ledger::Revocation;
 
 use super::PAGE;
-use crate::message::{BackendId, Message, Push};
+use crate::message::{BackendId, Message, Purpose, Push};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Calls are this far apart for each backend, so a caller gets at most 1,000 answers a second.
@@ -77,11 +77,21 @@ impl Calls {
         None
     }
 
-    /// Takes out the updates that wait for a driver who has been found, oldest first.
-    pub fn release(&mut self, driver: &str) -> Vec<Push> {
-        let calls = self.open.iter_mut().chain(&mut self.planned);
-        let pushes = calls.filter_map(|call| call.pushes.remove(driver));
-        let pushes: Vec<_> = pushes.flatten().collect();
+    /// Takes out the updates that wait for a driver who has been found, oldest first. A request for
+    /// presence notes the backend, and waits for the driver's others.
+    pub fn release(&mut self, driver: &str, backend: BackendId) -> Vec<Push> {
+        let mut pushes = Vec::new();
+        for call in self.open.iter_mut().chain(&mut self.planned) {
+            for mut push in call.pushes.remove(driver).into_iter().flatten() {
+                if push.purpose == Purpose::Presence {
+                    push.others.retain(|&it| it != backend);
+                    push.others.push(backend);
+                    call.pushes.entry(driver.into()).or_default().push(push);
+                } else {
+                    pushes.push(push);
+                }
+            }
+        }
         self.held_bytes -= pushes.iter().map(Push::weight).sum::<usize>();
         pushes
     }

@@ -4,9 +4,6 @@ use std::collections::{BTreeSet, HashMap};
 
 use crate::message::{BackendId, Since};
 
-/// The most backends noted for one driver.
-const MAX_PLACES: usize = 3;
-
 #[derive(Default)]
 pub struct Hints {
     /// Each driver's backends, with that of the newest session last.
@@ -22,9 +19,6 @@ impl Hints {
         let newer = places.iter().position(|place| place.1.is_after(since));
         places.reserve_exact(1);
         places.insert(newer.unwrap_or(places.len()), (backend, since));
-        if places.len() > MAX_PLACES {
-            places.remove(0);
-        }
         if places.len() > 1 {
             self.contested.insert(driver.into());
         }

@@ -3,31 +3,120 @@
 //! Such an update takes the usual way first. If that fails it is committed, and then a roll call
 //! tells every backend, since the driver may have arrived anywhere meanwhile. Only then is it `kept`.
 //! So a backend that holds a lease knows when a mailbox has news, and lets no later update pass that.
+//!
+//! The ledger knows each key's highest sequence. It is asked before such an update goes to a phone,
+//! and told before the update is called `read`. If it does not answer, the phone's word stands alone.
 //! See `journal/kept-updates.md`.
 
 use std::time::Duration;
 
-use homing_ledger::{Keep, Kept, KeptId, KeptPage};
+use homing_courier::UpdateOutcome;
+use homing_ledger::{IsReplaced, Keep, Kept, KeptPage, Part, Retire};
 
 use super::mailboxes::Mailboxes;
 use super::{Agent, Host};
-use crate::lease::Query;
-use crate::message::{BackendId, Push, Verdict};
+use crate::lease::{Query, TERM};
+use crate::message::{BackendId, KeptTry, Push, Verdict};
 
-const MAX_COMMITTING_BYTES: usize = 32 << 20;
+/// The most that may wait for one part of the ledger.
+const MAX_WAITING_BYTES: usize = 32 << 20;
 
-#[derive(Default)]
 pub struct Keeping {
     pub mailboxes: Mailboxes,
-    committing_bytes: usize,
+    /// The requests that wait for each part.
+    waiting_bytes: Vec<usize>,
     /// Its lease may have lapsed while roll calls could not reach it. The next renewal shows.
     pub may_have_missed_news: bool,
 }
 
+impl Keeping {
+    pub fn new(parts: usize) -> Self {
+        Self {
+            mailboxes: Mailboxes::new(parts),
+            waiting_bytes: vec![0; parts],
+            may_have_missed_news: false,
+        }
+    }
+
+    fn waiting_bytes(&mut self, push: &Push) -> &mut usize {
+        let part = Part::of_driver(&push.driver, self.waiting_bytes.len());
+        &mut self.waiting_bytes[part.index]
+    }
+
+    /// Says whether the request has room to wait for the ledger.
+    fn reserve(&mut self, push: &Push) -> bool {
+        let bytes = self.waiting_bytes(push);
+        let has_room = *bytes <= MAX_WAITING_BYTES;
+        *bytes += push.weight() * usize::from(has_room);
+        has_room
+    }
+
+    fn release(&mut self, push: &Push) {
+        *self.waiting_bytes(push) -= push.weight();
+    }
+}
+
 impl<H: Host> Agent<H> {
     /// Takes a phone's answer to a [`Host::send_kept`].
-    pub fn kept_answered(&mut self, now: Duration, driver: &str, id: KeptId) {
-        self.keeping.mailboxes.answered(now, driver, id);
+    pub fn kept_answered(
+        &mut self,
+        now: Duration,
+        driver: &str,
+        attempt: KeptTry,
+        outcome: UpdateOutcome,
+    ) {
+        match outcome {
+            UpdateOutcome::Unknown => self.keeping.mailboxes.doubted(now, driver, attempt),
+            _ => self.keeping.mailboxes.retire(now, driver, attempt.id),
+        }
+    }
+
+    /// Asks the ledger whether the update is replaced. It gives the update back if there is nothing to ask.
+    pub(super) fn check(&mut self, now: Duration, mut push: Push) -> Option<Push> {
+        let Some(id) = push
+            .keyed_id()
+            .filter(|_| !push.journey.is_checked && self.lease.recent_roll(now).is_some())
+        else {
+            return Some(push);
+        };
+        push.journey.is_checked = true;
+        let driver = push.driver.clone();
+        match self.keeping.reserve(&push) {
+            true => self
+                .host
+                .query(Query::Check(IsReplaced { driver, id }, push)),
+            false => self.tell(&push, Verdict::BackedUp),
+        }
+        None
+    }
+
+    pub(super) fn checked(&mut self, now: Duration, is_replaced: Option<bool>, push: Push) {
+        self.keeping.release(&push);
+        match is_replaced {
+            Some(true) => self.tell(&push, Verdict::Superseded),
+            _ => self.deliver(now, push),
+        }
+    }
+
+    /// Takes an update that a phone has read at once.
+    pub(super) fn retire(&mut self, now: Duration, mut push: Push) {
+        push.body = Default::default();
+        if let Some(id) = push.keyed_id() {
+            let driver = push.driver.clone();
+            if self.lease.recent_roll(now).is_some() && self.keeping.reserve(&push) {
+                return self.host.query(Query::Retire(Retire { driver, id }, push));
+            }
+            self.keeping.mailboxes.retire(now, &driver, id);
+        }
+        self.tell(&push, Verdict::Read);
+    }
+
+    pub(super) fn retired(&mut self, now: Duration, retired: Option<()>, push: Push) {
+        self.keeping.release(&push);
+        if let (None, Some(id)) = (retired, push.keyed_id()) {
+            self.keeping.mailboxes.retire(now, &push.driver, id);
+        }
+        self.tell(&push, Verdict::Read);
     }
 
     /// Ties the update to the driver's session here, and says whether it would pass kept ones there.
@@ -41,15 +130,14 @@ impl<H: Host> Agent<H> {
     }
 
     pub(super) fn keep(&mut self, keep: Keep, push: Push) {
-        if self.keeping.committing_bytes > MAX_COMMITTING_BYTES {
+        if !self.keeping.reserve(&push) {
             return self.tell(&push, Verdict::BackedUp);
         }
-        self.keeping.committing_bytes += push.weight();
         self.host.query(Query::Keep(keep, push));
     }
 
     pub(super) fn kept(&mut self, now: Duration, kept: Option<Kept>, push: Push) {
-        self.keeping.committing_bytes -= push.weight();
+        self.keeping.release(&push);
         match kept {
             Some(Kept::Yes) => {
                 self.lease.renew_soon();
@@ -62,17 +150,18 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    pub(super) fn collected(&mut self, now: Duration, pages: Option<Vec<KeptPage>>) {
-        (self.keeping.mailboxes).collected(now, pages, |driver, session, id, body| {
-            self.host.send_kept(driver, session, id, body)
-        });
+    pub(super) fn collected(&mut self, now: Duration, part: usize, pages: Option<Vec<KeptPage>>) {
+        (self.keeping.mailboxes).collected(now, part, pages, &mut self.host);
     }
 
     /// Without the ledger, a backend trusts its mailboxes only while it hears just those that it knew.
+    /// After a term, any of them that has the ledger may have left it out of its calls.
     pub(super) fn review_news(&mut self, now: Duration) {
         if self.lease.recent_roll(now).is_none() && !self.keeping.may_have_missed_news {
             let mut members = self.lease.last_roll().members.keys();
             let is_undisturbed = self.pauses.is_clear(now)
+                && (self.lease.roll_since(now.saturating_sub(TERM)).is_some()
+                    || !self.roster.hears_of_ledger())
                 && members.len() == self.roster.count()
                 && members.all(|&it| self.roster.contains(BackendId(it)));
             self.keeping.may_have_missed_news = !is_undisturbed;

@@ -1,21 +1,32 @@
 //! What a backend knows of the updates that the ledger keeps for its drivers.
 //!
 //! A mailbox is read when its driver arrives, and whenever a roll call says that it has news.
+//! Each part of the ledger is read by itself, so one that is away holds up no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use homing_ledger::{Collect, KeptId, KeptPage};
+use homing_ledger::{Collect, KeptId, KeptPage, Part};
 
-use crate::message::Since;
+use super::Host;
+use crate::message::{KeptTry, Since};
 
 /// One query reads this many mailboxes, so its answer holds 16 MiB at most.
 const BATCH: usize = 64;
 const RETRY: Duration = Duration::from_secs(1);
+/// An update that a phone has doubted goes again after this, times the square of its doubts.
+const DOUBT_PAUSE: Duration = Duration::from_millis(10);
+/// The most updates of one driver that wait to be retired, which is twice what a mailbox holds.
+const MAX_ANSWERED: usize = 2000;
 
-#[derive(Default)]
 pub struct Mailboxes {
     drivers: BTreeMap<String, Mailbox>,
+    parts: Vec<Reader>,
+}
+
+/// The readings of one part's mailboxes.
+#[derive(Clone, Default)]
+struct Reader {
     /// When each is to be read.
     due: BTreeSet<(Duration, String)>,
     /// The one query that is under way.
@@ -32,17 +43,27 @@ struct Mailbox {
     has_news: bool,
     /// Sent on `session`, and not answered.
     awaited: Vec<KeptId>,
-    /// Answered, and still in the ledger.
+    /// Read or replaced, which the ledger has yet to be told.
     answered: Vec<KeptId>,
+    /// How often each has been doubted on `session`.
+    doubts: BTreeMap<KeptId, u32>,
     due_at: Option<Duration>,
 }
 
 impl Mailboxes {
+    pub fn new(parts: usize) -> Self {
+        Self {
+            drivers: BTreeMap::new(),
+            parts: vec![Reader::default(); parts],
+        }
+    }
+
     /// Takes the session that a driver's updates go on.
     pub fn follow(&mut self, now: Duration, driver: &str, session: Option<Since>) {
         if self.drivers.get(driver).and_then(|it| it.session) != session {
             let mailbox = self.drivers.entry(driver.into()).or_default();
             (mailbox.session, mailbox.awaited) = (session, Vec::new());
+            mailbox.doubts.clear();
             self.hear_news(now, driver);
         }
     }
@@ -63,58 +84,58 @@ impl Mailboxes {
         self.drivers.get(driver).is_some_and(|it| it.is_sent)
     }
 
-    /// Takes a phone's answer. Whatever it is, that phone will not show the update again.
-    pub fn answered(&mut self, now: Duration, driver: &str, id: KeptId) {
+    /// Takes an update that a phone has read, or whose replacement it has read.
+    pub fn retire(&mut self, now: Duration, driver: &str, id: KeptId) {
         let mailbox = self.drivers.entry(driver.into()).or_default();
         mailbox.awaited.retain(|it| *it != id);
-        mailbox.answered.push(id);
+        if mailbox.answered.len() < MAX_ANSWERED && !mailbox.has_retired(id) {
+            mailbox.answered.retain(|it| it.slot != id.slot);
+            mailbox.answered.push(id);
+        }
         let wait = RETRY * u32::from(!mailbox.awaited.is_empty());
         self.read_by(now + wait, driver);
     }
 
-    /// The next query, if one is due. Its outcome goes to [`Self::collected`].
-    pub fn poll(&mut self, now: Duration) -> Option<Vec<Collect>> {
-        if !self.reading.is_empty() || now < self.may_read_at {
-            return None;
+    /// Takes a phone's word that it cannot tell whether an update was read. The update stays kept.
+    pub fn doubted(&mut self, now: Duration, driver: &str, attempt: KeptTry) {
+        if let Some(mailbox) = self.drivers.get_mut(driver)
+            && mailbox.session == Some(attempt.session)
+        {
+            let doubts = attempt.doubts.saturating_add(1);
+            mailbox.awaited.retain(|it| *it != attempt.id);
+            mailbox.doubts.insert(attempt.id, doubts);
+            (mailbox.is_sent, mailbox.has_news) = (false, true);
+            self.read_by(now + DOUBT_PAUSE * doubts.saturating_pow(2), driver);
         }
-        while self.reading.len() < BATCH && self.due.first().is_some_and(|it| it.0 <= now) {
-            let (_, driver) = self.due.pop_first()?;
-            let mailbox = self.drivers.get_mut(&driver)?;
-            (mailbox.due_at, mailbox.has_news) = (None, false);
-            let answered = mailbox.answered.clone();
-            match mailbox.session.is_none() && answered.is_empty() {
-                true => drop(self.drivers.remove(&driver)),
-                false => self.reading.push(Collect { driver, answered }),
-            }
-        }
-        (!self.reading.is_empty()).then(|| self.reading.clone())
     }
 
-    /// `send` puts an update on a session, and says whether that had room.
+    /// The next query that is due, and its part. Its outcome goes to [`Self::collected`].
+    pub fn poll(&mut self, now: Duration) -> Option<(usize, Vec<Collect>)> {
+        let mut parts = self.parts.iter_mut().enumerate();
+        parts.find_map(|(part, reader)| Some((part, reader.poll(now, &mut self.drivers)?)))
+    }
+
     pub fn collected(
         &mut self,
         now: Duration,
+        part: usize,
         pages: Option<Vec<KeptPage>>,
-        mut send: impl FnMut(&str, Since, KeptId, &[u8]) -> bool,
+        host: &mut impl Host,
     ) {
-        let reading = std::mem::take(&mut self.reading);
+        let reading = std::mem::take(&mut self.parts[part].reading);
         let Some(pages) = pages else {
-            self.may_read_at = now + RETRY;
+            self.parts[part].may_read_at = now + RETRY;
             return (reading.iter()).for_each(|it| self.read_by(now, &it.driver));
         };
         for (Collect { driver, answered }, page) in reading.into_iter().zip(pages) {
+            self.follow(now, &driver, host.session(&driver));
             let mailbox = self.drivers.entry(driver.clone()).or_default();
-            mailbox.answered.drain(..answered.len());
+            mailbox.answered.retain(|it| !answered.contains(it));
             let Some(session) = mailbox.session else {
                 self.read_by(now, &driver);
                 continue;
             };
-            let is_whole = page.updates.iter().all(|(id, body)| {
-                let is_new = !mailbox.awaited.contains(id) && !mailbox.answered.contains(id);
-                let goes = is_new && send(&driver, session, *id, body);
-                mailbox.awaited.extend(goes.then_some(id));
-                goes || !is_new
-            }) && !page.more;
+            let is_whole = mailbox.send(host, (&driver, session), &page);
             mailbox.is_sent = is_whole && !mailbox.has_news;
             if !is_whole && mailbox.awaited.is_empty() {
                 self.read_by(now + RETRY, &driver);
@@ -126,10 +147,76 @@ impl Mailboxes {
         if let Some(mailbox) = self.drivers.get_mut(driver)
             && mailbox.due_at.is_none_or(|it| time < it)
         {
+            let part = Part::of_driver(driver, self.parts.len());
+            let due = &mut self.parts[part.index].due;
             if let Some(later) = mailbox.due_at.replace(time) {
-                self.due.remove(&(later, driver.into()));
+                due.remove(&(later, driver.into()));
             }
-            self.due.insert((time, driver.into()));
+            due.insert((time, driver.into()));
         }
+    }
+}
+
+impl Reader {
+    fn poll(
+        &mut self,
+        now: Duration,
+        drivers: &mut BTreeMap<String, Mailbox>,
+    ) -> Option<Vec<Collect>> {
+        if !self.reading.is_empty() || now < self.may_read_at {
+            return None;
+        }
+        while self.reading.len() < BATCH && self.due.first().is_some_and(|it| it.0 <= now) {
+            let (_, driver) = self.due.pop_first()?;
+            let mailbox = drivers.get_mut(&driver)?;
+            (mailbox.due_at, mailbox.has_news) = (None, false);
+            let answered = mailbox.answered.clone();
+            match mailbox.session.is_none() && answered.is_empty() {
+                true => drop(drivers.remove(&driver)),
+                false => self.reading.push(Collect { driver, answered }),
+            }
+        }
+        (!self.reading.is_empty()).then(|| self.reading.clone())
+    }
+}
+
+impl Mailbox {
+    /// Sends what the page has that is new, and says whether a later update may follow.
+    fn send(
+        &mut self,
+        host: &mut impl Host,
+        (driver, session): (&str, Since),
+        page: &KeptPage,
+    ) -> bool {
+        (self.doubts).retain(|id, _| page.updates.iter().any(|it| it.0 == *id));
+        for &(id, ref body) in &page.updates {
+            if self.has_retired(id) {
+                continue;
+            }
+            if !self.awaited.contains(&id) {
+                let doubts = self.doubts.get(&id).copied().unwrap_or(0);
+                if !host.send_kept(
+                    driver,
+                    KeptTry {
+                        id,
+                        session,
+                        doubts,
+                    },
+                    body,
+                ) {
+                    return false;
+                }
+                self.awaited.push(id);
+            }
+            // It may have to go again, and nothing may have passed it by then.
+            if !host.repeats_kept(driver) {
+                return false;
+            }
+        }
+        !page.more
+    }
+
+    fn has_retired(&self, id: KeptId) -> bool {
+        (self.answered.iter()).any(|it| it.slot == id.slot && it.sequence >= id.sequence)
     }
 }

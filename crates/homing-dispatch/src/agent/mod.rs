@@ -18,8 +18,7 @@ mod updates;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use homing_courier::Presence;
-use homing_ledger::{KeptId, Revocation, Roll};
+use homing_ledger::{Revocation, Roll};
 
 use self::calls::{Call, Calls};
 use self::former::Former;
@@ -31,7 +30,9 @@ use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
 use crate::lease::{Lease, Query, Reach};
-use crate::message::{Answer, BackendId, Heartbeat, Message, Push, Since, Verdict};
+use crate::message::{
+    Answer, BackendId, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
+};
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
 pub const PAGE: usize = 2000;
@@ -50,7 +51,11 @@ pub trait Host {
     /// The driver's session here that updates go on.
     fn session(&self, driver: &str) -> Option<Since>;
     fn sessions(&self) -> Vec<(String, Since)>;
-    fn presence(&self, driver: &str) -> Option<Presence>;
+    /// The driver's session here that was heard last.
+    fn presence(&self, driver: &str) -> Option<Sighting>;
+    /// Whether the driver's phone is known to show a kept update to each run until one confirms it.
+    fn repeats_kept(&self, driver: &str) -> bool;
+    fn ledger_parts(&self) -> usize;
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
     /// Sends to one other backend, or to all, this one included. The message may be lost.
@@ -58,9 +63,9 @@ pub trait Host {
     fn answer(&mut self, reply: Option<&str>, answer: Answer);
     /// Hands the update to the phone, and later calls [`Agent::delivered`].
     fn deliver(&mut self, push: Push);
-    /// Puts a kept update on that session if it has room, and says whether it had. If the phone ever
+    /// Puts a kept update on its session if it has room, and says whether it had. If the phone ever
     /// answers, it calls [`Agent::kept_answered`].
-    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, body: &[u8]) -> bool;
+    fn send_kept(&mut self, driver: &str, attempt: KeptTry, body: &[u8]) -> bool;
     /// Asks the ledger, and later calls [`Agent::outcome`].
     fn query(&mut self, query: Query);
     /// Closes the sessions that the revocation refuses, and admits no more of them.
@@ -83,8 +88,8 @@ pub struct Agent<H> {
     former: Former,
     outranked: Outranked,
     pauses: Pauses,
-    /// The time from which the latest sequence was picked.
-    picked_us: u64,
+    /// It counts the sequences that were picked, on from the time of the start.
+    picked: u64,
     /// NATS has brought back a heartbeat, so it has all of this backend's subscriptions.
     has_heard_itself: bool,
     leaving: bool,
@@ -119,6 +124,8 @@ impl<H: Host> Agent<H> {
     /// `name` tells people which backend this is.
     pub fn new(id: BackendId, name: String, host: H) -> Self {
         Self {
+            keeping: Keeping::new(host.ledger_parts()),
+            picked: host.unix_micros(),
             host,
             id,
             lease: Lease::new(id, name, true),
@@ -126,11 +133,9 @@ impl<H: Host> Agent<H> {
             hints: Hints::default(),
             calls: Calls::default(),
             revoking: Revoking::default(),
-            keeping: Keeping::default(),
             former: Former::default(),
             outranked: Outranked::default(),
             pauses: Pauses::default(),
-            picked_us: 0,
             has_heard_itself: false,
             leaving: false,
             told: [None; SHARDS],
@@ -161,8 +166,8 @@ impl<H: Host> Agent<H> {
                 self.conclude_calls(now);
             } else if let Some(query) = self.lease.poll(now) {
                 self.host.query(query);
-            } else if let Some(mailboxes) = self.keeping.mailboxes.poll(now) {
-                self.host.query(Query::Collect(mailboxes));
+            } else if let Some((part, mailboxes)) = self.keeping.mailboxes.poll(now) {
+                self.host.query(Query::Collect(part, mailboxes));
             } else {
                 let deadlines = self
                     .calls
@@ -295,7 +300,7 @@ impl<H: Host> Agent<H> {
                 false => Verdict::Unknown,
             };
             call.kept.iter().for_each(|push| self.tell(push, verdict));
-            let pushes = call.pushes.into_values().flatten();
+            let pushes = self.pass_on_found(now, call.pushes.into_values().flatten());
             match lapsed {
                 Some(lapsed) => {
                     pushes.for_each(|push| self.denied(push));

@@ -66,7 +66,9 @@ impl<H: Host> Agent<H> {
                 news.iter().for_each(|it| self.host.enforce(it));
             }
             Outcome::Kept(kept, push) => self.kept(now, kept, push),
-            Outcome::Collected(pages) => self.collected(now, pages),
+            Outcome::Checked(is_replaced, push) => self.checked(now, is_replaced, push),
+            Outcome::Retired(retired, push) => self.retired(now, retired, push),
+            Outcome::Collected(part, pages) => self.collected(now, part, pages),
             Outcome::Revoked(revoked, reply) => self.committed(now, revoked, reply),
         }
     }

@@ -146,6 +146,11 @@ impl Roster {
         able.max_by_key(|id| mix(id.0 ^ mix(shard(driver) as u64)))
     }
 
+    /// Whether another backend says that the ledger answers it.
+    pub fn hears_of_ledger(&self) -> bool {
+        (self.members.iter()).any(|(&id, it)| id != self.own && it.has_roll)
+    }
+
     pub fn keepers(&self) -> [BackendId; SHARDS] {
         self.keepers
     }

@@ -44,32 +44,46 @@ impl<H: Host> Agent<H> {
             push.direct = false;
             return self.push(now, push);
         }
-        let Some(mut push) = self.unless_stale(now, push) else {
+        let fresh = self.unless_stale(now, push);
+        let Some(mut push) = fresh.and_then(|it| self.check(now, it)) else {
             return;
         };
         let purpose = push.purpose;
         match purpose {
-            Purpose::Presence => {
-                let Some(presence) = self.host.presence(&push.driver) else {
-                    return self.delivered(now, push, Verdict::Offline);
-                };
-                let answer = Answer {
-                    presence: Some(presence),
-                    ..Verdict::Online.into()
-                };
-                return self.host.answer(push.reply.as_deref(), answer);
-            }
+            Purpose::Presence => return self.sight(now, push),
             Purpose::KeptUpdate { .. } if self.would_overtake(now, &mut push) => {
                 return self.delivered(now, push, Verdict::BackedUp);
             }
             _ => {}
         }
-        // One backend picks all of a session's sequences, so no two of them are the same.
         if push.sequence.is_none() && self.host.session(&push.driver).is_some() {
-            self.picked_us = self.host.unix_micros().max(self.picked_us + 1);
-            push.sequence = Some(picked_sequence(self.picked_us));
+            push.sequence = Some(self.pick_sequence());
         }
         self.host.deliver(push);
+    }
+
+    /// A number for an update that has none. No two leases have one number, so no two backends pick alike.
+    pub fn pick_sequence(&mut self) -> u64 {
+        self.picked += 1;
+        picked_sequence(self.lease.number().unwrap_or(self.id.0), self.picked)
+    }
+
+    /// A request for presence passes through all of the driver's backends, and the last answers it.
+    fn sight(&mut self, now: Duration, mut push: Push) {
+        let here = self.host.presence(&push.driver).map(Box::new);
+        let sightings = push.journey.sighting.take().into_iter().chain(here);
+        let Some(latest) = sightings.min_by_key(|it| it.heard_ago) else {
+            return self.delivered(now, push, Verdict::Offline);
+        };
+        if let Some(next) = push.others.pop() {
+            push.journey.sighting = Some(latest);
+            return self.forward(now, next, Message::Deliver, push);
+        }
+        let answer = Answer {
+            presence: Some(latest),
+            ..Verdict::Online.into()
+        };
+        self.host.answer(push.reply.as_deref(), answer);
     }
 
     /// Takes what became of an update here. `Offline` means only that there was no session.
@@ -80,6 +94,7 @@ impl<H: Host> Agent<H> {
             Verdict::BackedUp | Verdict::Unknown => {
                 (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone()))
             }
+            Verdict::Read => return self.retire(now, push),
             _ => return self.answer(&push, verdict),
         };
         if let Some(news) = news {
@@ -120,10 +135,26 @@ impl<H: Host> Agent<H> {
         for (driver, since) in drivers {
             self.hints.note(&driver, backend, since);
             self.tell_outranked([driver.as_str()]);
-            for push in self.calls.release(&driver) {
+            for push in self.calls.release(&driver, backend) {
                 self.forward(now, backend, Message::Deliver, push);
             }
         }
+    }
+
+    /// Takes the requests of a call that has ended, and gives back those whose driver it did not find.
+    pub(super) fn pass_on_found(
+        &mut self,
+        now: Duration,
+        pushes: impl Iterator<Item = Push>,
+    ) -> std::vec::IntoIter<Push> {
+        let mut unfound = Vec::new();
+        for mut push in pushes {
+            match push.others.pop() {
+                Some(first) => self.forward(now, first, Message::Deliver, push),
+                None => unfound.push(push),
+            }
+        }
+        unfound.into_iter()
     }
 
     /// Takes an update whose driver everyone on the roll has denied having.

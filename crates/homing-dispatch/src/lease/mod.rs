@@ -12,8 +12,8 @@ mod watch;
 use std::time::Duration;
 
 use homing_ledger::{
-    Announced, Collect, Keep, Kept, KeptPage, Quiet, Renew, Renewed, Revocation, Revoke, Revoked,
-    Roll, State,
+    Announced, Collect, IsReplaced, Keep, Kept, KeptPage, Quiet, Renew, Renewed, Retire,
+    Revocation, Revoke, Revoked, Roll, State,
 };
 
 use self::ends::Ends;
@@ -50,7 +50,10 @@ pub enum Query {
     /// A dispatcher's request, and the subject that awaits its answer.
     Revoke(Revoke, Option<String>),
     Keep(Keep, Push),
-    Collect(Vec<Collect>),
+    Check(IsReplaced, Push),
+    Retire(Retire, Push),
+    /// Mailboxes in this part of the ledger.
+    Collect(usize, Vec<Collect>),
     ClearExpired,
 }
 
@@ -63,7 +66,9 @@ pub enum Outcome {
     Mended(Option<Revoked>),
     Revoked(Option<Revoked>, Option<String>),
     Kept(Option<Kept>, Push),
-    Collected(Option<Vec<KeptPage>>),
+    Checked(Option<bool>, Push),
+    Retired(Option<()>, Push),
+    Collected(usize, Option<Vec<KeptPage>>),
 }
 
 /// What a renewal obliges the backend to do, before it next calls [`Lease::poll`].
@@ -247,6 +252,11 @@ impl Lease {
     /// The roll, if this backend is in touch with the ledger.
     pub fn recent_roll(&self, now: Duration) -> Option<&Roll> {
         self.roll_since(now.saturating_sub(RENEWAL_LIMIT))
+    }
+
+    /// The number of the latest lease that this backend has held.
+    pub fn number(&self) -> Option<u64> {
+        self.joined
     }
 
     pub fn last_roll(&self) -> &Roll {

@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_courier::Presence;
-use homing_ledger::{Announced, KeptId, Lease, Revocation, Revoke};
+use homing_courier::UpdateOutcome;
+use homing_ledger::{Announced, Lease, Revocation, Revoke};
 
 use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Outcome, Query};
-use crate::message::{Answer, BackendId, Message, Push, Since, Verdict, mix};
+use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since, Verdict, mix};
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
 pub const TOKEN_EXPIRY_S: u64 = 1000;
+
+/// This driver's phones cannot always tell whether a kept update was read, and then never show that ID.
+pub const DOUBTER: &str = "d1";
 
 pub struct Backend {
     pub id: BackendId,
@@ -36,7 +39,7 @@ pub enum Input {
     Update(Push),
     Revoke(Revoke, String),
     Delivered(Push, Verdict),
-    KeptAnswered(String, KeptId),
+    KeptAnswered(String, KeptTry, UpdateOutcome),
     /// With the time at which the ledger ran the query.
     Outcome(Outcome, Duration),
 }
@@ -45,7 +48,7 @@ pub enum Output {
     Send(Option<BackendId>, Message),
     Answer(String, Answer),
     Deliver(Push),
-    SendKept(String, KeptId),
+    SendKept(String, KeptTry),
     Query(Query),
     AnnounceAgain,
 }
@@ -99,7 +102,9 @@ impl Backend {
             Input::Update(push) => self.agent.push(now, push),
             Input::Revoke(revoke, reply) => self.agent.revoke(now, revoke, Some(reply)),
             Input::Delivered(push, verdict) => self.agent.delivered(now, push, verdict),
-            Input::KeptAnswered(driver, id) => self.agent.kept_answered(now, &driver, id),
+            Input::KeptAnswered(driver, attempt, outcome) => {
+                self.agent.kept_answered(now, &driver, attempt, outcome)
+            }
             Input::Outcome(outcome, _) => self.agent.outcome(now, outcome),
         }
     }
@@ -127,8 +132,16 @@ impl Host for SimulatedHost {
             .collect()
     }
 
-    fn presence(&self, _: &str) -> Option<Presence> {
+    fn presence(&self, _: &str) -> Option<Sighting> {
         None
+    }
+
+    fn repeats_kept(&self, driver: &str) -> bool {
+        driver != DOUBTER
+    }
+
+    fn ledger_parts(&self) -> usize {
+        2
     }
 
     fn unix_micros(&self) -> u64 {
@@ -152,12 +165,12 @@ impl Host for SimulatedHost {
     }
 
     /// A session has no room for one in seven.
-    fn send_kept(&mut self, driver: &str, session: Since, id: KeptId, _: &[u8]) -> bool {
-        if self.sessions.get(driver).map(|it| it.since) != Some(session) {
+    fn send_kept(&mut self, driver: &str, attempt: KeptTry, _: &[u8]) -> bool {
+        if self.sessions.get(driver).map(|it| it.since) != Some(attempt.session) {
             return false;
         }
-        let has_room = !mix(self.unix_micros ^ id.slot).is_multiple_of(7);
-        (self.outputs).extend(has_room.then(|| Output::SendKept(driver.into(), id)));
+        let has_room = !mix(self.unix_micros ^ attempt.id.slot).is_multiple_of(7);
+        (self.outputs).extend(has_room.then(|| Output::SendKept(driver.into(), attempt)));
         has_room || self.planted == Some(Planted::HidesAFullSession)
     }
 

@@ -38,6 +38,8 @@ impl KeptUpdates {
                 seconds: 3600,
                 key: has_key(sequence).then_some(7),
             },
+            // Its sequences are not those of the plain updates.
+            sender: 1,
             sequence: Some(sequence),
             reply: Some(format!("{name} {sequence}")),
             ..Push::default()

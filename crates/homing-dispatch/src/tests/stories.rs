@@ -534,3 +534,12 @@ fn a_roll_from_before_the_request_gives_no_answer() {
     assert!(world.connect("ann", 0, new));
     assert_eq!(world.ask("ann"), Some(Verdict::Unknown));
 }
+
+#[test]
+fn backends_whose_clocks_agree_pick_different_sequences() {
+    let mut world = World::new(1, 0, None);
+    let ids = [1, 2, 3].map(|it| world.start_at(BackendId(it << 32), 1_800_000_000_000_000));
+    world.run(2);
+    let picks = (ids.repeat(1000).into_iter()).map(|id| world.backend(id).agent.pick_sequence());
+    assert_eq!(std::collections::BTreeSet::from_iter(picks).len(), 3000);
+}

@@ -7,18 +7,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use homing_courier::protocol::Memory;
+use homing_courier::UpdateOutcome;
+use homing_courier::protocol::{HandedOver, Memory};
 use homing_ledger::{
-    ClearExpired, Goodbye, Kept, KeptId, Lapse, LedgerId, Model, Renew, Revoke, RollChanges,
+    ClearExpired, Goodbye, Kept, Lapse, LedgerId, Model, Renew, Revoke, RollChanges,
 };
 
 use super::Planted;
-use super::backend::{Backend, Input, Output, Session, SimulatedHost};
+use super::backend::{Backend, DOUBTER, Input, Output, Session, SimulatedHost};
 use super::checker::{Checker, Request};
 use super::kept::KeptUpdates;
 use crate::agent::Agent;
 use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
-use crate::message::{BackendId, Message, Push, Since, Verdict, update_id};
+use crate::message::{BackendId, KeptTry, Message, Push, Since, Verdict, mix};
 
 pub const STEP: Duration = Duration::from_millis(10);
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -55,7 +56,7 @@ enum Event {
     /// An update reaches a phone, and its backend may still be waiting.
     Show(BackendId, usize, Push, bool),
     /// The same for one that is to be kept. If it came from a mailbox, there is no request.
-    ShowKept(BackendId, (String, usize), KeptId, Option<Push>),
+    ShowKept(BackendId, (String, usize), KeptTry, Option<Push>),
 }
 
 impl World {
@@ -83,9 +84,14 @@ impl World {
     /// Starts a backend whose wall clock is wrong by up to a day.
     pub fn start(&mut self) -> BackendId {
         let id = BackendId(self.rng.u64(..));
+        let unix_micros = 1_800_000_000_000_000 + self.rng.u64(..86_400_000_000);
+        self.start_at(id, unix_micros)
+    }
+
+    pub fn start_at(&mut self, id: BackendId, unix_micros: u64) -> BackendId {
         let host = SimulatedHost {
             is_connected: true,
-            unix_micros: 1_800_000_000_000_000 + self.rng.u64(..86_400_000_000),
+            unix_micros,
             planted: self.planted,
             ..SimulatedHost::default()
         };
@@ -294,7 +300,7 @@ impl World {
                     self.checker.note(broken, now, (reply, answer));
                 }
             },
-            Output::SendKept(driver, id) => self.carry(from, driver, id, None),
+            Output::SendKept(driver, attempt) => self.carry(from, driver, attempt, None),
             Output::Deliver(push) => self.deliver(from, push),
             Output::Query(query) => {
                 let is_reached = self.backend(from).has_ledger;
@@ -383,14 +389,19 @@ impl World {
     fn deliver(&mut self, from: BackendId, push: Push) {
         let backend = &self.backends[&from];
         let session = backend.agent.host.sessions.get(&push.driver);
-        let Some(phone) = session.filter(|_| push.id().is_some()).map(|it| it.phone) else {
+        let Some(&Session { phone, since, .. }) = session.filter(|_| push.label().is_some()) else {
             return self.settle(STEP, from, push, Verdict::Offline);
         };
         if !backend.is_serving(self.now) {
             return self.settle(STEP, from, push, Verdict::BackedUp);
         }
         if let Some(keep) = push.to_keep() {
-            return self.carry(from, keep.driver, keep.id, Some(push));
+            let attempt = KeptTry {
+                id: keep.id,
+                session: since,
+                doubts: 0,
+            };
+            return self.carry(from, keep.driver, attempt, Some(push));
         }
         self.checker.sent(self.now, &push);
         let delay = self.delay(2 * READ_PATIENCE);
@@ -407,7 +418,7 @@ impl World {
     }
 
     /// A session keeps the order of its updates, however late they are.
-    fn carry(&mut self, from: BackendId, driver: String, id: KeptId, mut push: Option<Push>) {
+    fn carry(&mut self, from: BackendId, driver: String, attempt: KeptTry, mut push: Option<Push>) {
         let (now, delay) = (self.now, self.delay(2 * READ_PATIENCE));
         let sessions = &mut self.backend(from).agent.host.sessions;
         let session = sessions
@@ -418,7 +429,7 @@ impl World {
         if let Some(push) = push.take_if(|_| delay >= READ_PATIENCE) {
             self.settle(READ_PATIENCE, from, push, Verdict::Unknown);
         }
-        self.schedule(delay, Event::ShowKept(from, (driver, phone), id, push));
+        self.schedule(delay, Event::ShowKept(from, (driver, phone), attempt, push));
     }
 
     fn happen(&mut self, event: Event) {
@@ -445,19 +456,24 @@ impl World {
                     self.schedule(STEP, Event::Input(from, Input::Outcome(outcome, self.now)));
                 }
             }
-            Event::ShowKept(from, phone, id, push) => {
-                let memory = self.phones.entry(phone.clone()).or_default();
-                let verdict = memory.recall(update_id(id)).map_or_else(
-                    || {
-                        memory.remember(update_id(id));
-                        let broken = self.kept.shown(&phone.0, phone.1, id.sequence);
-                        self.checker.note(broken, self.now, (&phone, id));
-                        Verdict::Read
-                    },
-                    Verdict::from,
+            Event::ShowKept(from, phone, attempt, push) => {
+                let (memory, label) = (
+                    self.phones.entry(phone.clone()).or_default(),
+                    attempt.label(),
                 );
-                let answer = push.map_or(Input::KeptAnswered(phone.0, id), |it| {
-                    Input::Delivered(it, verdict)
+                let outcome = memory.recall(label).unwrap_or_else(|| {
+                    if phone.0 == DOUBTER
+                        && mix(label.id.sender ^ label.id.sequence).is_multiple_of(3)
+                    {
+                        return UpdateOutcome::Unknown;
+                    }
+                    memory.remember(HandedOver::confirmed(label));
+                    let broken = self.kept.shown(&phone.0, phone.1, attempt.id.sequence);
+                    self.checker.note(broken, self.now, (&phone, attempt));
+                    UpdateOutcome::Read
+                });
+                let answer = push.map_or(Input::KeptAnswered(phone.0, attempt, outcome), |it| {
+                    Input::Delivered(it, outcome.into())
                 });
                 self.schedule(STEP, Event::Input(from, answer));
             }
@@ -502,8 +518,15 @@ impl World {
                 Outcome::Kept(Some(Kept::Yes), push)
             }
             Query::Keep(keep, push) => Outcome::Kept(Some(self.ledger.run(now_us, &keep)), push),
-            Query::Collect(mailboxes) => {
-                Outcome::Collected(Some(self.ledger.run(now_us, &mailboxes)))
+            Query::Check(check, push) => {
+                Outcome::Checked(Some(self.ledger.run(now_us, &check)), push)
+            }
+            Query::Retire(retire, push) => {
+                self.ledger.run(now_us, &retire);
+                Outcome::Retired(Some(()), push)
+            }
+            Query::Collect(part, mailboxes) => {
+                Outcome::Collected(part, Some(self.ledger.run(now_us, &mailboxes)))
             }
             Query::Mend(_) if self.planted == Some(Planted::RevocationIsNotKept) => failure(query),
             Query::Mend(revocation) => {
@@ -540,18 +563,18 @@ impl World {
     }
 
     fn show(&mut self, phone: usize, push: &Push) -> Verdict {
-        let mut id = push.id().expect("it has been given a sequence");
+        let mut id = push.label().expect("it has been given a sequence").id;
         if self.planted == Some(Planted::OrdersPickedSequences) {
             id.sender = push.sender;
         }
         let memory = self.phones.entry((push.driver.clone(), phone)).or_default();
         match memory
-            .recall(id)
+            .recall(id.into())
             .filter(|_| self.planted != Some(Planted::PhoneForgets))
         {
             Some(outcome) => outcome.into(),
             None => {
-                memory.remember(id);
+                memory.remember(HandedOver::confirmed(id.into()));
                 self.checker.shown(self.now, phone, push);
                 Verdict::Read
             }
@@ -585,7 +608,9 @@ fn failure(query: Query) -> Outcome {
         Query::Renew(_) => Outcome::Renewed(None),
         Query::Lapse(_) | Query::Announced(_) | Query::ClearExpired => Outcome::Changed,
         Query::Keep(_, push) => Outcome::Kept(None, push),
-        Query::Collect(_) => Outcome::Collected(None),
+        Query::Check(_, push) => Outcome::Checked(None, push),
+        Query::Retire(_, push) => Outcome::Retired(None, push),
+        Query::Collect(part, _) => Outcome::Collected(part, None),
         Query::Mend(_) => Outcome::Mended(None),
         Query::Revoke(_, reply) => Outcome::Revoked(None, reply),
     }

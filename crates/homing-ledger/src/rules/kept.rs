@@ -1,10 +1,15 @@
-//! Updates that are kept for a driver until a phone has answered them, or they expire.
+//! Updates that are kept for a driver until they are read, replaced or expired.
+//!
+//! Each key also has a *mark*, which outlasts its updates. It holds the key's sender, and its highest
+//! sequence that has been kept or read. `schema.sql` says how a mark is stored.
 
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
 
 /// The most that one driver may have kept.
 const MAX_UPDATES: u64 = 1000;
 const MAX_BYTES: u64 = 4 << 20;
+/// A driver has marks for as many keys as a phone remembers.
+const MAX_MARKS: u64 = 4096;
 /// A page ends with the update that takes it past this.
 const PAGE_BYTES: u64 = 192 << 10;
 
@@ -16,6 +21,8 @@ pub struct KeptId {
     pub slot: u64,
     /// Other updates may have the same slot.
     pub has_key: bool,
+    /// Whose key it is. It is `None` if there is no key, or the key has no mark.
+    pub sender: Option<u64>,
 }
 
 /// Keeps an update, in place of a lower one in its slot. A repeat does not move its expiry.
@@ -48,12 +55,15 @@ impl Operation for Keep {
              SELECT :driver, :slot, :sequence, :has_key, :body, :now + :for_us FROM (
                  SELECT count(*) AS updates, coalesce(sum(length(body)), 0) AS bytes FROM kept
                  WHERE driver = :driver AND slot <> :slot AND expires_us > :now) AS others
-             WHERE updates < :max_updates AND bytes <= :room
+             WHERE updates < :max_updates AND bytes <= :room AND NOT EXISTS (
+                 SELECT 1 FROM kept WHERE driver = :driver AND slot = :mark AND sequence > :sequence)
              ON CONFLICT (driver, slot) DO UPDATE
              SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
              WHERE excluded.sequence > kept.sequence OR kept.expires_us <= :now",
-            "SELECT sequence FROM kept WHERE driver = :driver AND slot = :slot AND expires_us > :now",
+            "SELECT sequence FROM kept WHERE driver = :driver AND slot IN (:slot, :mark)
+             AND (expires_us > :now OR slot = :mark AND sequence > :sequence) ORDER BY sequence DESC",
             driver = driver,
+            mark = wide(!self.id.slot),
             slot = wide(self.id.slot),
             sequence = wide(self.id.sequence),
             has_key = self.id.has_key,
@@ -62,6 +72,7 @@ impl Operation for Keep {
             max_updates = MAX_UPDATES,
             room = MAX_BYTES.saturating_sub(self.body.len() as u64),
         );
+        raise_mark(script, &self.driver, self.id, false);
     }
 
     fn read(&self, results: &mut Results) -> Kept {
@@ -73,7 +84,97 @@ impl Operation for Keep {
     }
 }
 
-/// Forgets the updates that a phone has answered, and gives the driver's next ones.
+/// Raises the mark of the update's key, if it has one. Unless it `is_retired`, the update must be kept.
+fn raise_mark(script: &mut Script, driver: &str, id: KeptId, is_retired: bool) {
+    if !id.has_key {
+        return;
+    }
+    let sender = Vec::from_iter(id.sender.into_iter().flat_map(u64::to_be_bytes));
+    sql!(
+        script,
+        "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
+         SELECT :driver, :mark, :sequence, 1, :sender, -1 - :now WHERE :is_retired = 1 OR EXISTS (
+             SELECT 1 FROM kept WHERE driver = :driver AND slot = :slot AND sequence = :sequence)
+         ON CONFLICT (driver, slot) DO UPDATE
+         SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
+         WHERE (excluded.sequence, length(excluded.body)) > (kept.sequence, length(kept.body))",
+        "DELETE FROM kept WHERE driver = :driver AND slot IN (
+             SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0
+             ORDER BY expires_us + 0 LIMIT 16 OFFSET :max_marks)",
+        driver = &fingerprint(driver)[..],
+        slot = wide(id.slot),
+        mark = wide(!id.slot),
+        sequence = wide(id.sequence),
+        sender = &sender[..],
+        is_retired = is_retired,
+        max_marks = MAX_MARKS,
+    );
+}
+
+/// Asks whether a higher sequence of an update's key has been kept or read.
+#[derive(Clone, Debug)]
+pub struct IsReplaced {
+    pub driver: String,
+    pub id: KeptId,
+}
+
+impl Operation for IsReplaced {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        let driver = fingerprint(&self.driver);
+        script.drivers.push(driver);
+        sql!(
+            script,
+            "SELECT sequence FROM kept WHERE driver = :driver AND slot IN (:slot, :mark) AND sequence > :sequence",
+            driver = &driver[..],
+            slot = wide(self.id.slot),
+            mark = wide(!self.id.slot),
+            sequence = wide(self.id.sequence),
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_some()
+    }
+}
+
+/// Says that a phone has read an update or its replacement, whether or not it was ever kept. It is
+/// forgotten, with those that it replaces, and none of those is kept again.
+#[derive(Clone, Debug)]
+pub struct Retire {
+    pub driver: String,
+    pub id: KeptId,
+}
+
+impl Operation for Retire {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        retire(script, &self.driver, &[self.id]);
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
+fn retire(script: &mut Script, driver: &str, ids: &[KeptId]) {
+    match ids.iter().any(|it| it.has_key) {
+        true => _ = super::lock_driver(script, driver),
+        false => script.drivers.push(fingerprint(driver)),
+    }
+    for &id in ids {
+        sql!(
+            script,
+            "DELETE FROM kept WHERE driver = :driver AND slot = :slot AND sequence <= :sequence",
+            driver = &fingerprint(driver)[..],
+            slot = wide(id.slot),
+            sequence = wide(id.sequence),
+        );
+        raise_mark(script, driver, id, true);
+    }
+}
+
+/// [Retires](Retire) the updates that a phone has answered, and gives the driver's next ones.
 #[derive(Clone, Debug)]
 pub struct Collect {
     pub driver: String,
@@ -91,24 +192,16 @@ impl Operation for Collect {
     type Output = KeptPage;
 
     fn write(&self, script: &mut Script) {
-        let driver = fingerprint(&self.driver);
-        script.drivers.push(driver);
-        for id in &self.answered {
-            sql!(
-                script,
-                "DELETE FROM kept WHERE driver = :driver AND slot = :slot AND sequence = :sequence",
-                driver = &driver[..],
-                slot = wide(id.slot),
-                sequence = wide(id.sequence),
-            );
-        }
+        retire(script, &self.driver, &self.answered);
         sql!(
             script,
-            "SELECT sequence, slot, has_key, body FROM (
+            "SELECT sequence, slot, has_key, coalesce((
+                 SELECT body FROM kept WHERE driver = :driver AND slot = -1 - waiting.slot), :nobody), body FROM (
                  SELECT *, sum(length(body)) OVER (ORDER BY sequence, slot) AS bytes FROM kept
                  WHERE driver = :driver AND expires_us > :now) AS waiting
              WHERE bytes - length(body) <= :page ORDER BY sequence, slot",
-            driver = &driver[..],
+            driver = &fingerprint(&self.driver)[..],
+            nobody = &[][..],
             page = PAGE_BYTES,
         );
     }
@@ -119,6 +212,7 @@ impl Operation for Collect {
                 sequence: row.wide(),
                 slot: row.wide(),
                 has_key: row.int() == 1,
+                sender: row.bytes().try_into().ok().map(u64::from_be_bytes),
             };
             (id, row.bytes())
         }));
@@ -129,7 +223,7 @@ impl Operation for Collect {
     }
 }
 
-/// Deletes some of one part's expired updates, which no other operation sees.
+/// Deletes some of one part's expired updates, which no phone is sent.
 #[derive(Clone, Copy, Debug)]
 pub struct ClearExpired;
 
@@ -140,7 +234,8 @@ impl Operation for ClearExpired {
         sql!(
             script,
             "DELETE FROM kept WHERE expires_us <= :now AND (driver, slot) IN (
-                 SELECT driver, slot FROM kept WHERE expires_us <= (SELECT :now) ORDER BY expires_us LIMIT 2000)",
+                 SELECT driver, slot FROM kept WHERE expires_us BETWEEN 0 AND (SELECT :now)
+                 ORDER BY expires_us LIMIT 2000)",
         );
     }
 

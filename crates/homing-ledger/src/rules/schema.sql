@@ -114,6 +114,8 @@ CREATE TABLE revocations (
 );
 CREATE INDEX revocations_by_revision ON revocations (revision);
 
+-- A row whose expires_us is negative is a key's mark. Its slot is the complement of the key's, its sequence is
+-- the highest that was kept or read, its body is the sender, and expires_us is the complement of when it was set.
 CREATE TABLE kept (
     driver BYTEA NOT NULL, -- as in drivers
     slot BIGINT NOT NULL, -- wide

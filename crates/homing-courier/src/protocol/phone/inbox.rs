@@ -3,43 +3,39 @@
 //! The phone is the one place that sees every session, so it is what keeps an update from being
 //! read twice or out of order. Backends need to remember nothing.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use super::Sessions;
 use super::link::Link;
-use super::memory::Memory;
-use crate::protocol::{UpdateId, UpdateOutcome};
+use super::memory::{HandedOver, Memory};
+use crate::protocol::{UpdateLabel, UpdateOutcome};
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
 const MAX_SESSION_BYTES: usize = 512 * 1024;
-/// Past this, the oldest updates of sessions that have ended are dropped. Their senders have been
-/// told that their fate is unknown.
+/// Past this, updates of sessions that have ended are dropped. Each will come again, or its sender
+/// has been told that its fate is unknown.
 const MAX_ORPHAN_BYTES: usize = 4 * 1024 * 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct Inbox {
     unread: VecDeque<Update>,
     pub read: Memory,
-    /// Those in `read` that the application may never have seen.
-    pub doubted: Vec<UpdateId>,
 }
 
 #[derive(Debug)]
 struct Update {
     /// `None` once its session has ended.
     session: Option<u32>,
-    id: UpdateId,
-    is_kept: bool,
+    label: UpdateLabel,
     bytes: Vec<u8>,
 }
 
 impl Inbox {
-    pub fn push(&mut self, session: u32, id: UpdateId, is_kept: bool, bytes: Vec<u8>) {
+    pub fn push(&mut self, session: u32, label: UpdateLabel, bytes: Vec<u8>) {
         self.unread.push_back(Update {
             session: Some(session),
-            id,
-            is_kept,
+            label,
             bytes,
         });
     }
@@ -57,45 +53,46 @@ impl Inbox {
         for update in &mut self.unread {
             update.session.take_if(|from| *from == session);
         }
-        let mut excess = self.held_bytes(None).saturating_sub(MAX_ORPHAN_BYTES);
-        // The first stays, because the application may be reading it.
-        let mut is_first = true;
-        self.unread.retain(|update| {
-            let stays = std::mem::take(&mut is_first) || update.session.is_some() || excess == 0;
-            if !stays {
-                excess = excess.saturating_sub(update.held_bytes());
-            }
-            stays
-        });
+        let mut seen = HashSet::new();
+        (self.unread).retain(|it| seen.insert(it.label.id) || it.session.is_some());
+        let mut held_bytes = self.held_bytes(None);
+        while held_bytes > MAX_ORPHAN_BYTES
+            && let Some(dropped) = self.least_needed().and_then(|it| self.unread.remove(it))
+        {
+            held_bytes -= dropped.held_bytes();
+        }
+    }
+
+    /// Kept updates come again, so they go first, and from the back so that no gap opens among them.
+    /// The first update stays, because the application may be reading it.
+    fn least_needed(&self) -> Option<usize> {
+        let mut orphans = (1..self.unread.len()).filter(|&it| self.unread[it].session.is_none());
+        let last_kept = orphans.clone().rfind(|&it| self.unread[it].label.is_kept);
+        last_kept.or_else(|| orphans.next())
     }
 
     pub fn next(
         &mut self,
         sessions: &mut impl Sessions,
         links: &mut [Link],
-    ) -> Option<(UpdateId, bool, &[u8])> {
-        while let Some(answer) = self.recall(self.unread.front()?.id) {
+    ) -> Option<(UpdateLabel, &[u8])> {
+        while let Some(answer) = self.read.recall(self.unread.front()?.label) {
             self.answer(sessions, links, Some(answer));
         }
         let next = self.unread.front()?;
-        Some((next.id, next.is_kept, &next.bytes))
+        Some((next.label, &next.bytes))
     }
 
     pub fn finish(&mut self, sessions: &mut impl Sessions, links: &mut [Link], was_read: bool) {
         if !was_read {
-            let discarded = self.unread.front().filter(|it| !it.is_kept);
+            let discarded = self.unread.front().filter(|it| !it.label.is_kept);
             let answer = discarded.map(|_| UpdateOutcome::Unknown);
             return self.answer(sessions, links, answer);
         }
-        if let Some(id) = self.unread.front().map(|update| update.id) {
-            self.read.remember(id);
+        if let Some(update) = self.unread.front() {
+            self.read.remember(HandedOver::confirmed(update.label));
         }
         self.answer(sessions, links, Some(UpdateOutcome::Read));
-    }
-
-    fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
-        let doubt = self.doubted.contains(&id).then_some(UpdateOutcome::Unknown);
-        doubt.or_else(|| self.read.recall(id))
     }
 
     /// Removes the first update, and tells its backend.
@@ -121,5 +118,34 @@ impl Inbox {
 impl Update {
     fn held_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UpdateId;
+
+    #[test]
+    fn ended_sessions_leave_plain_updates_and_an_unbroken_run_of_kept_ones() {
+        let label = |sender, is_kept| UpdateLabel {
+            is_kept,
+            ..UpdateId {
+                sender,
+                sequence: 0,
+            }
+            .into()
+        };
+        let mut inbox = Inbox::default();
+        (0..2).for_each(|it| inbox.push(0, label(it, false), vec![0; 50_000]));
+        for session in 0..100 {
+            for sender in 2..7 + u64::from(session) {
+                inbox.push(session, label(sender, true), vec![0; 50_000]);
+            }
+            inbox.orphan(session);
+            let senders = inbox.unread.iter().map(|it| it.label.id.sender);
+            assert!(senders.eq(0..inbox.unread.len() as u64));
+            assert!(inbox.unread.len() >= 7 && inbox.held_bytes(None) <= MAX_ORPHAN_BYTES);
+        }
     }
 }

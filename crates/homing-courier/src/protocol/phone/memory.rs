@@ -1,47 +1,81 @@
-//! What a phone remembers of the updates that its application has read.
+//! What a phone remembers of the updates that it has handed to its application.
 
 use std::collections::VecDeque;
 
-use crate::protocol::{UpdateId, UpdateOutcome};
+use crate::protocol::{UpdateId, UpdateLabel, UpdateOutcome};
 
 /// How many of the latest updates a phone can recognise when they come again.
 pub const REMEMBERED_UPDATES: usize = 1024;
 /// For this many senders, it also knows how far their older updates went.
 pub const REMEMBERED_SENDERS: usize = 4096;
 
-/// Remembering the IDs that it holds again, in their first order, rebuilds it.
+/// An update that the application may have got.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HandedOver {
+    pub id: UpdateId,
+    pub identity: UpdateId,
+    /// Otherwise the application ended first, and nobody knows whether it dealt with the update.
+    pub is_confirmed: bool,
+}
+
+impl HandedOver {
+    pub fn confirmed(label: UpdateLabel) -> Self {
+        Self {
+            id: label.id,
+            identity: label.identity,
+            is_confirmed: true,
+        }
+    }
+}
+
+/// Remembering the updates that it holds again, in their first order, rebuilds it.
 #[derive(Debug, Default)]
 pub struct Memory {
     /// The oldest is first.
-    latest: VecDeque<UpdateId>,
-    /// Each sender's last ID to have left `latest`. The oldest is first.
-    older: VecDeque<UpdateId>,
+    latest: VecDeque<HandedOver>,
+    /// Each sender's last update to have left `latest`. The oldest is first.
+    older: VecDeque<HandedOver>,
 }
 
 impl Memory {
     /// Returns the ID that it has given up to make room, if any.
-    pub fn remember(&mut self, id: UpdateId) -> Option<UpdateId> {
+    pub fn remember(&mut self, update: HandedOver) -> Option<UpdateId> {
         let is_full = self.latest.len() == REMEMBERED_UPDATES;
         let aged = self.latest.pop_front_if(|_| is_full);
-        self.latest.push_back(id);
+        self.latest.push_back(update);
         let aged = aged?;
-        let replaced = self.older.iter().rposition(|it| it.sender == aged.sender);
+        let replaced = (self.older.iter()).rposition(|it| it.id.sender == aged.id.sender);
         self.older.push_back(aged);
         // An update that has no order is the only one of its sender, so those are given up first.
         let crowded = (self.older.len() > REMEMBERED_SENDERS)
-            .then(|| (self.older.iter().position(|it| it.sequence == 0)).unwrap_or(0));
-        self.older.remove(replaced.or(crowded)?)
+            .then(|| (self.older.iter().position(|it| it.id.sequence == 0)).unwrap_or(0));
+        Some(self.older.remove(replaced.or(crowded)?)?.id)
     }
 
-    /// The outcome of an update that the application must not be shown.
-    pub fn recall(&self, id: UpdateId) -> Option<UpdateOutcome> {
-        let reaches = |it: &&UpdateId| it.sender == id.sender && it.sequence >= id.sequence;
-        let older = self.older.iter().find(reaches);
-        Some(match older.or_else(|| self.latest.iter().find(reaches))? {
-            read if *read == id => UpdateOutcome::Read,
-            _ if older.is_some() => UpdateOutcome::Unknown,
-            _ => UpdateOutcome::Overtaken,
-        })
+    /// The outcome of an update that the application must not be shown. Only what the application
+    /// has confirmed can make it read or overtaken, and nothing else holds back one that is kept.
+    pub fn recall(&self, label: UpdateLabel) -> Option<UpdateOutcome> {
+        let is_after = |one: UpdateId, other: UpdateId| {
+            one.sender == other.sender && one.sequence > other.sequence
+        };
+        let is_same = |it: &HandedOver| it.id == label.id || it.identity == label.identity;
+        let (mut is_overtaken, mut is_doubtful) = (false, false);
+        for (place, it) in self.older.iter().chain(&self.latest).enumerate() {
+            match is_same(it) {
+                true if it.is_confirmed => return Some(UpdateOutcome::Read),
+                true => is_doubtful = true,
+                // It may be one of those that have been forgotten.
+                false => {
+                    is_doubtful |= place < self.older.len() && is_after(it.identity, label.identity)
+                }
+            }
+            is_overtaken |= it.is_confirmed && is_after(it.id, label.id);
+        }
+        if is_overtaken && (label.is_kept || !is_doubtful) {
+            return Some(UpdateOutcome::Overtaken);
+        }
+        let may_be_overtaken = || self.latest.iter().any(|it| is_after(it.id, label.id));
+        (!label.is_kept && (is_doubtful || may_be_overtaken())).then_some(UpdateOutcome::Unknown)
     }
 }
 
@@ -49,15 +83,60 @@ impl Memory {
 mod tests {
     use super::*;
 
+    fn plain(sender: u64, sequence: u64) -> UpdateLabel {
+        UpdateId { sender, sequence }.into()
+    }
+
     #[test]
     fn updates_that_have_no_order_push_out_no_senders_sequence() {
-        let (mut memory, id) = (Memory::default(), |sender, sequence| UpdateId {
-            sender,
-            sequence,
-        });
-        memory.remember(id(0, 5));
-        (1..=10_000).for_each(|sender| _ = memory.remember(id(sender, 0)));
-        assert_eq!(memory.recall(id(0, 5)), Some(UpdateOutcome::Read));
+        let mut memory = Memory::default();
+        memory.remember(HandedOver::confirmed(plain(0, 5)));
+        (1..=10_000).for_each(|it| _ = memory.remember(HandedOver::confirmed(plain(it, 0))));
+        assert_eq!(memory.recall(plain(0, 5)), Some(UpdateOutcome::Read));
         assert_eq!(memory.older.len(), REMEMBERED_SENDERS);
+    }
+
+    #[test]
+    fn every_answer_is_true_however_tries_are_labelled_and_runs_end() {
+        for seed in 0..300 {
+            let (mut dice, mut memory) = (fastrand::Rng::with_seed(seed), Memory::default());
+            let (mut confirmed, mut shown_plain) = (Vec::<UpdateLabel>::new(), Vec::new());
+            for step in 0..60 {
+                let mut label = plain(0, 1 + step / 3 + dice.u64(..4));
+                let sequence = label.id.sequence;
+                let orders = [label.id, plain(1, sequence).id, plain(100 + sequence, 0).id];
+                label.id = orders[dice.usize(..3)];
+                label.is_kept = label.id != label.identity;
+                let was_read = confirmed.iter().any(|it| it.identity == label.identity);
+                let outcome = memory.recall(label);
+                assert_eq!(
+                    outcome == Some(UpdateOutcome::Read),
+                    was_read,
+                    "seed {seed}"
+                );
+                match outcome {
+                    Some(UpdateOutcome::Read) => {}
+                    Some(UpdateOutcome::Unknown) => assert!(!label.is_kept, "seed {seed}"),
+                    Some(UpdateOutcome::Overtaken) => {
+                        let mut rivals = confirmed
+                            .iter()
+                            .filter(|it| it.id.sender == label.id.sender);
+                        assert!(rivals.any(|it| it.id.sequence > sequence), "seed {seed}");
+                    }
+                    None => {
+                        let is_confirmed = dice.bool();
+                        confirmed.extend(is_confirmed.then_some(label));
+                        shown_plain.extend((!label.is_kept).then_some(sequence));
+                        if is_confirmed || !label.is_kept {
+                            memory.remember(HandedOver {
+                                is_confirmed,
+                                ..HandedOver::confirmed(label)
+                            });
+                        }
+                    }
+                }
+            }
+            assert!(shown_plain.is_sorted_by(|a, b| a < b), "seed {seed}");
+        }
     }
 }

@@ -16,14 +16,14 @@ use self::inbox::Inbox;
 use self::items::Items;
 pub use self::items::{Outgoing, Persistence, Progress};
 use self::link::Link;
-pub use self::memory::{Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+pub use self::memory::{HandedOver, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
 pub use self::services::ServiceOpening;
 use self::stopwatch::Stopwatch;
 use super::{
     CONTROL_STREAM, Contents, Event, Fault, LoadPlan, Origin, PhoneSession, PingOutcome, Refusal,
-    Saved, UpdateId,
+    Saved, UpdateLabel,
 };
 use crate::ItemId;
 
@@ -289,8 +289,8 @@ impl Phone {
     }
 
     /// The update for the application to read next. It stays the next until [`Self::finish_update`].
-    /// Repeats and latecomers are answered here, and never returned. Beside the ID is whether it is kept.
-    pub fn next_update(&mut self, sessions: &mut impl Sessions) -> Option<(UpdateId, bool, &[u8])> {
+    /// Repeats and latecomers are answered here, and never returned.
+    pub fn next_update(&mut self, sessions: &mut impl Sessions) -> Option<(UpdateLabel, &[u8])> {
         self.inbox.as_mut()?.next(sessions, &mut self.links)
     }
 
@@ -301,16 +301,9 @@ impl Phone {
         }
     }
 
-    /// Counts an update as read, because an earlier run of the application read it.
-    pub fn remember_update(&mut self, id: UpdateId) {
-        self.inbox.get_or_insert_default().read.remember(id);
-    }
-
-    /// Like [`Self::remember_update`], for an update that the earlier run was handing over when it
-    /// died. It is not shown again, and its outcome is unknown.
-    pub fn doubt_update(&mut self, id: UpdateId) {
-        self.remember_update(id);
-        self.inbox.get_or_insert_default().doubted.push(id);
+    /// Takes note of an update that an earlier run of the application was handed.
+    pub fn remember_update(&mut self, update: HandedOver) {
+        self.inbox.get_or_insert_default().read.remember(update);
     }
 
     /// Whether a probe waits for its echo, or an item for its receipt.
@@ -371,10 +364,10 @@ impl Phone {
                     .events
                     .push(PhoneEvent::Broken(session, Fault::Malformed));
             }
-            Event::Update(Some((id, is_kept)), update) => {
+            Event::Update(Some(label), update) => {
                 self.inbox
                     .get_or_insert_default()
-                    .push(session, id, is_kept, update);
+                    .push(session, label, update);
                 return self.events.push(PhoneEvent::UpdateArrived(session));
             }
             Event::PingsWanted => return self.pings.repeat(session),

@@ -1,0 +1,40 @@
+# One identity for each update
+
+**The problem.** [Kept updates](kept-updates.md) used one number for two jobs. A slot told repeats apart, and it gave the order. So a retry that added `Homing-Keep` was another update.
+And only a phone knew that a route was replaced, so the driver's next phone could be shown the old one. Independent tests found both.
+
+## On the phone
+
+| Option | Why not |
+|---|---|
+| Say that a retry needs the same headers | The manual advises the change, and it is what a dispatcher wants after `offline`. |
+| Give kept updates their sender's ID | Released apps would let a plain update supersede a kept one, which is then lost. |
+| **Send the identity after the slot** | Chosen. Released apps ignore it. |
+
+The identity takes a second record in the phone's file, with the same count. A wider record would have needed the file rewritten, on a disk that may be full.
+
+The price is that two updates of one sender can no longer share a sequence under different keys. The manual never allowed that, but it used to work.
+
+## In the ledger
+
+A key's *mark* holds its sender and its highest sequence. A keyless slot needs none, since its sender can be worked back from it.
+
+| Option | Why not |
+|---|---|
+| A new table | Every running ledger would need a migration, by a role that may change the schema, before its first new backend starts. |
+| Empty the update's own row | The sender has no column while the update waits. Released backends take any `has_key` but 1 for no key, so it cannot go there. |
+| **A second row of `kept`, which has always expired** | Chosen. Released backends never send it. They do delete it, so marks last only once the fleet is upgraded. |
+
+My first plan only made `Keep` obey the mark. But an update goes to a connected phone first, and a new phone would show the old route and call it `read`.
+Reading the marks with each mailbox misses a replacement that the driver's other phone reads afterwards, unless each such update has a roll call. So the ledger is asked first.
+If it gives no answer in 1 s the update goes on, since an outage must stop no update, and `read` is still true.
+
+## What no node can know
+
+- **An app without a folder** shows a retry again after a restart. [That has its own proof](bugs/restarted-app-shows-an-update-again.md).
+- **Two phones may both show an update.** Phone A is sent it and falls silent. In one run A died first, and in the other it showed the update and then lost coverage. The fleet has heard the same in both.
+  It must go on to phone B in the first, and so it does in the second. If B had read a higher sequence, it says `superseded` in both, which is why a request that has gone to two phones is told `unknown` instead.
+- **An update without a sequence may show after a later one.** In one run a dispatcher sends X, gives it up and sends Y, and NATS holds X back. In the other it sends Y and then X. Every backend gets the same bytes at the same times.
+- **A backend that has lost the ledger** cannot tell an outage from a run in which a backend that it has never heard keeps updates for its drivers. That takes a new backend on the far side of a split of both NATS and the ledger, with every older one on this side.
+
+Two backends could pick the same microsecond for an update without a sequence, which gave a false `read`. Now 16 bits of a picked number are those of the backend's lease, and 34 count its picks.
