@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::config::{ConfigArgs, HostPort, Override, Services};
 use crate::files::{self, Readers};
 use crate::host;
-use crate::init::InitArgs;
+use crate::init::{InitArgs, NEW_FLEET};
 use crate::node::{self, Role};
 use crate::report;
 use crate::signals::{Request, Signals};
@@ -257,7 +257,9 @@ impl Manifest {
         }
         let config = settings.load()?;
         if config.served_courier().is_some() {
-            crate::photos::prepare(&config, dir.join("state").try_exists()?).await?;
+            // Lost state is no sign of a new fleet.
+            let has_run = dir.join("state").try_exists()? || !dir.join(NEW_FLEET).try_exists()?;
+            crate::photos::prepare(&config, has_run).await?;
         }
         let seed = config.seeds().await?[0];
         let ports = config.fleet.backend_ports;
