@@ -1,6 +1,7 @@
 //! Finds the PostgreSQL server that can commit, and explains its errors.
 
 mod session;
+mod standbys;
 pub(crate) mod url;
 
 use std::error::Error as _;
@@ -18,6 +19,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use self::session::{Failure, Session};
+use self::standbys::Standbys;
 use self::url::PostgresUrl;
 use super::Database;
 use crate::rules::{head, schema};
@@ -48,6 +50,8 @@ pub(crate) struct Postgres {
     tag: String,
     attempts: u64,
     session: Option<Session>,
+    standbys: Standbys,
+    has_connected: bool,
 }
 
 impl Postgres {
@@ -57,6 +61,8 @@ impl Postgres {
             tag: hex::encode(super::random::<8>()),
             attempts: 0,
             session: None,
+            standbys: Standbys::default(),
+            has_connected: false,
         }
     }
 
@@ -65,20 +71,33 @@ impl Postgres {
     async fn find_primary(&mut self) -> Result<Session, Error> {
         self.attempts += 1;
         let (tls, password) = (self.tls()?, self.password()?);
-        let this = &*self;
-        let mut attempts: FuturesUnordered<_> = (this.url.hosts.iter())
-            .map(|(host, config)| {
-                let (mut config, tls) = (config.clone(), tls.clone());
-                if let Some(password) = &password {
-                    config.password(password);
-                }
-                async move {
-                    match timeout(PATIENCE, this.open(config, tls)).await {
-                        Ok(opened) => opened.map_err(|failure| this.explain(host, failure)),
-                        Err(_) => Err(Error::Unknown(format!(
-                            "{host}: it is silent, or its standby is"
-                        ))),
-                    }
+        let mut hosts = self.url.hosts.clone();
+        if let Some(password) = &password {
+            hosts.iter_mut().for_each(|it| _ = it.1.password(password));
+        }
+        let (primary, session) = self.race(&hosts, &tls).await?;
+        if self.url.needs_standby {
+            hosts.retain(|it| it.0 != primary);
+            self.standbys.watch(hosts, &tls).await;
+        }
+        self.has_connected = true;
+        self.standbys.check(self.place())?;
+        Ok(session)
+    }
+
+    async fn race(
+        &self,
+        hosts: &[(String, Config)],
+        tls: &MakeRustlsConnect,
+    ) -> Result<(String, Session), Error> {
+        let mut attempts: FuturesUnordered<_> = (hosts.iter())
+            .map(|(host, config)| async move {
+                match timeout(PATIENCE, self.open(config.clone(), tls.clone())).await {
+                    Ok(Ok(session)) => Ok((host.clone(), session)),
+                    Ok(Err(failure)) => Err(self.explain(host, failure)),
+                    Err(_) => Err(Error::Unknown(format!(
+                        "{host}: it is silent, or its standby is"
+                    ))),
                 }
             })
             .collect();
@@ -106,6 +125,13 @@ impl Postgres {
                  AND application_name LIKE 'homing {tag} %' AND application_name < 'homing {tag} {attempt:020}'"
             );
             session.query(&end_earlier).await?;
+        }
+        // The guard keeps a shared session safe. This only refuses it before it fails now and then.
+        if !self.has_connected
+            && let Ok(Err(shared @ Failure::NotDurable(_))) =
+                timeout(PATIENCE / 4, session.twin()).await
+        {
+            return Err(shared);
         }
         session.transact("", &Script::default()).await?;
         Ok(session)
@@ -156,6 +182,11 @@ impl Postgres {
             Failure::Client(error) => error,
             Failure::Warning(warning) => {
                 return Error::Unknown(format!("{host} warned: {warning}"));
+            }
+            Failure::NotWaiting => {
+                return Error::Unknown(format!(
+                    "{host} names a standby, but its commits do not wait for one yet. They will once its checkpoint ends"
+                ));
             }
             Failure::NotDurable(cause) => return Refusal::NotDurable { place, cause }.into(),
         };
@@ -270,12 +301,13 @@ impl Database for Postgres {
             match session.transact("", script).await {
                 // A new connection would only add to the server's work.
                 Err(Failure::Client(it)) if it.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
-                    session.query("ROLLBACK").await.map(|_| None)
+                    session.roll_back().await.map(|()| None)
                 }
                 outcome => outcome.map(Some),
             }
         };
         let rows = self.patiently(unless_crowded).await?;
+        self.standbys.check(self.place())?;
         self.session = Some(session);
         rows.ok_or_else(|| Error::Unknown(format!("{} has a long queue for a lock", self.place())))
     }

@@ -11,14 +11,16 @@ use std::collections::HashMap;
 use std::fmt::Write;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::script::{Rows, Script, Statement, Value};
+use crate::script::{Results, Rows, Script, Statement, Value};
 
 /// Overrides whatever the server, the database or the role has set. The rules reach every large table
 /// by an index, and plans that were made while it was small must do so too.
@@ -40,7 +42,13 @@ const LIMIT_WAIT: &str = "set_config('lock_timeout', '900ms', true)";
 /// see a commit that the standby lacks.
 const WRITE_SOMETHING: &str = "SELECT 1 FROM pg_logical_emit_message(true, 'homing', '')";
 
-const DURABILITY: &str = "SELECT (current_setting('fsync') = 'on')::int, (current_setting('synchronous_standby_names') <> '')::int";
+const DURABILITY: &str = "SELECT (current_setting('fsync') = 'on')::int, (current_setting('synchronous_standby_names') <> '')::int,
+    (extract(epoch FROM pg_conf_load_time()) * 1000000)::bigint";
+
+/// A server is taken to wait for no standby once this many commits in a row were not seen to.
+const WATCHED_COMMITS: usize = 100;
+
+const SHARED: &str = "a pooler gives its session to other clients too. Connect directly, or put the pooler in session mode";
 
 #[derive(Debug)]
 pub(super) enum Failure {
@@ -48,11 +56,17 @@ pub(super) enum Failure {
     /// A commit whose wait for the standby is cancelled succeeds, with only a warning.
     Warning(String),
     NotDurable(&'static str),
+    /// Standbys are named, but no commit was seen to wait for one.
+    NotWaiting,
 }
 
 impl From<tokio_postgres::Error> for Failure {
     fn from(error: tokio_postgres::Error) -> Self {
-        Self::Client(error)
+        match error.code() {
+            // Only a session's guard divides by anything that can be 0.
+            Some(&SqlState::DIVISION_BY_ZERO) => Self::NotDurable(SHARED),
+            _ => Self::Client(error),
+        }
     }
 }
 
@@ -60,7 +74,12 @@ pub(super) struct Session {
     client: Client,
     reader: JoinHandle<()>,
     warning: Arc<Mutex<Option<String>>>,
+    server: (Config, MakeRustlsConnect),
+    /// A statement that fails in any of the server's sessions but the one that this opened.
+    guard: String,
     needs_standby: bool,
+    /// When the settings were loaded under which a commit was seen to wait for a standby.
+    seen_waiting: Option<i64>,
     /// The number in each prepared statement's name.
     prepared: HashMap<&'static str, usize>,
 }
@@ -77,7 +96,16 @@ impl Session {
         tls: MakeRustlsConnect,
         needs_standby: bool,
     ) -> Result<Self, Failure> {
-        let (client, mut connection) = config.connect(tls).await?;
+        let mut session = Self::connect(config, tls).await?;
+        session.needs_standby = needs_standby;
+        session.query(SETTINGS).await?;
+        session.warning.lock().take();
+        Ok(session)
+    }
+
+    /// Tags the server's session as this connection's, and fails if it is another's.
+    pub(super) async fn connect(config: &Config, tls: MakeRustlsConnect) -> Result<Self, Failure> {
+        let (client, mut connection) = config.connect(tls.clone()).await?;
         let warning = Arc::new(Mutex::new(None));
         let noted = warning.clone();
         // A warning is noted before the rest of its answer is passed on.
@@ -88,16 +116,27 @@ impl Session {
                 }
             }
         });
-        let session = Self {
+        let mut session = Self {
             client,
             reader,
             warning,
-            needs_standby,
+            server: (config.clone(), tls),
+            guard: guard(""),
+            needs_standby: false,
+            seen_waiting: None,
             prepared: HashMap::new(),
         };
-        session.query(SETTINGS).await?;
-        session.warning.lock().take();
+        let tag = hex::encode(crate::database::random::<8>());
+        session
+            .query(&format!("SET homing.session = '{tag}'"))
+            .await?;
+        session.guard = guard(&tag);
         Ok(session)
+    }
+
+    /// Another connection to the same server. A pooler in transaction mode gives it this one's session.
+    pub(super) async fn twin(&self) -> Result<Self, Failure> {
+        Self::connect(&self.server.0, self.server.1.clone()).await
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -107,7 +146,11 @@ impl Session {
     /// Gives the rows of each statement, with no regard to warnings.
     pub(super) async fn query(&self, text: &str) -> Result<Vec<Rows>, Failure> {
         let (mut statements, mut rows) = (Vec::new(), Rows::new());
-        for message in self.client.simple_query(text).await? {
+        for message in self
+            .client
+            .simple_query(&format!("{}{text}", self.guard))
+            .await?
+        {
             match message {
                 SimpleQueryMessage::Row(row) => {
                     rows.push(
@@ -122,7 +165,12 @@ impl Session {
                 _ => {}
             }
         }
-        Ok(statements)
+        Ok(statements.split_off(1))
+    }
+
+    /// A transaction that has failed takes no guard.
+    pub(super) async fn roll_back(&self) -> Result<(), Failure> {
+        Ok(self.client.batch_execute("ROLLBACK").await?)
     }
 
     /// Runs `preface` and then the script. After an error, the session must be dropped or rolled back.
@@ -131,6 +179,53 @@ impl Session {
         preface: &str,
         script: &Script,
     ) -> Result<Vec<Rows>, Failure> {
+        let (rows, loaded) = self.commit(preface, script).await?;
+        if self.needs_standby && self.seen_waiting != Some(loaded) {
+            self.see_a_commit_wait(loaded).await?;
+        }
+        Ok(rows)
+    }
+
+    /// Commits wait for newly named standbys only once the checkpointer has read the settings, which it does
+    /// not during a checkpoint. No setting shows that, but a role may see what its own sessions wait for.
+    /// The commit that follows such a wait brings all earlier ones to the standby.
+    async fn see_a_commit_wait(&mut self, loaded: i64) -> Result<(), Failure> {
+        let pid = Results::new(self.query("SELECT pg_backend_pid()").await?)
+            .one()
+            .int();
+        // A wait may last only microseconds. Naming `n` has the server look anew for each row.
+        let look = format!(
+            "SET ROLE NONE; SELECT 1 FROM generate_series(1, 500) AS n, pg_stat_get_activity({pid} + 0 * n)
+             WHERE wait_event = 'SyncRep' LIMIT 1"
+        );
+        let (watcher, is_seen) = (self.twin().await?, AtomicBool::new(false));
+        let watch = async {
+            while watcher.query(&look).await?.concat().is_empty() {}
+            is_seen.store(true, Relaxed);
+            Ok(())
+        };
+        let commit = async {
+            for _ in 0..WATCHED_COMMITS {
+                let was_seen = is_seen.load(Relaxed);
+                if self.commit("", &Script::default()).await?.1 != loaded {
+                    break;
+                } else if was_seen {
+                    return Ok(());
+                }
+            }
+            Err(Failure::NotWaiting)
+        };
+        try_join(watch, commit).await?;
+        self.seen_waiting = Some(loaded);
+        Ok(())
+    }
+
+    /// Also gives the time at which the session last loaded the server's settings.
+    async fn commit(
+        &mut self,
+        preface: &str,
+        script: &Script,
+    ) -> Result<(Vec<Rows>, i64), Failure> {
         let (mut text, mut check) = (format!("BEGIN; {preface};"), String::new());
         let [write_something, durability] =
             [WRITE_SOMETHING, DURABILITY].map(|sql| Statement::new(sql, &[]));
@@ -162,27 +257,30 @@ impl Session {
         if let Some(warning) = self.warning.lock().take() {
             return Err(Failure::Warning(warning));
         }
-        match checked
+        let loaded = match checked
             .last()
             .and_then(|rows| rows.first())
             .map(Vec::as_slice)
         {
-            Some([Value::Int(1), standby]) if *standby == Value::Int(1) || !self.needs_standby => {}
-            Some([Value::Int(1), _]) => {
+            Some([Value::Int(1), standby, Value::Int(loaded)])
+                if *standby == Value::Int(1) || !self.needs_standby =>
+            {
+                *loaded
+            }
+            Some([Value::Int(1), ..]) => {
                 return Err(Failure::NotDurable(
                     "it waits for no standby. Set its synchronous_standby_names. If it has no standby, add \
                      `standby=none` to the URL's parameters, or add `standby=asynchronous` to accept the risk",
                 ));
             }
             _ => return Err(Failure::NotDurable("its fsync is off. Turn that on")),
-        }
+        };
         let rows = rows
             .split_off(rows.len() - wanted.len())
             .into_iter()
             .zip(wanted);
-        Ok(rows
-            .filter_map(|(rows, wanted)| wanted.then_some(rows))
-            .collect())
+        let rows = rows.filter_map(|(rows, wanted)| wanted.then_some(rows));
+        Ok((rows.collect(), loaded))
     }
 
     fn prepare(&mut self, statement: &Statement, text: &mut String) {
@@ -227,6 +325,10 @@ impl Session {
             ");"
         });
     }
+}
+
+fn guard(tag: &str) -> String {
+    format!("SELECT 1 / (coalesce(current_setting('homing.session', true), '') = '{tag}')::int;")
 }
 
 fn parse(column: &str) -> Option<Value> {

@@ -1,0 +1,91 @@
+//! Keeps reading `fsync` on the listed hosts other than the primary. A standby that has it off confirms
+//! commits that are not on its disk, and its primary cannot tell.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_postgres::Config;
+use tokio_postgres::config::TargetSessionAttrs;
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::PATIENCE;
+use super::session::{Failure, Session};
+use crate::Refusal;
+
+const EVERY: Duration = Duration::from_secs(1);
+/// How long a silent host holds up a process's first connection.
+const AT_FIRST: Duration = Duration::from_secs(1);
+/// The same after a failover, when the old primary is likely to be silent.
+const AT_A_FAILOVER: Duration = Duration::from_millis(100);
+
+type Server = (Config, MakeRustlsConnect);
+
+#[derive(Default)]
+pub(super) struct Standbys(BTreeMap<String, Standby>);
+
+/// Its task ends when this is dropped.
+struct Standby {
+    /// A password or a certificate may be renewed.
+    server: watch::Sender<Server>,
+    /// Is `None` until the first try has ended. A host that does not answer confirms no commit either, as far as can be known.
+    is_unsafe: watch::Receiver<Option<bool>>,
+}
+
+impl Standbys {
+    /// Watches these hosts from now on, and waits a moment for word of those that are new.
+    pub(super) async fn watch(&mut self, hosts: Vec<(String, Config)>, tls: &MakeRustlsConnect) {
+        let mut earlier = std::mem::take(&mut self.0);
+        let wait = if earlier.is_empty() {
+            AT_FIRST
+        } else {
+            AT_A_FAILOVER
+        };
+        for (host, mut config) in hosts {
+            config.target_session_attrs(TargetSessionAttrs::Any);
+            let server = (config, tls.clone());
+            let standby = earlier.remove(&host).unwrap_or_else(|| {
+                let (server, (verdict, is_unsafe)) =
+                    (watch::Sender::new(server.clone()), watch::channel(None));
+                tokio::spawn(keep_reading(server.subscribe(), verdict));
+                Standby { server, is_unsafe }
+            });
+            standby.server.send_replace(server);
+            self.0.insert(host, standby);
+        }
+        let deadline = Instant::now() + wait;
+        for standby in self.0.values_mut() {
+            _ = timeout_at(deadline, standby.is_unsafe.wait_for(Option::is_some)).await;
+        }
+    }
+
+    pub(super) fn check(&self, ledger: String) -> Result<(), Refusal> {
+        let found = (self.0.iter()).find(|(_, it)| *it.is_unsafe.borrow() == Some(true));
+        found.map_or(Ok(()), |(host, _)| {
+            Err(Refusal::NotDurable {
+                place: format!("the standby {host} of {ledger}"),
+                cause: "its fsync is off. Turn that on",
+            })
+        })
+    }
+}
+
+async fn keep_reading(server: watch::Receiver<Server>, verdict: watch::Sender<Option<bool>>) {
+    let mut kept = None;
+    while !verdict.is_closed() {
+        let (config, tls) = server.borrow().clone();
+        let read = async {
+            let session = match kept.take() {
+                Some(session) => session,
+                None => Session::connect(&config, tls).await?,
+            };
+            let rows = (session.query("SELECT 1 WHERE current_setting('fsync') <> 'on'")).await?;
+            kept = Some(session);
+            Ok::<_, Failure>(!rows.concat().is_empty())
+        };
+        let is_unsafe = matches!(timeout(PATIENCE, read).await, Ok(Ok(true)));
+        verdict.send_replace(Some(is_unsafe));
+        sleep(EVERY).await;
+    }
+}
