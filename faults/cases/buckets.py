@@ -447,17 +447,26 @@ def versioned_bucket_slows_with_every_photo(control: bool) -> None:
     """A backend stores 100 photos, and a bucket that keeps versions would keep all that it deletes. The control stores 20."""
     service, fleet = Service(), running_fleet()
     requests: list[str] = []
+    marks: list[str] = []
 
     def count(method: str, key: str) -> None:
-        # These two go by the clock, and not by the photos.
-        if key != LABEL and "/.trials/" not in key:
+        # These three go by the clock, and not by the photos.
+        if key.startswith("v2/marks/"):
+            marks.append(method)
+        elif key not in ("", LABEL) and "/.trials/" not in key:
             requests.append(method)
 
+    began, listings = time.monotonic(), len(service.listed)
     service.hold, turns = count, 2 if control else 10
     for turn in range(turns):
         apps = [upload(fleet, f"driver{n}", f"parcel{turn}", 100) for n in range(10)]
         need(have_receipts(apps, 60), "no receipt")
-    expect(requests == ["PUT"] * 10 * turns, "a receipt takes more than one write")
+    needed = sorted(["PUT", "HEAD"] * 10 * turns)
+    expect(sorted(requests) == needed, "a receipt takes more than one write")
+    most = 2 + 4 * (time.monotonic() - began)
+    expect(marks.count("PUT") <= most, "marks go by the photos")
+    listed = {prefix for prefix, _ in service.listed[listings:]}
+    expect(listed <= {"v2/marks/"}, f"{listed} were listed")
 
 
 def copy_of(objects: Objects) -> Objects:

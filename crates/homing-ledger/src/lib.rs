@@ -6,7 +6,7 @@
 //!
 //! | Concern | Operations |
 //! |---|---|
-//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`] |
+//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`] |
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Bar`], [`Erase`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
@@ -60,6 +60,7 @@ pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetSt
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
+pub use rules::marks::{ReadHolders, Remark};
 pub use rules::photos::{Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest};
 pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};

@@ -160,6 +160,18 @@ impl Service {
         Ok(Some(object))
     }
 
+    /// Only where the answer to a `HEAD` leaves doubt is the object opened.
+    pub async fn holds(&self, key: &str, bytes: u64) -> io::Result<bool> {
+        let path = path(key)?;
+        if bytes > 0 && self.once.head(&path).await.is_ok_and(|it| it.size == bytes) {
+            return Ok(true);
+        }
+        Ok(self
+            .open(key)
+            .await?
+            .is_some_and(|it| it.meta.size == bytes))
+    }
+
     /// A missing bucket or a proxy also answers 404, so only the service's own word for a missing key
     /// is believed. The answer to a `HEAD` would have no words.
     async fn get(&self, key: &str) -> io::Result<Option<GetResult>> {

@@ -12,7 +12,7 @@ use walkdir::WalkDir;
 
 use crate::directory::Directory;
 use crate::label::Written;
-use crate::layout::{self, CONFLICTS, INCOMING, LABEL, LEDGER, NAMED, PHOTOS};
+use crate::layout::{self, CONFLICTS, INCOMING, LABEL, LEDGER, MARKS, NAMED, PHOTOS};
 use crate::shelf::Object;
 
 /// Uploads are spread over this many directories, since writers in one directory wait for each other.
@@ -127,6 +127,17 @@ impl Folder {
         write_all(file.as_file(), pieces)?;
         file.as_file().sync_all()?;
         self.in_parent(key, |parent, name| parent.take(&mut file, name))
+    }
+
+    /// Writes in place, since nobody reads a mark before this has returned.
+    pub fn write_mark(&self, key: &str, text: &[u8]) -> io::Result<()> {
+        let (marks, path) = (self.root.join(MARKS), self.root.join(key));
+        self.make_directory(&marks)?;
+        let mut file = (File::options().write(true).create_new(true).mode(0o600)).open(&path)?;
+        self.hand_over(&path)?;
+        let written = file.write_all(text).and_then(|()| file.sync_all());
+        (written.and_then(|()| marks.ancestors().take(2).try_for_each(sync)))
+            .inspect_err(|_| _ = fs::remove_file(&path))
     }
 
     /// Durably gives the file at `key` the name `link` too. Other bytes that have that name are set aside.

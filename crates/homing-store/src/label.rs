@@ -44,6 +44,9 @@ pub(crate) struct Written {
     /// Some file systems keep no time of birth, or show it only to some machines.
     at_us: Option<u64>,
     inode: Option<u64>,
+    /// A clone keeps the rest. This means nothing to another machine, or after a reboot.
+    #[serde(skip)]
+    pub device: Option<u64>,
 }
 
 impl Written {
@@ -51,6 +54,7 @@ impl Written {
         Self {
             at_us: micros(time),
             inode: None,
+            device: None,
         }
     }
 
@@ -58,11 +62,15 @@ impl Written {
         Self {
             at_us: label.created().ok().and_then(micros),
             inode: Some(label.ino()),
+            device: Some(label.dev()),
         }
     }
 
     pub fn is(self, other: Self) -> bool {
-        self.inode == other.inode && self.at_us.zip(other.at_us).is_none_or(|(a, b)| a == b)
+        let agree = |a: Option<u64>, b| a.zip(b).is_none_or(|(a, b)| a == b);
+        self.inode == other.inode
+            && agree(self.at_us, other.at_us)
+            && agree(self.device, other.device)
     }
 }
 
@@ -115,6 +123,10 @@ pub(crate) enum Mismatch {
         "the store is a copy, or has been left for one: name the fleet's store, or run `homing photos create` to make this the store"
     )]
     Copy,
+    #[error(
+        "the store is a copy, since the backends that serve do not see what this one writes: name the fleet's store"
+    )]
+    Unseen,
     #[error(
         "this endpoint has not been stated: if it leads to the same bucket and not to a mirror, run `homing photos create` with it"
     )]

@@ -11,6 +11,8 @@ pub(crate) const PIECES: &str = "v2/photos/.pieces";
 const ITEMS: &str = ".items/";
 /// Holds a folder's writes that are under way.
 pub(crate) const INCOMING: &str = "v2/incoming";
+/// Holds the marks that tell the store from its copies.
+pub(crate) const MARKS: &str = "v2/marks";
 /// A folder's own ledger.
 pub(crate) const LEDGER: &str = "v2/ledger.sqlite";
 /// Holds photos as `DRIVER/DELIVERY`: those from before the ledger, and a folder's links to the rest.

@@ -1,5 +1,5 @@
 //! The fleet's photo store: an S3 bucket or a folder for the bytes, and a ledger that keeps each
-//! delivery to one photo. A receipt is one write and one commit, by the [`rules`].
+//! delivery to one photo. A receipt is one write, its proof and one commit, by the [`rules`].
 //!
 //! [`PhotoStore`] is the handle. Its calls may be awaited on any runtime, because the work runs on
 //! threads of this crate's own, away from those that carry packets. `docs/photo-store.md` is the
@@ -18,6 +18,7 @@ mod item;
 mod label;
 mod layout;
 mod pieces;
+mod proof;
 mod receipt;
 mod registry;
 pub mod rules;

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::item::{Item, content_type};
+use crate::label::Mismatch;
 use crate::layout::{self, NAMED};
 use crate::rules::{self, Answer, Request, Services};
 use crate::store::Inner;
@@ -53,6 +54,31 @@ impl Services for Inner {
 
     async fn delete(&self, key: &str) -> io::Result<()> {
         self.shelf.delete(key).await
+    }
+}
+
+/// The services of one claim. What they read of the store changes a row only once the store is proved.
+struct Settling<'a>(&'a Inner, &'a Claim);
+
+impl Services for Settling<'_> {
+    async fn run<T: Request>(&self, operation: &T) -> io::Result<T::Output> {
+        self.0.run(operation).await
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        self.0.get(key).await
+    }
+
+    async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
+        let digest = self.0.digest(key).await?;
+        if digest != Some(self.1.digest) && self.0.prove().await?.label != self.1.label {
+            return Err(Mismatch::Copy.into());
+        }
+        Ok(digest)
+    }
+
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        self.0.delete(key).await
     }
 }
 
@@ -122,7 +148,7 @@ impl Inner {
         }
     }
 
-    /// Gives the key, the digest, and the label of the store that confirmed it. Each try takes a fresh key.
+    /// Gives the key, the digest, and the label of the store that is proved to have it. Each try takes a fresh key.
     async fn write(
         &self,
         claim: &Claim,
@@ -141,7 +167,24 @@ impl Inner {
                 _ = &mut *unwanted => return Err(given_up()),
             };
             let key = self.fresh_key(&claim.driver, &claim.item).await?;
-            match self.write_in_turn(turn, &key, photo, store.written).await {
+            let mut written = self.write_in_turn(turn, &key, photo, store.written).await;
+            if let Ok(Some(_)) = written {
+                let proof = || self.prove_write(&store, &key, bytes);
+                match self.outlast_failover(proof, unwanted).await {
+                    Ok(()) => self.owe_marks(),
+                    Err(error) if Cause::of(&error) == Cause::Ledger => return Err(error),
+                    Err(error) => {
+                        let key = key.clone();
+                        self.discard(&Claim {
+                            key,
+                            ..claim.clone()
+                        })
+                        .await;
+                        written = Err(error);
+                    }
+                }
+            }
+            match written {
                 Ok(Some(digest)) => return Ok((key, digest, store.label)),
                 Ok(None) => {}
                 Err(error) => {
@@ -156,14 +199,23 @@ impl Inner {
         }
     }
 
-    /// Outlasts a quick failover of the ledger, so that the photo is neither sent nor written again.
     pub async fn settle(
         &self,
         claim: &Claim,
         unwanted: &mut oneshot::Receiver<()>,
     ) -> io::Result<Answer> {
+        let services = Settling(self, claim);
+        (self.outlast_failover(|| rules::settle(&services, claim), unwanted)).await
+    }
+
+    /// Outlasts a quick failover of the ledger, so that the photo is neither sent nor written again.
+    async fn outlast_failover<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        step: impl Fn() -> F,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<T> {
         for _ in 1..CLAIM_TRIES {
-            match rules::settle(self, claim).await {
+            match step().await {
                 Err(error)
                     if Cause::of(&error) == Cause::Ledger
                         && unwanted.try_recv() == Err(TryRecvError::Empty) =>
@@ -174,7 +226,7 @@ impl Inner {
                 outcome => return outcome,
             }
         }
-        rules::settle(self, claim).await
+        step().await
     }
 
     /// It comes before the answer, so that a driver's spare copies count among its writes.

@@ -119,6 +119,26 @@ impl Shelf {
         blocking(write).await
     }
 
+    /// Durably writes a mark or an ask.
+    pub async fn put_mark(&self, key: &str, text: Bytes) -> io::Result<()> {
+        if self.folder().is_none() {
+            return self.put(key, &[text], None).await;
+        }
+        let key = key.to_owned();
+        self.in_folder(move |it| it.write_mark(&key, &text)).await
+    }
+
+    /// Whether an object of this size is there. It is not read.
+    pub async fn holds(&self, key: &str, bytes: u64) -> io::Result<bool> {
+        let folder = match self {
+            Self::Folder(folder) => folder.clone(),
+            Self::Bucket(service) => return service.holds(key, bytes).await,
+        };
+        let key = key.to_owned();
+        let found = blocking(move || folder.open(&key)?.map(|it| it.metadata()).transpose());
+        Ok(found.await?.is_some_and(|it| it.len() == bytes))
+    }
+
     async fn open(&self, key: &str) -> io::Result<Option<Pieces>> {
         let folder = match self {
             Self::Folder(folder) => folder.clone(),

@@ -15,6 +15,7 @@ use crate::budget::Budget;
 use crate::health::{Health, Stats, Trouble};
 use crate::label::{self, Accepted, Mismatch};
 use crate::layout::{self, LEDGER, NAMED};
+use crate::proof::Proofs;
 use crate::shelf::{Location, Shelf};
 use crate::threads::{RUNTIME, blocking, detached};
 use crate::trial::FailedSpool;
@@ -64,6 +65,7 @@ pub(crate) struct Inner {
     pub shelf: Shelf,
     pub ledger: Ledger,
     pub health: Health,
+    pub proofs: Proofs,
     pub budget: Budget,
     pub writer: Writer,
     pub failed_spool: FailedSpool,
@@ -159,7 +161,11 @@ impl Inner {
             }
             heads => heads?,
         };
-        let verdict = (heads.iter()).try_for_each(|it| label::judge(&found, &self.location, it));
+        let mut verdict =
+            (heads.iter()).try_for_each(|it| label::judge(&found, &self.location, it));
+        if verdict.is_ok() && self.has_marks() {
+            verdict = self.sight().await?.verdict.map(drop);
+        }
         let (label, written) = (found.0.name, found.1);
         Ok(verdict.map(|()| Accepted { label, written }))
     }
@@ -193,6 +199,7 @@ impl PhotoStore {
             shelf,
             ledger,
             health: Health::new(),
+            proofs: Proofs::default(),
             budget: Budget::new(),
             writer: Writer::new(),
             failed_spool: FailedSpool::default(),

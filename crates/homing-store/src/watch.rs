@@ -1,7 +1,8 @@
 //! Keeps checking a backend's store, and says when the backend cannot take photos.
 //!
 //! A *look* reads the label and asks the ledger about it. Photos go only to a store that the last
-//! look accepted. A *trial* writes as much as a photo, and decides only whether the backend is
+//! look accepted, and each is [proved](crate::proof) afterwards.
+//! A *trial* writes as much as a photo, and decides only whether the backend is
 //! impaired, so photos go on while a trial is slow and after one has failed.
 
 use std::io;
@@ -10,8 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::label::Accepted;
+use crate::proof::Joining;
 use crate::store::Inner;
 use crate::threads::RUNTIME;
 use crate::trial::{self, Garbled, Leftover, TRIAL_BYTES};
@@ -95,6 +95,7 @@ impl PhotoStore {
                 () = watch.keep_reviewing(review) => {}
                 () = watch.keep_looking() => {}
                 () = watch.keep_trying() => {}
+                () = watch.store.keep_marking() => {}
                 () = watch.store.keep_sweeping() => {}
             }
         });
@@ -127,10 +128,15 @@ impl Watch {
 
     async fn keep_looking(&self) {
         let mut suspicion = self.store.health.suspicion.subscribe();
+        let mut joining = Joining::default();
         loop {
             self.findings.lock().looking = Some(Instant::now());
-            let (began, verdict) = self.look().await;
-            let pause = if verdict.is_ok() { EVERY } else { 4 * SOON };
+            let (began, verdict) = self.look(&mut joining).await;
+            let pause = match &verdict {
+                Ok(_) => EVERY,
+                Err(it) if it.cause == Cause::Unchecked => SOON,
+                Err(_) => 4 * SOON,
+            };
             self.note(|findings| {
                 if verdict.is_ok() && findings.look != verdict {
                     // The store may have changed while it was away.
@@ -144,16 +150,15 @@ impl Watch {
         }
     }
 
-    /// A request may have been lost, so a late look at a bucket gets company.
-    async fn look(&self) -> (Instant, Result<Accepted, Trouble>) {
-        let mut looks = FuturesUnordered::new();
+    async fn look(&self, joining: &mut Joining) -> (Instant, Result<Accepted, Trouble>) {
+        let (store, mut patience) = (&*self.store, STALL);
         loop {
-            if looks.is_empty() || self.store.shelf.folder().is_none() {
-                looks.push(async { (Instant::now(), self.store.look().await) });
+            let (began, verdict) = store.with_company(STALL, || store.look()).await;
+            // A request may have been lost. Joining goes on from where it was.
+            if let Ok(verdict) = timeout(patience, joining.admit(store, verdict)).await {
+                return (began, verdict);
             }
-            if let Ok(Some(verdict)) = timeout(STALL, looks.next()).await {
-                return verdict;
-            }
+            patience *= 4;
         }
     }
 

@@ -76,7 +76,7 @@ impl State {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Site {
     pub label: String,
-    /// When the store says that the label was written, which differs in a copy.
+    /// When the store says that the label was written, and its latest mark. A copy differs in one or the other.
     pub label_written: String,
     pub bucket: String,
     /// None may hold a line break.

@@ -7,6 +7,7 @@ pub(crate) mod head;
 pub(crate) mod items;
 pub(crate) mod kept;
 pub(crate) mod leases;
+pub(crate) mod marks;
 pub(crate) mod photos;
 pub(crate) mod receipts;
 pub(crate) mod revocations;
