@@ -30,6 +30,14 @@ pub(crate) trait Core: Send + 'static {
     fn connection(&self, key: u32) -> &Connection;
     fn connection_mut(&mut self, key: u32) -> &mut Connection;
     fn release(&mut self, now: Time, key: u32);
+    /// See [`Session::leave`](crate::Session::leave).
+    fn leave(&mut self, now: Time, key: u32) {
+        self.connection_mut(key).close(now, 0, "");
+    }
+    /// Whether it takes a handle of a session that has no other, to give to the application.
+    fn takes_back(&mut self, _key: u32) -> bool {
+        false
+    }
     /// Whether its keys stay below the most sessions that it has held at once.
     fn reuses_keys(&self) -> bool {
         false
@@ -60,12 +68,16 @@ pub(crate) struct Entry {
     pub handles: u32,
     /// Of the handles, those that do not keep the session open.
     pub bystanders: u32,
+    /// Of the handles, those that belong to streams.
+    pub stream_handles: u32,
     pub waiters: Waiters,
     pub finishing: Vec<Finishing>,
     /// For `poll_event`. `None` once the application has used a stream handle instead.
     pub events: Option<SmallVec<[Event; 1]>>,
     /// The address and the length of what `Session::load_with_events` was shown.
     pub companion: (usize, u16),
+    /// The client let go of it while the application had no `Session` to accept its streams from.
+    pub is_unattended: bool,
     pub draining: bool,
     pub closed: bool,
     parting: Parting,
@@ -113,10 +125,12 @@ impl<C: Core + ?Sized> State<C> {
         let entry = Entry {
             handles: 1,
             bystanders: 0,
+            stream_handles: 0,
             waiters: Waiters::default(),
             finishing: Vec::new(),
             events: Some(SmallVec::new()),
             companion: (0, 0),
+            is_unattended: false,
             draining: false,
             closed: false,
             parting: Parting::NotBegun,
@@ -175,6 +189,12 @@ impl<C: Core + ?Sized> State<C> {
             started,
             ..
         } = *entry;
+        if entry.is_unattended && self.core.takes_back(key) {
+            let entry = self.entry(key);
+            (entry.handles, entry.is_unattended) = (handles + 1, false);
+            entry.parting = Parting::NotBegun;
+            return;
+        }
         let connection = self.core.connection_mut(key);
         match (connection.watch_ends(), parting) {
             (Owed::Bytes, _) | (Owed::Code, Parting::Waiting) => {}

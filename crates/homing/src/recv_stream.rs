@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use homing_quic::{Inflow, ReadError, StreamId};
@@ -18,6 +19,8 @@ pub struct RecvStream {
     id: StreamId,
     /// The transport reports an end once, and a reader may ask again.
     end: Option<Result<(), ReadError>>,
+    /// Tells the futures of `cut_off` of a reset that a read has taken from the transport.
+    reset: OnceLock<Arc<OnceLock<u64>>>,
 }
 
 impl RecvStream {
@@ -26,6 +29,7 @@ impl RecvStream {
             session,
             id,
             end: None,
+            reset: OnceLock::new(),
         }
     }
 
@@ -50,14 +54,18 @@ impl RecvStream {
     /// Waits, without reading, until the stream is known never to arrive whole. What has arrived
     /// stays readable. For a stream that does arrive whole it waits for ever, and holds the session.
     pub fn cut_off(&self) -> impl Future<Output = StreamError> + Send + use<> {
-        let (session, id) = (self.session.clone(), self.id);
+        let (session, id) = (self.session.for_stream(), self.id);
+        let taken = self.reset.get_or_init(Arc::default).clone();
+        if let Some(Err(ReadError::Reset(code))) = self.end {
+            _ = taken.set(code);
+        }
         async move {
             let cause = session.wait(Topic::Read(id), |state, key, _| {
                 let connection = state.core.connection(key);
                 match connection.inflow(id) {
                     Inflow::Open => connection.close_reason().cloned().map(StreamError::Closed),
                     Inflow::Reset(code) => Some(StreamError::Reset(code)),
-                    Inflow::Over => None,
+                    Inflow::Over => taken.get().copied().map(StreamError::Reset),
                 }
             });
             cause.await
@@ -80,7 +88,12 @@ impl RecvStream {
         cx: &mut Context<'_>,
         mut take: impl FnMut(&[u8]) -> usize,
     ) -> Poll<Result<Option<usize>, StreamError>> {
-        let Self { session, id, end } = self;
+        let Self {
+            session,
+            id,
+            end,
+            reset,
+        } = self;
         session.poll(cx, Topic::Read(*id), &mut Ticket::POLL.into(), |state| {
             let connection = state.core.connection_mut(session.key);
             let mut total = None;
@@ -101,6 +114,9 @@ impl RecvStream {
                     Err(ReadError::Blocked) => break,
                     Err(error) => *end = Some(Err(error)),
                 }
+            }
+            if let (Some(Err(ReadError::Reset(code))), Some(taken)) = (*end, reset.get()) {
+                _ = taken.set(code);
             }
             let outcome = match (total, *end) {
                 (None, None) => return None,

@@ -22,12 +22,31 @@ use crate::{RecvStream, SendStream};
 pub struct Session {
     hub: Arc<Hub<dyn Core>>,
     pub(crate) key: u32,
+    /// It belongs to a half of a stream.
+    is_for_stream: bool,
 }
 
 impl Session {
     /// Takes over a handle that has been counted already.
     pub(crate) fn new(hub: Arc<Hub<dyn Core>>, key: u32) -> Self {
-        Self { hub, key }
+        Self {
+            hub,
+            key,
+            is_for_stream: false,
+        }
+    }
+
+    /// A handle that keeps the session, but is not taken to be looking out for the peer's streams.
+    pub(crate) fn for_stream(&self) -> Self {
+        let mut state = self.lock();
+        let entry = state.entry(self.key);
+        entry.handles += 1;
+        entry.stream_handles += 1;
+        Self {
+            hub: self.hub.clone(),
+            key: self.key,
+            is_for_stream: true,
+        }
     }
 
     /// Opens a stream in both directions. It waits while the peer's limit on streams is reached.
@@ -38,7 +57,7 @@ impl Session {
 
     pub async fn open_uni(&self) -> Result<SendStream, CloseReason> {
         let id = self.wait(Topic::Open(Dir::Uni), Self::try_stream).await?;
-        Ok(SendStream::new(self.clone(), id))
+        Ok(SendStream::new(self.for_stream(), id))
     }
 
     /// The peer's next stream. The peer is heard of only once it has written to the stream.
@@ -49,7 +68,7 @@ impl Session {
 
     pub async fn accept_uni(&self) -> Result<RecvStream, CloseReason> {
         let id = self.wait(Topic::Accept(Dir::Uni), Self::try_stream).await?;
-        Ok(RecvStream::new(self.clone(), id))
+        Ok(RecvStream::new(self.for_stream(), id))
     }
 
     pub fn poll_open_bi(
@@ -62,7 +81,7 @@ impl Session {
 
     pub fn poll_open_uni(&self, cx: &mut Context<'_>) -> Poll<Result<SendStream, CloseReason>> {
         let id = self.poll_stream(cx, Topic::Open(Dir::Uni));
-        id.map_ok(|id| SendStream::new(self.clone(), id))
+        id.map_ok(|id| SendStream::new(self.for_stream(), id))
     }
 
     pub fn poll_accept_bi(
@@ -75,13 +94,22 @@ impl Session {
 
     pub fn poll_accept_uni(&self, cx: &mut Context<'_>) -> Poll<Result<RecvStream, CloseReason>> {
         let id = self.poll_stream(cx, Topic::Accept(Dir::Uni));
-        id.map_ok(|id| RecvStream::new(self.clone(), id))
+        id.map_ok(|id| RecvStream::new(self.for_stream(), id))
     }
 
     /// Closes at once. What the peer has not acknowledged is lost: see [`SendStream::stopped`].
     pub fn close(&self, code: u64, reason: &str) {
         let now = self.hub.clock.now();
         self.with_connection(|connection| connection.close(now, code, reason));
+    }
+
+    /// Closes a client's session with code 0, whoever holds it, once the finished streams that are
+    /// [lasting](Connection::mark_lasting) have been acknowledged, or after three minutes.
+    /// `Client::session` gives another meanwhile. A server's session closes at once.
+    pub fn leave(&self) {
+        let mut state = self.lock();
+        state.core.leave(self.hub.clock.now(), self.key);
+        state.touch();
     }
 
     /// Closes the session after this long, if it lasts. The wait does not keep it open.
@@ -182,8 +210,8 @@ impl Session {
     /// Hands over a two-way stream that was opened or accepted through
     /// [`with_connection`](Self::with_connection). Call it once, and ignore that stream's later events.
     pub fn handles(&self, id: StreamId) -> (SendStream, RecvStream) {
-        let send = SendStream::new(self.clone(), id);
-        (send, RecvStream::new(self.clone(), id))
+        let send = SendStream::new(self.for_stream(), id);
+        (send, RecvStream::new(self.for_stream(), id))
     }
 
     /// Has [`poll_event`](Self::poll_event) give one `Event::Alarm` after this long, in place of any
@@ -337,6 +365,7 @@ impl Drop for Session {
         let mut state = self.lock();
         let entry = state.entry(self.key);
         entry.handles -= 1;
+        entry.stream_handles -= u32::from(self.is_for_stream);
         if entry.is_unused() {
             state.release_if_done(self.hub.clock.now(), self.key);
         }

@@ -428,7 +428,7 @@ impl Links {
 impl Drop for Links {
     /// Dropping a session would leave it open if the application has kept its [`Client`].
     fn drop(&mut self) {
-        self.held.iter().for_each(|link| link.session.close(0, ""));
+        self.held.iter().for_each(|link| link.session.leave());
     }
 }
 

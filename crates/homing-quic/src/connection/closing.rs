@@ -1,6 +1,10 @@
 //! The end of a session (RFC 9000 §10.2).
 
+use std::time::Duration;
+
 use super::Connection;
+use super::receive::Envelope;
+use crate::frame::{Frame, Frames};
 use crate::recovery::SentLog;
 use crate::wire::frame::kind;
 use crate::wire::varint::{VARINT_MAX, Writer};
@@ -8,6 +12,8 @@ use crate::{CloseReason, ErrorCode, Event, Space, Time, TransportError};
 
 /// Longer reasons are cut, in both directions.
 const MAX_REASON: usize = 256;
+/// A client that goes on sending is told of the close at least this often.
+const REPEAT_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Closing {
@@ -17,6 +23,8 @@ pub(super) struct Closing {
     pub owed: bool,
     /// Each is answered only if its count is a power of two.
     packets_heard: u32,
+    /// When that count last began.
+    counted_since: Time,
     pub until: Time,
     pub drained: bool,
 }
@@ -30,9 +38,14 @@ struct Farewell {
 
 impl Closing {
     pub fn on_packet(&mut self) {
+        if !self.drained {
+            self.count_packet();
+        }
+    }
+
+    fn count_packet(&mut self) {
         self.packets_heard = self.packets_heard.saturating_add(1);
-        self.owed |=
-            self.farewell.is_some() && !self.drained && self.packets_heard.is_power_of_two();
+        self.owed |= self.farewell.is_some() && self.packets_heard.is_power_of_two();
     }
 
     pub fn write_frame(&self, space: Space, out: &mut Writer<'_>) {
@@ -77,6 +90,53 @@ impl Connection {
         self.closing.as_ref().is_some_and(|closing| closing.drained)
     }
 
+    /// Server: its application has closed it, and Homing's client may not know. It then answers
+    /// for as long as its listener keeps it, even once it is drained.
+    pub(crate) fn follows_with_close(&self) -> bool {
+        let farewell = self.closing.as_ref().and_then(|it| it.farewell.as_ref());
+        farewell.is_some_and(|it| it.application)
+            && self.homing
+            && self.confirmed
+            && self.paths.is_server()
+    }
+
+    /// Reads only what a packet says of its path. A client that has moved is challenged as ever
+    /// (P7), and gets the close at the address that it proves. Nothing is acknowledged.
+    #[cold]
+    pub(super) fn follow_with_close(&mut self, envelope: Envelope, packet: &mut [u8]) {
+        let (now, expected) = (envelope.now, self.data.received.expected());
+        self.unmask_short(&mut [&mut *packet]);
+        let opened = self.open_short(now, packet, expected);
+        let Some(opened) = opened.filter(|it| it.number >= expected) else {
+            return;
+        };
+        let payload = &packet[opened.payload.clone()];
+        self.show_received(envelope, Space::Data, opened.number, payload);
+        let (mut arrival, mut has_closed) = (envelope.arrival(opened.number, true), false);
+        arrival.is_newest = true;
+        for frame in Frames::new(payload).flatten() {
+            arrival.note(&frame);
+            has_closed |= matches!(frame, Frame::Close { .. });
+        }
+        // `Closed` stays the last event.
+        let events = std::mem::take(&mut self.streams.events);
+        let change = self.with_paths(now, |paths, context| {
+            paths.review(context);
+            paths.on_arrival(&arrival, context)
+        });
+        self.streams.events = events;
+        let is_validated = change.switched || self.route().remote == envelope.route.remote;
+        let closing = self.closing.as_mut().expect("it is closed");
+        if has_closed {
+            (closing.farewell, closing.owed) = (None, false);
+        } else if is_validated {
+            if change.switched || now >= closing.counted_since + REPEAT_GAP {
+                (closing.packets_heard, closing.counted_since) = (0, now);
+            }
+            closing.count_packet();
+        }
+    }
+
     pub(super) fn fail(&mut self, now: Time, error: TransportError) {
         let farewell = Farewell {
             application: false,
@@ -110,7 +170,7 @@ impl Connection {
     pub(crate) fn abandon(&mut self, now: Time, reason: CloseReason) {
         self.end(now, reason, None, false);
         if let Some(closing) = &mut self.closing {
-            (closing.drained, closing.owed) = (true, false);
+            (closing.drained, closing.owed, closing.farewell) = (true, false, None);
         }
     }
 
@@ -119,13 +179,14 @@ impl Connection {
             return;
         }
         let probe_timeout = self.recovery.probe_timeout(Space::Data);
-        let until = now + 3 * probe_timeout.min(std::time::Duration::from_secs(1));
+        let until = now + 3 * probe_timeout.min(Duration::from_secs(1));
         let owed = farewell.is_some();
         let closing = Closing {
             reason,
             farewell,
             owed,
             packets_heard: 0,
+            counted_since: now,
             until,
             drained: !lingers,
         };

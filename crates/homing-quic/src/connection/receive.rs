@@ -98,6 +98,10 @@ impl Connection {
         let mut outcome = Err(DropReason::Malformed);
         let mut rest = datagram;
         while let Some(header) = Header::parse(rest) {
+            if header == Header::Short && self.follows_with_close() {
+                self.follow_with_close(envelope, rest);
+                return outcome.or(Err(DropReason::Closed));
+            }
             if let Err(closed) = self.unless_closed() {
                 return outcome.or(Err(closed));
             }
@@ -286,14 +290,7 @@ impl Connection {
         mut note: impl FnMut(&Frame<'_>),
     ) -> Option<bool> {
         let payload = &packet[opened.payload.clone()];
-        if let Some(observer) = &mut self.observer {
-            let packet = Plaintext {
-                space,
-                number: opened.number,
-                payload,
-            };
-            observer.packet(envelope.now, Direction::Received, envelope.route, packet);
-        }
+        self.show_received(envelope, space, opened.number, payload);
         self.idle.on_received(envelope.now);
         let mut eliciting = false;
         let result = opened.check_form().and_then(|()| {
@@ -330,6 +327,24 @@ impl Connection {
         }
         self.show_recovery(envelope.now);
         self.closing.is_none().then_some(eliciting)
+    }
+
+    #[inline]
+    pub(super) fn show_received(
+        &mut self,
+        envelope: Envelope,
+        space: Space,
+        number: u64,
+        payload: &[u8],
+    ) {
+        if let Some(observer) = &mut self.observer {
+            let packet = Plaintext {
+                space,
+                number,
+                payload,
+            };
+            observer.packet(envelope.now, Direction::Received, envelope.route, packet);
+        }
     }
 
     fn on_frame(

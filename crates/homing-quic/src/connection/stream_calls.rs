@@ -59,6 +59,15 @@ impl Connection {
         self.sending(id).ok()?.watch(id)
     }
 
+    /// How many of the stream's bytes a reset could still cost the peer.
+    pub fn unacknowledged(&self, id: StreamId) -> usize {
+        self.streams.unacknowledged(id)
+    }
+
+    pub(crate) fn owes_lasting_bytes(&self) -> bool {
+        self.streams.owes_lasting_bytes()
+    }
+
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         self.sending(id)?.finish(id)
     }

@@ -177,7 +177,7 @@ impl Connection {
         }
     }
 
-    fn idle_deadline(&self) -> Time {
+    pub(crate) fn idle_deadline(&self) -> Time {
         let probe_timeout = self.recovery.probe_timeout(Space::Data);
         self.idle.deadline(probe_timeout)
     }

@@ -58,7 +58,8 @@ impl Connection {
         self.prepare_keys(now);
         self.streams.set_busy(self.fleet_load(now) > Load::Normal);
         if self.closing.is_some() {
-            return self.transmit_close(now, buffer);
+            let close = self.transmit_close(now, buffer);
+            return close.or_else(|| self.transmit_probe_for_close(now, buffer));
         }
         if self.returns_at().is_some() {
             return None;
@@ -443,6 +444,18 @@ impl Connection {
         )
     }
 
+    /// A closed session has no timers, so it sends only what the client's packets draw.
+    fn transmit_probe_for_close(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
+        while self.follows_with_close() {
+            let (outlet, probe) = self.with_paths(now, Paths::take_other_probe)?;
+            if let Some(transmit) = self.transmit_probe(now, buffer, outlet, &probe, None) {
+                self.gate.cancel_copies();
+                return Some(transmit);
+            }
+        }
+        None
+    }
+
     /// The peer may lack some keys, so each space that has them carries the frame (RFC 9000 §10.2.3).
     fn transmit_close(&mut self, now: Time, buffer: &mut [u8]) -> Option<Transmit> {
         /// A frame's type, its widest code, the type that caused it and a length.
@@ -463,6 +476,10 @@ impl Connection {
             .filter(|&s| s <= last)
         {
             let drafted = self.draft(&mut datagram, space, &id, |session, out| {
+                // The peer's writers learn which of their streams have arrived.
+                if space == Space::Data && session.confirmed {
+                    session.data.received.write_ack(now, out, MAX_ACK);
+                }
                 if let Some(closing) = session
                     .closing
                     .as_ref()

@@ -27,6 +27,8 @@ use crate::{
 /// After false alarms, a silence must last this much longer before a second session is dialled. A
 /// dead backend does not wait for that, since it draws a doubt.
 const FALSE_ALARM_DELAY: Duration = Duration::from_secs(8);
+/// How long a session that the application has left may take over its last bytes.
+const PARTING: Duration = Duration::from_secs(180);
 
 /// Names one of a dialer's sessions or handshakes. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,6 +82,8 @@ struct Dialled {
     role: Role,
     /// It is set while a session is silent, and has been doubted or followed by a newer one.
     vigil: Option<Vigil>,
+    /// It is set while a session that the application has left is still open.
+    closes_by: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -233,6 +237,10 @@ impl Dialer {
         self.choice.chosen.map(|path| path.name)
     }
 
+    pub fn standby_path(&self) -> Option<u32> {
+        self.choice.standby.map(|path| path.name)
+    }
+
     /// False once the socket of this path, or of this further port, may be closed.
     pub fn uses_path(&self, local: u32) -> bool {
         let uses = |slot: &Dialled| slot.connection.uses_path(local);
@@ -277,6 +285,18 @@ impl Dialer {
             slot.release(now);
         }
         self.drop_drained();
+    }
+
+    /// Closes a session with code 0 once its finished [lasting](Connection::mark_lasting) streams are
+    /// acknowledged, or after three minutes. It is not the current one meanwhile.
+    pub fn leave(&mut self, now: Time, number: SessionNumber) {
+        if let Some(slot) = self.slots.iter_mut().find(|slot| slot.number == number) {
+            slot.closes_by.get_or_insert(now + PARTING);
+            slot.close_if_left(now);
+            if slot.role == Role::Current && slot.closes_by.is_some() {
+                slot.role = Role::Former;
+            }
+        }
     }
 
     /// Decrypts in place, and says whose datagram it was.
@@ -328,7 +348,8 @@ impl Dialer {
         let sessions = timed.filter_map(|slot| slot.connection.next_timeout());
         let vigils = self.slots.iter().filter_map(|slot| Some(slot.vigil?.due));
         let own = self.goal_deadline().into_iter().chain(self.ways.deadline());
-        sessions.chain(vigils).chain(own).min()
+        let partings = self.slots.iter().filter_map(|slot| slot.closes_by);
+        sessions.chain(vigils).chain(partings).chain(own).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -414,6 +435,7 @@ impl Dialer {
 
     /// Does what the time and the state of the sessions call for.
     fn advance(&mut self, now: Time) {
+        self.slots.iter_mut().for_each(|it| it.close_if_left(now));
         self.mind_silence(now);
         self.pursue_goal(now);
         self.keep_vigils(now);
@@ -525,6 +547,13 @@ impl Dialled {
 
     fn is_racing(&self) -> bool {
         matches!(self.role, Role::Handshake | Role::Listening)
+    }
+
+    fn close_if_left(&mut self, now: Time) {
+        let is_done = |at: &mut Time| *at <= now || !self.connection.owes_lasting_bytes();
+        if self.closes_by.take_if(is_done).is_some() {
+            self.connection.close(now, 0, "");
+        }
     }
 
     fn release(&mut self, now: Time) {

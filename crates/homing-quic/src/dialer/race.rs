@@ -284,6 +284,7 @@ impl Dialer {
                 false => Role::Handshake,
             },
             vigil: None,
+            closes_by: None,
         });
         (race.racers, race.last_racer_at) = (race.racers + 1, now);
         race.give_up_at = race.give_up_at.max(now + PATIENT_GAP);

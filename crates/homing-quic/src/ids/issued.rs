@@ -217,10 +217,16 @@ impl IssuedIds {
     }
 
     pub fn release_all(&mut self, source: &mut dyn IdSource) {
+        for block in self.blocks.iter_mut().filter(|it| !it.is_released()) {
+            source.release(block.base);
+            block.forget_at = Time::ZERO;
+        }
+    }
+
+    /// Follows [`Self::release_all`].
+    #[cfg(feature = "server")]
+    pub fn forget_all(&mut self, source: &mut dyn IdSource) {
         for block in self.blocks.drain(..) {
-            if !block.is_released() {
-                source.release(block.base);
-            }
             source.forget(block.base);
         }
     }

@@ -89,7 +89,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let refused = match token {
             Token::Absent if self.ignores_newcomers => return Err(DropReason::NotAccepting),
             _ if !self.accepting => Some((ErrorCode::CONNECTION_REFUSED, DropReason::NotAccepting)),
-            _ if is_spent(sessions, self.slots.len(), self.config.max_sessions) => {
+            _ if is_spent(sessions, self.places_taken(), self.config.max_sessions) => {
                 Some((ErrorCode::CONNECTION_REFUSED, DropReason::Overloaded))
             }
             Token::Invalid => Some((ErrorCode::INVALID_TOKEN, DropReason::Unauthentic)),

@@ -436,6 +436,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn charge(&mut self, key: u32) {
         let slot = &mut self.slots[key as usize];
         if !slot.held {
+            if slot.stage == super::Stage::Kept {
+                return;
+            }
             slot.session.discard_if_closed();
         }
         let held = slot.session.footprint();
@@ -476,7 +479,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     pub(super) fn discharge(&mut self, key: u32) {
-        let old = self.slots[key as usize].charge;
+        let old = std::mem::take(&mut self.slots[key as usize].charge);
         (self.ledger).replace(old, Charge::default(), self.config.memory);
     }
 

@@ -2,6 +2,7 @@
 
 mod admission;
 mod appointments;
+mod closed;
 mod credit;
 mod deferral;
 mod directory;
@@ -20,7 +21,7 @@ mod table;
 mod timer_wheel;
 mod turns;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 pub use self::appointments::Appointments;
+use self::closed::Stage;
 use self::credit::Credit;
 use self::deferral::{Deferred, Standing};
 use self::directory::Directory;
@@ -116,6 +118,7 @@ struct Slot {
     started: Time,
     charge: Charge,
     standing: Standing,
+    stage: Stage,
     /// The application has been, or will be, told of it and has not released it.
     held: bool,
     awaits_send: bool,
@@ -138,6 +141,7 @@ impl Slot {
             started: now,
             charge: Charge::default(),
             standing: Standing::default(),
+            stage: Stage::Counted,
             held: false,
             awaits_send: false,
             awaits_report: false,
@@ -151,6 +155,8 @@ pub struct Listener<I: ?Sized> {
     accepting: bool,
     ignores_newcomers: bool,
     slots: Table<Slot>,
+    /// The keys of the sessions that are kept to repeat their close, and until when.
+    closed: BTreeSet<(Time, u32)>,
     /// Clients choose these keys, so the hash is a keyed one (CVE-2025-23020).
     handshakes: HashMap<HandshakeName, u32>,
     unproven: usize,
@@ -190,6 +196,7 @@ impl<I: IdIssuer> Listener<I> {
             accepting: true,
             ignores_newcomers: false,
             slots: Table::new(),
+            closed: BTreeSet::new(),
             directory: Directory::new(issuer),
             handshakes: HashMap::new(),
             unproven: 0,
@@ -265,6 +272,12 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             .into_iter()
             .chain(self.renewal.deadline())
             .chain(self.turns_deadline())
+            .chain(
+                self.closed
+                    .first()
+                    .map(|it| it.0)
+                    .filter(|&it| it != Time::NEVER),
+            )
             .min()
     }
 
@@ -278,6 +291,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             }
         }
         self.grant_turns(now);
+        self.forget_closed(now);
         let generation = self.directory.issuer.generation();
         for key in self.renewal.step(now) {
             if let Some(slot) = self.slots.get_mut(key) {
@@ -555,23 +569,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let slot = &mut self.slots[key as usize];
         let timeout = slot.session.next_timeout();
         (self.timers).set(key, timeout.filter(|_| !slot.standing.is_waiting()));
-        if !slot.session.is_drained() {
-            return;
-        }
-        if let Some(first) = slot.first_block.take() {
-            slot.session
-                .issued_ids
-                .release_all(&mut self.directory.for_session(key, None));
-            self.directory.forget(first);
-            if slot.handshake.is_none() {
-                self.stats.sessions -= 1;
-                self.sessions.remove(slot.origin, 1);
-            }
-            self.end_handshake(key);
-        }
-        if !self.slots[key as usize].held {
-            self.discharge(key);
-            self.slots.remove(key as usize);
+        if slot.session.is_drained() {
+            self.put_away(key);
         }
     }
 

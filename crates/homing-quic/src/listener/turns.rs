@@ -243,9 +243,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     fn warn_of_rush(&mut self, now: Time) {
-        let turns = &mut self.turns;
-        if now >= turns.next_warning && turns.uploads.len() >= RUSH.0.max(self.slots.len() / RUSH.1)
-        {
+        let (sessions, turns) = (self.places_taken(), &mut self.turns);
+        if now >= turns.next_warning && turns.uploads.len() >= RUSH.0.max(sessions / RUSH.1) {
             turns.warning.start(now, now + WARNING.0, self.slots.end());
             turns.next_warning = now + WARNING.1;
         }

@@ -54,6 +54,11 @@ impl Streams {
         send.watched.then(|| send.buffer.outstanding())
     }
 
+    pub fn unacknowledged(&self, id: StreamId) -> usize {
+        let send = self.find(id).map(|index| &self.table[index].send);
+        (send.filter(|it| it.is_live())).map_or(0, |it| it.buffer.len())
+    }
+
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         let index = self.open_for_writing(id)?;
         let send = &mut self.table[index].send;

@@ -76,6 +76,11 @@ impl Streams {
         is_shed
     }
 
+    /// Whether a lasting stream is finished, and not acknowledged in full.
+    pub fn owes_lasting_bytes(&self) -> bool {
+        (self.table.iter()).any(|it| it.is_lasting && it.owed() == super::Owed::Bytes)
+    }
+
     pub fn lasting(&self) -> usize {
         self.table.iter().filter(|it| it.is_lasting).count()
     }

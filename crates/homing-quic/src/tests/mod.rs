@@ -3,6 +3,7 @@
 mod admission;
 mod any_way;
 mod attacks;
+mod closes;
 mod congestion;
 mod crowd;
 mod doubts;

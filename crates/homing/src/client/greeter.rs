@@ -9,7 +9,7 @@ use super::Client;
 use super::phone::Phone;
 use crate::hub::Hub;
 
-/// See [`Client::greet_with`]. Dropping it closes the last session that it greeted.
+/// See [`Client::greet_with`]. Dropping it [leaves](crate::Session::leave) the last session that it greeted.
 pub struct Greeter {
     hub: Arc<Hub<Phone>>,
     number: u64,
@@ -68,8 +68,8 @@ impl Drop for Greeter {
             .0
             .extract_if(.., |it| it.number == self.number)
             .next();
-        if let Some(session) = entry.and_then(|it| dialer.session_mut(it.greeted?)) {
-            session.close(now, 0, "");
+        if let Some(session) = entry.and_then(|it| it.greeted) {
+            dialer.leave(now, session);
         }
     }
 }

@@ -123,7 +123,8 @@ impl Client {
     /// The newest session, dialled first if none is open. After its end, call this again.
     ///
     /// A session on which the server has opened a stream, or which it has closed with an error, is
-    /// never skipped. It is returned once, even if it has ended or been followed by another.
+    /// never skipped. If it ends or is followed by another while you hold no `Session` of it, it is
+    /// returned once more, when the last of its streams that you hold has been dropped.
     ///
     /// # Errors
     /// If TLS fails, or the server refuses the client or breaks the protocol, as soon as every path has been tried;
@@ -286,7 +287,6 @@ impl Client {
             state.touch();
         }
         let key = open.filter(|&key| state.core.held == Some(key))?;
-        state.core.is_claimed = true;
         state.entry(key).handles += 1;
         Some(Session::new(hub.clone(), key))
     }
@@ -328,7 +328,10 @@ impl Client {
         state.touch();
         let now = self.0.hub.clock.now();
         state.core.notice_sleep(now);
-        act(&mut state.core, now)
+        let phone = &mut state.core;
+        let outcome = act(phone, now);
+        phone.paths.follow_routes(&mut phone.dialer, now);
+        outcome
     }
 }
 

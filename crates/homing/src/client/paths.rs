@@ -4,7 +4,7 @@
 //! the dialer's timers also pace lookups and retries, and nothing here has a timer of its own.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +58,9 @@ struct Attachment {
     /// Where its latest port sends.
     sent_to: Option<SocketAddr>,
     heard_from: Option<SocketAddr>,
+    /// The fleet's addresses that sockets with no address of their own have sent to under this
+    /// name, each with the device's address that the system then chose.
+    routes: Vec<(SocketAddr, IpAddr)>,
     /// A session has validated it. A wrong server or a narrow path is only heard.
     has_answered: bool,
     /// Ports asked for since the fleet was last heard here.
@@ -135,6 +138,7 @@ impl PathSockets {
             is_looked_up: matches!(self.host, Host::Address(_)),
             sent_to: None,
             heard_from: None,
+            routes: Vec::new(),
             has_answered: false,
             unanswered: 0,
             is_stranded: false,
@@ -165,6 +169,22 @@ impl PathSockets {
     pub fn lose(&mut self, dialer: &mut Dialer, now: Time, id: PathId) {
         if let Some(index) = self.index_of(id) {
             dialer.path_lost(now, self.paths.remove(index).name);
+        }
+    }
+
+    /// Gives up the ports, and so the IDs, of each path that the system would now route by another
+    /// network (P9). Call it at any news of the device's networks, before more is sent.
+    pub fn follow_routes(&mut self, dialer: &mut Dialer, now: Time) {
+        for index in 0..self.paths.len() {
+            let path = &self.paths[index];
+            if !(dialer.uses_path(path.name) && path.is_rerouted()) {
+                continue;
+            }
+            if [dialer.active_path(), dialer.standby_path()].contains(&Some(path.name)) {
+                self.start_afresh(dialer, now, index);
+            } else {
+                dialer.path_lost(now, self.rename(index));
+            }
         }
     }
 
@@ -387,6 +407,7 @@ impl PathSockets {
         let name = self.fresh_name();
         let path = &mut self.paths[index];
         path.identity = identify(&*path.network, &self.host).unwrap_or(path.id.0);
+        path.routes.clear();
         std::mem::replace(&mut path.name, name)
     }
 
@@ -423,7 +444,8 @@ impl Attachment {
     /// Also says whether the system has a route for the port.
     fn open(&mut self, local: u32) -> (io::Result<Port>, bool) {
         let routed = self.routed_address();
-        let is_routed = routed.is_ok();
+        let route = routed.as_ref().ok().copied();
+        let routed = routed.map(|(server, _)| server);
         let port = match &mut self.source {
             // The application's own socket may reach what the sockets that we can make do not.
             Source::Socket(given @ Some(_)) => {
@@ -441,16 +463,30 @@ impl Attachment {
         if let Ok(port) = &port {
             self.addresses.tried(port.server);
             self.sent_to = Some(port.server);
+            let is_known = self.routes.iter().any(|it| it.0 == port.server);
+            let follows_routes = port.socket.address.ip().is_unspecified();
+            (self.routes).extend(route.filter(|_| follows_routes && !is_known));
         }
-        (port, is_routed)
+        (port, route.is_some())
     }
 
-    /// The next address that the system has a route to on this network. No packet is sent.
-    fn routed_address(&self) -> io::Result<SocketAddr> {
+    /// A route that is gone counts too, since the next may be another network's.
+    fn is_rerouted(&self) -> bool {
+        use io::ErrorKind::{HostUnreachable, NetworkUnreachable};
+        let has_changed = |&(server, source): &_| match source_address(&*self.network, server) {
+            Ok(chosen) => chosen != source,
+            Err(error) => matches!(error.kind(), NetworkUnreachable | HostUnreachable),
+        };
+        self.routes.iter().any(has_changed)
+    }
+
+    /// The next address that the system has a route to on this network, and the device's address
+    /// on that route. No packet is sent.
+    fn routed_address(&self) -> io::Result<(SocketAddr, IpAddr)> {
         let mut failure = io::Error::from(io::ErrorKind::NotFound);
         for server in self.addresses.in_turn() {
             match source_address(&*self.network, server) {
-                Ok(_) => return Ok(server),
+                Ok(source) => return Ok((server, source)),
                 Err(error) => {
                     failure =
                         io::Error::new(error.kind(), format!("cannot reach {server}: {error}"));

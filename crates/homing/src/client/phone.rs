@@ -26,9 +26,7 @@ pub(super) struct Phone {
     pub events: broadcast::Sender<ClientEvent>,
     /// The newest session. The client counts as one of its handles.
     pub held: Option<u32>,
-    /// The application has had `held`.
-    pub is_claimed: bool,
-    /// Earlier sessions that the application has never had, and that have something for it. The
+    /// Earlier sessions that the application does not hold, and that have something for it. The
     /// oldest is first, and each counts as a handle.
     pub unclaimed: VecDeque<u32>,
     /// Every `Client` is gone.
@@ -47,7 +45,6 @@ impl Phone {
             events: broadcast::Sender::new(16),
             greeters: Greeters::default(),
             held: None,
-            is_claimed: false,
             unclaimed: VecDeque::new(),
             abandoned: false,
             timer_is_late: false,
@@ -68,6 +65,7 @@ impl Phone {
     pub fn wake(&mut self, now: Time) {
         self.timer_is_late = true;
         self.dialer.wake(now);
+        self.paths.follow_routes(&mut self.dialer, now);
     }
 
     pub fn announce(&self, event: ClientEvent) {
@@ -91,6 +89,16 @@ impl Core for Phone {
         self.dialer.release(now, SessionNumber(key));
     }
 
+    fn leave(&mut self, now: Time, key: u32) {
+        self.dialer.leave(now, SessionNumber(key));
+    }
+
+    fn takes_back(&mut self, key: u32) -> bool {
+        let is_owed = !self.abandoned && self.connection(key).has_unaccepted();
+        self.unclaimed.extend(is_owed.then_some(key));
+        is_owed
+    }
+
     fn peer_address(&self, key: u32) -> SocketAddr {
         let route = self.connection(key).route();
         self.paths.server_of(route.local).unwrap_or(route.remote)
@@ -104,23 +112,23 @@ impl Core for Phone {
     }
 }
 
-/// Makes `key` the session that the client holds. It lets go of the one before, unless that would
-/// lose what the server has said on it.
+/// Makes `key` the session that the client holds, and lets go of the one before. If the application
+/// is not attending to that one, the client takes it back rather than lose what the server has said.
 fn hold(state: &mut State<Phone>, now: Time, key: Option<u32>) {
-    let was_claimed = std::mem::take(&mut state.core.is_claimed);
     let Some(former) = std::mem::replace(&mut state.core.held, key) else {
         return;
     };
-    let session = state.core.connection(former);
     let is_refused = matches!(
-        session.close_reason(),
+        state.core.connection(former).close_reason(),
         Some(CloseReason::Application { code: 1.., .. })
     );
-    if !was_claimed && (session.has_unaccepted() || is_refused) {
-        state.core.unclaimed.push_back(former);
-    } else {
-        let_go(state, now, former);
+    let entry = state.entry(former);
+    // Any other handle would report the refusal itself.
+    if is_refused && entry.handles == 1 + entry.bystanders {
+        return state.core.unclaimed.push_back(former);
     }
+    entry.is_unattended = entry.handles == 1 + entry.bystanders + entry.stream_handles;
+    let_go(state, now, former);
 }
 
 /// The last `Client` is gone.

@@ -100,8 +100,9 @@ impl Alone {
         self.drain_step = self.drain_deadline.min(now + DRAIN_STEP);
         for id in open {
             if let Some(session) = self.listener.session_mut(id) {
-                session.ask_to_move();
-                if over || session.open_streams() == 0 {
+                // Another vendor's client cannot be asked, and would stay to the end.
+                let is_asked = session.ask_to_move();
+                if over || (!is_asked && session.open_streams() == 0) {
                     session.close(now, DRAINED, "the server is stopping");
                 }
             }

@@ -302,3 +302,47 @@ async fn a_session_closed_for_memory_gives_a_stalled_reader_its_acknowledged_str
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_stream_that_nobody_could_accept_is_kept_whichever_handle_goes_last() {
+    for outlives_session in [false, true] {
+        bounded(async {
+            let pair = pair().await;
+            let id = pair.near.id();
+            let request = Some(pair.near.open_uni().await.unwrap()).filter(|_| outlives_session);
+            let mut events = pair.client.events();
+            drop(pair.near);
+            let mut send = pair.far.open_uni().await.unwrap();
+            send.write_all(b"news").await.unwrap();
+            send.finish().unwrap();
+            drop((send, pair.far));
+            while !matches!(events.recv().await, Ok(ClientEvent::Closed(..))) {}
+            drop(request);
+            let session = pair.client.session().await.unwrap();
+            assert_eq!(session.id(), id);
+            let news = read_all(&mut session.accept_uni().await.unwrap(), Duration::ZERO).await;
+            assert_eq!(news, (b"news".to_vec(), Ok(())));
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_wait_for_a_cut_sees_a_reset_that_a_read_has_taken() {
+    bounded(async {
+        let pair = pair().await;
+        let mut send = pair.near.open_uni().await.unwrap();
+        send.write_u8(1).await.unwrap();
+        let mut recv = pair.far.accept_uni().await.unwrap();
+        let earlier = recv.cut_off();
+        send.reset(7);
+        let reset = StreamError::Reset(7);
+        assert_eq!(
+            read_all(&mut recv, Duration::ZERO).await.1,
+            Err(reset.clone())
+        );
+        assert_eq!(earlier.await, reset);
+        assert_eq!(recv.cut_off().await, reset);
+    })
+    .await;
+}
