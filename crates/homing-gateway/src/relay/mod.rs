@@ -1,9 +1,10 @@
 //! Joins one TCP connection to one stream, at either end of a session.
 //!
 //! One task owns both directions, and watches both ends even while a direction is held back. A
-//! failure at either end resets both. A stream that has arrived whole is owed to the socket, even
+//! failure at either end resets both, behind the bytes that came before it. A stream that has arrived whole is owed to the socket, even
 //! after its sender has gone.
 
+mod last_bytes;
 mod requests;
 mod socket;
 
@@ -17,8 +18,9 @@ use homing::{RecvStream, SendStream, StreamId};
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
+use self::last_bytes::Until;
 pub(crate) use self::requests::Requests;
 pub(crate) use self::socket::{Owner, STALL, Socket};
 use crate::StreamCode;
@@ -49,7 +51,11 @@ pub(crate) async fn relay(
     let mut stream = Stream(send, recv);
     let Stream(send, recv) = &mut stream;
     let socket = Socket::new(tcp, owner, tab);
-    let relay = Relay { socket, requests };
+    let relay = Relay {
+        socket,
+        requests,
+        reset: SetOnce::new(),
+    };
     relay.carry(send, recv).await.inspect_err(|error| {
         if error.get_ref().is_some_and(|it| it.is::<NotHttp>()) {
             tracing::info!(session = ?send.session().id(), %error, "refused a request");
@@ -86,6 +92,8 @@ enum End {
 struct Relay {
     socket: Socket,
     requests: Option<Box<Requests>>,
+    /// The socket has failed. The kernel says so once, and what follows its last bytes then reads as an end.
+    reset: SetOnce<ErrorKind>,
 }
 
 impl Relay {
@@ -93,9 +101,18 @@ impl Relay {
         let (session, id, cut_off) = (recv.session().clone(), recv.id(), recv.cut_off());
         let (socket, unwanted) = (&self.socket, Notify::new());
         let inbound = async {
-            self.write_from(recv).await?;
-            socket.note_written();
-            io::Result::Ok(())
+            let written = tokio::select! {
+                biased;
+                &kind = self.reset.wait() => Err(kind.into()),
+                written = self.write_from(recv) => written,
+            };
+            match written {
+                Ok(()) => socket.note_written(),
+                // The sender may not read its answer until its writes fail.
+                Err(_) if self.reset.initialized() => recv.stop(StreamCode::Broken as u64),
+                Err(error) => return Err(error),
+            }
+            Ok(())
         };
         let outbound = async {
             let end = self.read_into(send).await?;
@@ -118,13 +135,32 @@ impl Relay {
             let is_arriving = || session.with_connection(|it| it.inflow(id)) == Inflow::Open;
             Box::pin(socket.see_off(is_arriving)).await
         };
+        // Each direction reports a failure when it comes to it. These two do if it is held back.
+        let stream_failed = async {
+            let cause = cut_off.await;
+            last_bytes::of_socket(socket, Until::Stalled).await;
+            io::Error::from(cause)
+        };
+        let socket_failed = async {
+            let kind = tokio::select! {
+                &kind = self.reset.wait() => kind,
+                Err(error) = socket.failure() => self.note_reset(error).kind(),
+            };
+            last_bytes::of_stream(&session, id, Until::Stalled).await;
+            io::Error::from(kind)
+        };
         tokio::select! {
             biased;
             carried = async { tokio::try_join!(inbound, outbound) } => carried.map(drop),
-            cause = cut_off => Err(cause.into()),
-            Err(error) = socket.failure() => Err(error),
+            error = stream_failed => Err(error),
+            error = socket_failed => Err(error),
             outcome = deserted => outcome,
         }
+    }
+
+    fn note_reset(&self, error: io::Error) -> io::Error {
+        _ = self.reset.set(error.kind());
+        error
     }
 
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
@@ -134,7 +170,11 @@ impl Relay {
                 let limit = self.socket.chunk_bytes();
                 recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
             });
-            if read.await?.is_none() {
+            let read = read.await;
+            if read.is_err() {
+                last_bytes::of_socket(&self.socket, Until::Taken).await;
+            }
+            if read?.is_none() {
                 self.socket.half_close();
                 return Ok(());
             }
@@ -144,6 +184,7 @@ impl Relay {
                     recv.stop(StreamCode::Broken as u64);
                     return Ok(());
                 }
+                Err(error) if error.raw_os_error().is_some() => return Err(self.note_reset(error)),
                 written => written?,
             }
         }
@@ -168,7 +209,12 @@ impl Relay {
             let Ok(read) = self.socket.read_for(send, &mut chunk).await else {
                 return Ok(End::Unwanted);
             };
-            if read? == 0 {
+            if !matches!(read.map_err(|error| self.note_reset(error)), Ok(1..)) {
+                if let Some(&kind) = self.reset.get() {
+                    drop(chunk);
+                    last_bytes::of_stream(send.session(), id, Until::Taken).await;
+                    return Err(kind.into());
+                }
                 return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished));
             }
             self.requests.iter().for_each(|it| it.note_answer(&chunk));

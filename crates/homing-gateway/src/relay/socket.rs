@@ -29,8 +29,8 @@ const MOST_DISCARDED: usize = 4 << 20;
 /// reader at this rate would still need, up to [`STALL`].
 const SLOW_BYTES_PER_SECOND: u64 = 32 * 1024;
 /// The pause between two looks at a socket's queue doubles from the one to the other.
-const FIRST_CHECK: Duration = Duration::from_millis(2);
-const PROGRESS_CHECK: Duration = Duration::from_millis(250);
+pub(super) const FIRST_CHECK: Duration = Duration::from_millis(2);
+pub(super) const PROGRESS_CHECK: Duration = Duration::from_millis(250);
 /// After each chunk that nobody wants, so that an endless feed cannot take a whole core.
 const DISCARD_PAUSE: Duration = Duration::from_millis(1);
 

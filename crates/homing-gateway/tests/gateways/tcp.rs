@@ -95,6 +95,27 @@ async fn a_reset_arrives_as_a_reset() {
 }
 
 #[tokio::test]
+async fn the_bytes_before_a_reset_arrive_ahead_of_it() {
+    both_ways(async |mut first, mut second| {
+        first.write_u8(1).await.unwrap();
+        soon(second.read_u8()).await.unwrap();
+        let socket = SockRef::from(&first);
+        socket.set_linger(Some(Duration::ZERO)).unwrap();
+        socket.set_tcp_nodelay(true).unwrap();
+        // That is more than a first flight.
+        first.write_all(&contents(30_000)).await.unwrap();
+        drop(first);
+        let mut bytes = Vec::new();
+        let error = soon(second.read_to_end(&mut bytes)).await.unwrap_err();
+        assert_eq!(
+            (bytes.len(), error.kind()),
+            (30_000, ErrorKind::ConnectionReset)
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_writer_learns_that_the_other_end_has_gone() {
     both_ways(async |mut writer, reader| {
         drop(reader);

@@ -1,0 +1,73 @@
+//! The bytes that came before a failure go ahead of its reset, as they would on one TCP connection.
+//!
+//! There too, a receiver loses what it has no room for. So each wait here ends once nothing is taken.
+
+use std::time::Duration;
+
+use homing::{Session, StreamId};
+use tokio::time::{Instant, sleep};
+
+use super::socket::{FIRST_CHECK, PROGRESS_CHECK, STALL, Socket};
+
+/// How long a reset waits for a receiver that has no room.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a wait sees at one look.
+struct Look<T> {
+    /// It changes as the receiver takes bytes.
+    progress: T,
+    is_empty: bool,
+    patience: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Until {
+    /// The receiver has all that was written, or has stalled.
+    Taken,
+    /// More may yet be written, so only a stall ends the wait.
+    Stalled,
+}
+
+pub(super) async fn of_socket(socket: &Socket, until: Until) {
+    let look = || {
+        let progress = socket.progress().unwrap_or_default();
+        Look {
+            progress,
+            is_empty: progress.1 == 0,
+            patience: PATIENCE,
+        }
+    };
+    Box::pin(wait(look, until)).await;
+}
+
+/// Bytes in flight wait for the network and not for room, so a phone without coverage gets longer.
+pub(super) async fn of_stream(session: &Session, id: StreamId, until: Until) {
+    let look = || {
+        let (in_flight, owed) =
+            session.with_connection(|it| (it.watch_delivery(id), it.unacknowledged(id)));
+        Look {
+            patience: match &in_flight {
+                Some(bytes) if !bytes.is_empty() => STALL,
+                _ => PATIENCE,
+            },
+            progress: in_flight,
+            is_empty: owed == 0,
+        }
+    };
+    Box::pin(wait(look, until)).await;
+}
+
+async fn wait<T: PartialEq>(look: impl Fn() -> Look<T>, until: Until) {
+    let (mut last, mut since, mut pause) = (None, Instant::now(), FIRST_CHECK);
+    loop {
+        let seen = look();
+        if last.as_ref() != Some(&seen.progress) {
+            (last, since) = (Some(seen.progress), Instant::now());
+        }
+        if (seen.is_empty && until == Until::Taken) || since.elapsed() >= seen.patience {
+            return;
+        }
+        sleep(pause).await;
+        pause = PROGRESS_CHECK.min(pause * 2);
+    }
+}
