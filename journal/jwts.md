@@ -14,7 +14,7 @@
 So the session is closed as busy, the phone comes again, and the backend fetches. My first rule refused the token if the set was under 5 s old. That is wrong both ways: the key may be newer still, and a phone
 that backs off for longer would never be refused. So the backend remembers which keys it has sought in vain.
 
-**A withdrawn key closes no session,** unlike a withdrawn `token.key`. Providers drop keys while tokens live, and a wrong answer from one would otherwise disconnect the fleet. Revoke the driver instead.
+**A withdrawn key at first closed no session,** because providers drop keys while tokens live. But whoever has a leaked key picks the driver and the expiry, so [it now does](who-may-be-served.md).
 
 **The saved keys are used only after a fetch has failed,** so an old disk does not bring back a withdrawn key while the provider is up.
 

@@ -150,6 +150,7 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
             named.with_context(|| config.origin.at("backend.tunnel"))?;
         }
     }
+    node::gateway_ledger(config)?;
     if let Some(courier) = config.served_courier() {
         node::courier_settings(config, &courier)?;
     }

@@ -2,15 +2,17 @@
 
 use std::collections::HashSet;
 
-use arc_swap::ArcSwap;
+use arc_swap::ArcSwapOption;
+use aws_lc_rs::digest::{SHA256, digest};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
 use parking_lot::Mutex;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::Notify;
 
+use crate::token::KeyId;
 use crate::{Fault, Name, token};
 
 /// A token may say that it begins this much later than the backend's clock shows.
@@ -22,14 +24,22 @@ const MAX_UNKNOWN_KEYS: usize = 256;
 pub struct JwtVerifier {
     validation: Validation,
     claim: String,
-    keys: ArcSwap<Vec<Key>>,
+    /// `None` until a set has been read.
+    keys: ArcSwapOption<Vec<Key>>,
     unknown: Mutex<Unknown>,
     wanted: Notify,
+}
+
+#[derive(serde::Deserialize)]
+struct KeySet {
+    keys: Vec<Value>,
 }
 
 #[derive(Debug)]
 struct Key {
     id: Option<String>,
+    /// Stands for the key, and for the issuer, audience and claim that go with it.
+    fingerprint: KeyId,
     algorithms: Vec<Algorithm>,
     key: DecodingKey,
 }
@@ -56,7 +66,7 @@ impl JwtVerifier {
         Self {
             validation,
             claim: claim.into(),
-            keys: ArcSwap::default(),
+            keys: ArcSwapOption::empty(),
             unknown: Mutex::default(),
             wanted: Notify::new(),
         }
@@ -73,61 +83,79 @@ impl JwtVerifier {
         unknown.sought = std::mem::take(&mut unknown.new);
     }
 
-    /// Replaces the keys with those of a JWKS, and gives how many it can use. If none, the old ones stay.
+    /// Replaces the keys with those of a JWKS, and gives how many it can use, which may be none.
+    /// Then call [`Courier::review`](crate::Courier::review). After an error the old keys stay.
     pub fn set_keys(&self, jwks: &[u8]) -> serde_json::Result<usize> {
-        let set: Value = serde_json::from_slice(jwks)?;
-        let listed = set["keys"].as_array().into_iter().flatten();
-        let keys = Vec::from_iter(listed.filter_map(Key::read));
+        let set: KeySet = serde_json::from_slice(jwks)?;
+        let terms = json!([self.validation.iss, self.validation.aud, self.claim]);
+        let keys = Vec::from_iter(set.keys.iter().filter_map(|it| Key::read(it, &terms)));
         let count = keys.len();
-        if count > 0 {
-            self.keys.store(keys.into());
-            let unknown = &mut *self.unknown.lock();
-            if unknown.absent.len() > MAX_UNKNOWN_KEYS {
-                unknown.absent.clear();
-            }
-            unknown.absent.extend(unknown.sought.drain());
+        self.keys.store(Some(keys.into()));
+        let unknown = &mut *self.unknown.lock();
+        if unknown.absent.len() > MAX_UNKNOWN_KEYS {
+            unknown.absent.clear();
         }
+        unknown.absent.extend(unknown.sought.drain());
         Ok(count)
     }
 
+    /// Whether it has had a set, even an empty one.
     pub fn has_keys(&self) -> bool {
-        !self.keys.load().is_empty()
+        self.keys.load().is_some()
     }
 
-    /// Gives the driver and the expiry.
-    pub(crate) fn verify(&self, token: &str, now_s: u64) -> Result<(Name, u64), Fault> {
+    /// Whether the key is known to be no longer accepted.
+    pub(crate) fn has_withdrawn(&self, key: KeyId) -> bool {
+        (self.keys.load().as_ref()).is_some_and(|all| all.iter().all(|it| it.fingerprint != key))
+    }
+
+    #[cfg(test)]
+    fn verify(&self, token: &str, now_s: u64) -> Result<(Name, u64), Fault> {
+        Ok(self.prove(token, now_s)?.0)
+    }
+
+    /// Gives the driver and the expiry, and the key that they rest on.
+    pub(crate) fn prove(&self, token: &str, now_s: u64) -> Result<((Name, u64), KeyId), Fault> {
         let (expected, jwt) = token::split_jwt(token);
         let header = jsonwebtoken::decode_header(jwt).map_err(|_| Fault::InvalidToken)?;
         let keys = self.keys.load();
         let is_named = |it: &&Key| header.kid.is_none() || it.id.is_none() || it.id == header.kid;
-        let mut named = keys.iter().filter(is_named).peekable();
+        let mut named = keys
+            .iter()
+            .flat_map(|it| it.iter())
+            .filter(is_named)
+            .peekable();
         if named.peek().is_none() {
             return Err(self.seek(header.kid.clone().unwrap_or_default()));
         }
-        let claims = named.find_map(|key| {
+        let signed = named.find_map(|key| {
             let mut validation = self.validation.clone();
             validation.algorithms.clone_from(&key.algorithms);
             let decoded = jsonwebtoken::decode::<Value>(jwt, &key.key, &validation);
-            Some(
-                decoded
-                    .inspect_err(|error| tracing::debug!(%error, "refused a JWT"))
-                    .ok()?
-                    .claims,
-            )
+            let decoded = decoded.inspect_err(|error| tracing::debug!(%error, "refused a JWT"));
+            Some((decoded.ok()?.claims, key.fingerprint))
         });
-        let Some(claims) = claims else {
+        let Some((claims, key)) = signed else {
             // A new key may have its forerunner's ID, or none.
             self.wanted.notify_one();
             return Err(Fault::InvalidToken);
         };
         let driver = token::name_in(&claims[&self.claim]).ok_or(Fault::InvalidToken)?;
-        let [start_s, expiry_s] =
-            ["nbf", "exp"].map(|it| claims[it].as_f64().unwrap_or(0.0) as u64);
-        if start_s > now_s + CLOCK_SKEW_S || expected.is_some_and(|it| it != driver) {
+        let time = |name: &str| match &claims[name] {
+            Value::Null => Some(0.0),
+            time => time.as_f64(),
+        };
+        let (Some(start_s), Some(expiry_s)) = (time("nbf"), time("exp")) else {
+            return Err(Fault::InvalidToken);
+        };
+        if start_s as u64 > now_s + CLOCK_SKEW_S
+            || !claims["iss"].is_string()
+            || expected.is_some_and(|it| it != driver)
+        {
             return Err(Fault::InvalidToken);
         }
-        (now_s < expiry_s)
-            .then_some((driver, expiry_s))
+        (now_s < expiry_s as u64)
+            .then_some(((driver, expiry_s as u64), key))
             .ok_or(Fault::ExpiredToken)
     }
 
@@ -147,7 +175,7 @@ impl JwtVerifier {
 
 impl Key {
     /// Gives `None` for anything but a public key for signatures.
-    fn read(listed: &Value) -> Option<Self> {
+    fn read(listed: &Value, terms: &Value) -> Option<Self> {
         let mut jwk: Jwk = serde_json::from_value(listed.clone()).ok()?;
         // Java writes a modulus with a leading zero (RFC 7518, 6.3.1.1), under which nothing verifies.
         if let AlgorithmParameters::RSA(rsa) = &mut jwk.algorithm
@@ -163,9 +191,12 @@ impl Key {
         let signs = matches!(
             jwk.common.public_key_use,
             None | Some(PublicKeyUse::Signature)
-        );
+        ) && (listed["key_ops"].as_array())
+            .is_none_or(|uses| uses.iter().any(|it| it == "verify" || it == "sign"));
         let is_usable = signs && key.family() != AlgorithmFamily::Hmac && !algorithms.is_empty();
+        let whole = json!([terms, jwk.algorithm]).to_string();
         is_usable.then_some(Self {
+            fingerprint: KeyId::from_digest(digest(&SHA256, whole.as_bytes())),
             id: jwk.common.key_id,
             algorithms,
             key,
@@ -223,6 +254,9 @@ mod tests {
             json!({"aud": null}),
             json!({"exp": null}),
             json!({"nbf": 1100}),
+            json!({"nbf": "1100"}),
+            json!({"nbf": [0]}),
+            json!({"iss": ["other", "login"]}),
             json!({"name": null}),
             json!({"name": ""}),
         ];
@@ -236,6 +270,37 @@ mod tests {
                 Err(Fault::InvalidToken),
                 "{token}"
             );
+        }
+    }
+
+    #[test]
+    fn a_key_is_withdrawn_by_any_set_without_it_and_by_other_terms() {
+        let (verifier, (key, jwks)) = (JwtVerifier::new("login", "homing", "sub"), new_key("a"));
+        verifier.set_keys(&jwks).unwrap();
+        let (_, key) = verifier.prove(&sign(&key, "a", &json!({})), 0).unwrap();
+        let for_secrets = String::from_utf8(jwks.clone()).unwrap();
+        let for_secrets = for_secrets.replace(r#""crv""#, r#""key_ops":["encrypt"],"crv""#);
+        for (set, is_withdrawn) in [
+            (&br#"{"error": "busy"}"#[..], false),
+            (br#"{"keys": []}"#, true),
+            (&jwks, false),
+            (&new_key("a").1, true),
+            (for_secrets.as_bytes(), true),
+        ] {
+            _ = verifier.set_keys(set);
+            assert_eq!(verifier.has_withdrawn(key), is_withdrawn);
+        }
+        for terms in [
+            "login homing sub",
+            "x homing sub",
+            "login x sub",
+            "login homing x",
+        ] {
+            let words = Vec::from_iter(terms.split(' '));
+            let other = JwtVerifier::new(words[0], words[1], words[2]);
+            assert!(!other.has_withdrawn(key), "it cannot know yet");
+            other.set_keys(&jwks).unwrap();
+            assert_eq!(other.has_withdrawn(key), words.contains(&"x"));
         }
     }
 
@@ -300,7 +365,7 @@ mod tests {
             verifier.begin_fetch();
             verifier.begin_fetch();
             assert_eq!(verify(), Err(Fault::Busy));
-            verifier.set_keys(jwks).unwrap();
+            _ = verifier.set_keys(jwks);
             assert_eq!(verify(), Err(Fault::Busy));
         }
         for (jwks, outcome) in [
@@ -309,7 +374,7 @@ mod tests {
             (b"[]", Ok(())),
         ] {
             verifier.begin_fetch();
-            verifier.set_keys(jwks).unwrap();
+            _ = verifier.set_keys(jwks);
             assert_eq!(verify(), outcome);
         }
     }

@@ -31,8 +31,8 @@ pub use protocol::{
 };
 #[cfg(feature = "server")]
 pub use server::{
-    Activity, ActivityKind, Courier, Departure, Notice, PendingUpdate, Ping, PingOwner, PingTicket,
-    Presence, Tunnel, Visit, inquiry,
+    Activity, ActivityKind, Courier, Departure, Guard, Notice, PendingUpdate, Ping, PingOwner,
+    PingTicket, Presence, Tunnel, Visit, inquiry,
 };
 pub use service::{ServiceCode, ServiceStream};
 #[cfg(feature = "server")]

@@ -23,6 +23,12 @@ pub struct TokenKey(hmac::Key, KeyId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct KeyId([u8; 7]);
 
+impl KeyId {
+    pub fn from_digest(digest: impl AsRef<[u8]>) -> Self {
+        Self(*digest.as_ref().first_chunk().expect("a digest is longer"))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TokenError {
     #[error("the token is not of the form v1.DRIVER.EXPIRY.MAC")]
@@ -36,8 +42,7 @@ pub enum TokenError {
 impl TokenKey {
     pub fn new(secret: &[u8; 32]) -> Self {
         let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
-        let mac = hmac::sign(&key, b"key ID");
-        let id = KeyId(*mac.as_ref().first_chunk().expect("a MAC has 32 bytes"));
+        let id = KeyId::from_digest(hmac::sign(&key, b"key ID"));
         Self(key, id)
     }
 

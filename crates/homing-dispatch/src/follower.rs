@@ -13,11 +13,8 @@ use crate::queries::{Membership, Queries, enforce};
 /// What sessions wait for when a backend starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// The ledger's revocations, since a gateway or the backend's own code acts on what drivers send.
+    /// The ledger's revocations.
     UntilRead,
-    /// The first try at reading them. The ledger itself refuses a revoked driver's photos, and its
-    /// outage must hold up nothing else.
-    UntilTried,
     /// Nothing, as in a load test that may have no ledger.
     Never,
 }
@@ -34,7 +31,6 @@ pub struct Follower {
 struct Gate {
     courier: Courier,
     hold: Hold,
-    once_tried: Instant,
     once_read: Instant,
 }
 
@@ -42,7 +38,6 @@ impl Gate {
     fn apply(&self) {
         self.courier.serve_until(match self.hold {
             Hold::UntilRead => Some(self.once_read),
-            Hold::UntilTried => Some(self.once_tried),
             Hold::Never => None,
         });
     }
@@ -51,12 +46,22 @@ impl Gate {
 impl Follower {
     /// It needs a Tokio runtime.
     pub fn start(courier: Courier, membership: Membership, hold: Hold) -> Self {
-        let mut lease = Lease::new(membership.backend, membership.name.clone(), false);
+        let lease = Lease::new(membership.backend, membership.name.clone(), false);
+        Self::with_lease(courier, membership, hold, lease)
+    }
+
+    /// For a courier that only [guards](Courier::guard) gateways' sessions. A revocation waits for
+    /// such a backend, but nobody looks for a driver there.
+    pub fn of_gateway(courier: Courier, membership: Membership) -> Self {
+        let lease = Lease::of_gateway(membership.backend, membership.name.clone());
+        Self::with_lease(courier, membership, Hold::UntilRead, lease)
+    }
+
+    fn with_lease(courier: Courier, membership: Membership, hold: Hold, mut lease: Lease) -> Self {
         let (mut queries, started) = (Queries::new(membership.ledger.clone()), Instant::now());
         let gate = Gate {
             courier: courier.clone(),
             hold,
-            once_tried: started,
             once_read: started,
         };
         gate.apply();
@@ -81,7 +86,6 @@ impl Follower {
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
                 let mut gate = moved.lock();
-                gate.once_tried = started + lease.tried_until();
                 gate.once_read = started + lease.serves_until();
                 gate.apply();
             }
@@ -126,7 +130,7 @@ mod tests {
     async fn each_hold_ends_with_what_it_waits_for_and_a_follower_is_on_the_roll_until_it_stops() {
         let folder = tempfile::tempdir().unwrap();
         let ledger = Ledger::new(Location::File(folder.path().join("ledger")));
-        let [never, tried, read] = [Hold::Never, Hold::UntilTried, Hold::UntilRead].map(|hold| {
+        let [never, read] = [Hold::Never, Hold::UntilRead].map(|hold| {
             let courier = Courier::new(Config::new(TokenKey::new(&[7; 32])), None);
             let membership = Membership {
                 ledger: ledger.clone(),
@@ -135,12 +139,8 @@ mod tests {
             };
             (courier.clone(), Follower::start(courier, membership, hold))
         });
-        let serving = || [&never, &tried, &read].map(|it| it.0.is_serving());
-        assert_eq!(serving(), [true, false, false]);
-        until(async || tried.0.is_serving()).await;
-        assert_eq!(serving(), [true, true, false]);
-        tried.1.set_hold(Hold::UntilRead);
-        assert_eq!(serving(), [true, false, false]);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert!(never.0.is_serving() && !read.0.is_serving());
 
         ledger.create().await.unwrap();
         ledger.run(&SetState(State::Open)).await.unwrap();
@@ -156,8 +156,8 @@ mod tests {
             assert!(roll.apply(&ledger.run(&reader).await.unwrap().roll));
             roll.members.len() - 1
         };
-        until(async || roll().await == 3).await;
-        read.1.stop().await;
         until(async || roll().await == 2).await;
+        read.1.stop().await;
+        until(async || roll().await == 1).await;
     }
 }

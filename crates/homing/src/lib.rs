@@ -50,4 +50,4 @@ pub use send_stream::SendStream;
 pub use server::{
     FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerStats, StartError, Trace, WorkerFailed,
 };
-pub use session::Session;
+pub use session::{Bystander, Session};

@@ -114,9 +114,18 @@ impl Session {
 
     /// Closes the session after this long, if it lasts. The wait does not keep it open.
     pub async fn close_after(self, wait: Duration, code: u64, reason: &str) {
-        let _bystander = Bystander::new(&self);
-        let _ = tokio::time::timeout(wait, self.closed()).await;
-        self.close(code, reason);
+        let session = self.into_bystander();
+        let _ = tokio::time::timeout(wait, session.closed()).await;
+        session.close(code, reason);
+    }
+
+    /// Makes this a handle that does not keep the session open.
+    pub fn into_bystander(self) -> Bystander {
+        let mut state = self.lock();
+        state.entry(self.key).bystanders += 1;
+        state.release_if_done(self.hub.clock.now(), self.key);
+        drop(state);
+        Bystander(self)
     }
 
     pub fn close_reason(&self) -> Option<CloseReason> {
@@ -335,19 +344,18 @@ impl Drop for Waiting<'_> {
     }
 }
 
-/// While it lives, its handle does not count as a use of the session.
-struct Bystander<'a>(&'a Session);
+/// A handle that can watch a session and close it, but does not count as a use of it.
+pub struct Bystander(Session);
 
-impl<'a> Bystander<'a> {
-    fn new(session: &'a Session) -> Self {
-        let mut state = session.lock();
-        state.entry(session.key).bystanders += 1;
-        state.release_if_done(session.hub.clock.now(), session.key);
-        Self(session)
+impl std::ops::Deref for Bystander {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.0
     }
 }
 
-impl Drop for Bystander<'_> {
+impl Drop for Bystander {
     fn drop(&mut self) {
         self.0.lock().entry(self.0.key).bystanders -= 1;
     }

@@ -223,6 +223,12 @@ pub struct Forward {
     pub anonymous: bool,
     #[serde(default)]
     pub proxy_protocol: bool,
+    #[serde(default = "yes")]
+    pub revocable: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 fn default_client_ca() -> PathBuf {

@@ -11,6 +11,7 @@ use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
 
+use super::access::Door;
 use super::applications::Applications;
 use super::courier::CourierSlot;
 use super::identity::Identity;
@@ -44,19 +45,23 @@ pub async fn run(args: BackendArgs) -> Result<()> {
 struct Backend {
     server: Arc<Server>,
     courier: CourierSlot,
-    offer: Arc<ArcSwap<Offer>>,
+    door: Door,
+    offer: ArcSwap<Offer>,
 }
 
-/// What new sessions get. Those already here keep what they got.
+/// What handshakes use.
 struct Offer {
-    applications: Applications,
     server: ServerConfig,
     identity: Identity,
     client_roots: Vec<u8>,
 }
 
 impl Offer {
-    fn load(config: &Config, courier: &CourierSlot, in_force: Option<&Self>) -> Result<Self> {
+    fn load(
+        config: &Config,
+        courier: &CourierSlot,
+        in_force: Option<&Self>,
+    ) -> Result<(Self, Applications)> {
         let mut tls = Tls::load(config)?;
         tls.identity.vet(in_force.map(|it| &it.identity))?;
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
@@ -76,12 +81,12 @@ impl Offer {
         if config.backend.always_retry {
             server.retry_above = 0;
         }
-        Ok(Self {
-            applications: Applications::open(config, courier)?,
+        let offer = Self {
             server,
             identity: tls.identity,
             client_roots: tls.client_roots,
-        })
+        };
+        Ok((offer, Applications::open(config, tls.issuers, courier)?))
     }
 }
 
@@ -102,7 +107,7 @@ impl Service for Backend {
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
         let courier = CourierSlot::default();
-        let first = Offer::load(config, &courier, None)?;
+        let (first, applications) = Offer::load(config, &courier, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
             weight: config.backend.weight,
@@ -117,10 +122,10 @@ impl Service for Backend {
             drain_grace: config.backend.drain,
             ..FleetConfig::new(worker, secrets)
         };
-        let offer = Arc::new(ArcSwap::from_pointee(first));
-        let current = Arc::clone(&offer);
+        let (offer, door) = (ArcSwap::from_pointee(first), Door::new(applications));
+        let entrance = door.clone();
         let handler = move |session| {
-            current.load().applications.serve(session);
+            entrance.admit(session);
             std::future::ready(())
         };
         let qlog = debug_output(config, config.log.qlog.as_ref(), "QLOGDIR");
@@ -136,6 +141,7 @@ impl Service for Backend {
         Ok(Self {
             server,
             courier,
+            door,
             offer,
         })
     }
@@ -168,11 +174,9 @@ impl Service for Backend {
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {
-        let offer = Arc::new(Offer::load(
-            config,
-            &self.courier,
-            Some(&self.offer.load()),
-        )?);
+        let (offer, applications) = Offer::load(config, &self.courier, Some(&self.offer.load()))?;
+        let offer = Arc::new(offer);
+        self.door.set(applications);
         self.offer.store(Arc::clone(&offer));
         self.courier.attach(config, &self.server);
         self.server.set_config(&offer.server);

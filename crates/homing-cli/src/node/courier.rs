@@ -2,7 +2,6 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arc_swap::ArcSwapOption;
@@ -11,20 +10,20 @@ use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
 use homing_dispatch::{BackendId, Dispatch, Follower, Hold, Membership};
 
-use super::applications::REFUSED;
+use super::access::{PATIENCE, REFUSED, UNVETTED};
 use super::jwks::Fetcher;
+use super::warden::{Warden, gateway_ledger};
 use super::{Role, dispatch};
 use crate::Program;
 use crate::config::{self, Config};
-
-/// How long a session waits for a backend that has just started or returned to learn who is revoked.
-const CATCH_UP: Duration = Duration::from_secs(5);
 
 /// Holds the courier from the first time that the settings ask for one.
 #[derive(Default)]
 pub struct CourierSlot {
     service: Arc<OnceLock<Arc<CourierService>>>,
     jwks: ArcSwapOption<Fetcher>,
+    /// Follows the revocations until there is a courier.
+    warden: ArcSwapOption<Warden>,
     services: super::services::ServiceMetrics,
     pub photos: crate::photos::Keeper,
 }
@@ -36,24 +35,52 @@ pub struct CourierService {
 }
 
 impl CourierSlot {
+    /// Puts these settings in force, and gives the courier if they serve one.
+    pub fn open(&self, config: &Config) -> Result<Option<Arc<CourierService>>> {
+        let (mut served, mut warden) = (None, None);
+        if let Some(table) = config.served_courier() {
+            served = Some(self.serve(config, &table)?);
+        } else if let Some(service) = self.service.get() {
+            // It keeps its lease, for the gateways' sake.
+            service.courier.set_config(protocol::Config::closed());
+            service
+                .follower
+                .iter()
+                .for_each(|it| it.set_hold(Hold::UntilRead));
+            self.jwks.store(None);
+        } else if let Some(ledger) = gateway_ledger(config)? {
+            warden = match self.warden.load_full() {
+                None => Some(Arc::new(Warden::start(config, ledger)?)),
+                running => running,
+            };
+        }
+        let is_needed = warden.is_some();
+        if let Some(old) = self.warden.swap(warden).filter(|_| !is_needed) {
+            tokio::spawn(async move { old.retire().await });
+        }
+        Ok(served)
+    }
+
+    /// Whichever holds this backend's revocations.
+    pub fn warden(&self) -> Option<Courier> {
+        let own = self.service.get().map(|it| it.courier.clone());
+        own.or_else(|| Some(self.warden.load().as_ref()?.courier.clone()))
+    }
+
     /// Starts the courier, or gives the running one these settings.
-    pub fn open(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
+    fn serve(&self, config: &Config, table: &config::Courier) -> Result<Arc<CourierService>> {
         let mut settings = courier_settings(config, table)?;
-        let jwks = match (&table.jwt, self.jwks.load_full()) {
-            (Some(jwt), Some(running)) if running.table == *jwt => Some(running),
-            (Some(jwt), _) => Some(Arc::new(Fetcher::start(config, jwt)?)),
-            (None, _) => None,
-        };
+        let (running, is_reload) = (self.jwks.load_full(), self.service.get().is_some());
+        let prepare = |jwt: &super::Jwt| jwt.prepare(config, running.as_deref(), is_reload);
+        let jwks = table.jwt.as_ref().map(prepare).transpose()?;
         settings.jwt = jwks.as_ref().map(|it| it.verifier.clone());
         let setup = &Program::running().courier;
         let has_gateway =
             config.forward.is_some() || config.http3.is_some() || !config.services.is_empty();
         let services = (self.services).serve(config.services.open(config.balancer.listen)?);
-        let hold = match setup {
-            Some(_) => Hold::UntilRead,
-            None if has_gateway => Hold::UntilRead,
-            None if table.discard => Hold::Never,
-            None => Hold::UntilTried,
+        let hold = match table.discard && setup.is_none() && !has_gateway {
+            true => Hold::Never,
+            false => Hold::UntilRead,
         };
         // The first store is kept for good, so whatever can refuse these settings comes before it.
         let table = config
@@ -64,7 +91,9 @@ impl CourierSlot {
             .map(|table| dispatch::settings(config, table))
             .transpose()?;
         let store = self.photos.store(config)?;
-        self.jwks.store(jwks);
+        let service = self.service.clone();
+        let review = move || service.get().iter().for_each(|it| it.courier.review());
+        self.jwks.store(jwks.map(|it| Arc::new(it.start(review))));
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
             service.courier.set_services(services);
@@ -128,13 +157,8 @@ impl CourierSlot {
     pub fn is_dispatch_ready(&self) -> bool {
         let has_keys = self.jwks.load().iter().all(|it| it.verifier.has_keys());
         has_keys
-            && self
-                .service
-                .get()
-                .is_none_or(|service| match &service.dispatch {
-                    Some(dispatch) => dispatch.is_ready(),
-                    None => service.courier.is_serving(),
-                })
+            && self.warden().is_none_or(|it| it.is_serving())
+            && self.dispatch().is_none_or(Dispatch::is_ready)
     }
 
     /// Gives up the backend's lease. Call it once every session is closed.
@@ -144,6 +168,9 @@ impl CourierSlot {
         }
         if let Some(follower) = self.service.get().and_then(|it| it.follower.as_ref()) {
             follower.stop().await;
+        }
+        if let Some(warden) = self.warden.load_full() {
+            warden.stop().await;
         }
     }
 
@@ -159,9 +186,9 @@ impl CourierService {
             return drop(tokio::spawn(courier.serve(session)));
         };
         tokio::spawn(async move {
-            match tokio::time::timeout(CATCH_UP, dispatch.caught_up()).await {
+            match tokio::time::timeout(PATIENCE, dispatch.caught_up()).await {
                 Ok(()) => courier.serve(session).await,
-                Err(_) => session.close(REFUSED, "this backend cannot tell who is revoked"),
+                Err(_) => session.close(REFUSED, UNVETTED),
             }
         });
     }

@@ -38,9 +38,20 @@ enum Source {
 
 /// It fetches until it is dropped.
 pub struct Fetcher {
-    pub table: Jwt,
+    table: Jwt,
     pub verifier: Arc<JwtVerifier>,
     task: AbortHandle,
+}
+
+/// A [`Fetcher`] that has yet to change anything, since its settings may still be refused.
+pub struct Prepared {
+    table: Jwt,
+    pub verifier: Arc<JwtVerifier>,
+    source: Source,
+    /// The state directory keeps the last keys, for a backend that starts in an outage.
+    copy: PathBuf,
+    /// The file's contents, if a reload has read them.
+    read: Option<Vec<u8>>,
 }
 
 impl Jwt {
@@ -56,9 +67,55 @@ impl Jwt {
     /// Fetches the keys once.
     pub async fn check(&self, config: &Config) -> Result<()> {
         let (source, verifier) = self.open(config)?;
-        let fetched = source.fetch_for(&verifier).await;
-        (fetched.map(drop)).with_context(|| config.origin.at("courier.jwt.jwks"))
+        let at = || config.origin.at("courier.jwt.jwks");
+        let (_, count) = source.fetch_for(&verifier).await.with_context(at)?;
+        ensure!(
+            count > 0,
+            "{}: its list `keys` has no RSA, EC or Ed25519 key for signatures",
+            at()
+        );
+        Ok(())
     }
+
+    /// A reload reads a file as it does every other. The keys in force stay until a URL has answered.
+    pub fn prepare(
+        &self,
+        config: &Config,
+        running: Option<&Fetcher>,
+        is_reload: bool,
+    ) -> Result<Prepared> {
+        let (source, fresh) = self.open(config)?;
+        let read = match &source {
+            Source::File(path) if is_reload => {
+                let jwks = files::read(path).and_then(|it| take(&fresh, &it));
+                Some(
+                    jwks.with_context(|| config.origin.at("courier.jwt.jwks"))?
+                        .0,
+                )
+            }
+            _ => None,
+        };
+        let place = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, self.jwks.as_bytes());
+        let name = format!("jwks-{}.json", hex::encode(&place.as_ref()[..8]));
+        let running = running.filter(|it| it.table == *self);
+        Ok(Prepared {
+            table: self.clone(),
+            verifier: running.map_or_else(|| Arc::new(fresh), |it| it.verifier.clone()),
+            source,
+            copy: config.state_dir(Role::Backend)?.join(name),
+            read,
+        })
+    }
+}
+
+/// Gives the verifier a set. Returns the set as it is to be saved, and how many of its keys are of use.
+fn take(verifier: &JwtVerifier, jwks: &[u8]) -> Result<(Vec<u8>, usize)> {
+    let jwks = files::unmarked(jwks);
+    let count = verifier.set_keys(jwks);
+    Ok((
+        jwks.into(),
+        count.context("it is not JSON with a list `keys`")?,
+    ))
 }
 
 impl Source {
@@ -88,7 +145,7 @@ impl Source {
         Ok(Self::Url(builder.build()?, url))
     }
 
-    async fn fetch_for(&self, verifier: &JwtVerifier) -> Result<Vec<u8>> {
+    async fn fetch_for(&self, verifier: &JwtVerifier) -> Result<(Vec<u8>, usize)> {
         verifier.begin_fetch();
         let jwks = match self {
             Self::File(path) => tokio::fs::read(path)
@@ -104,31 +161,27 @@ impl Source {
                     .into()
             }
         };
-        let jwks = files::unmarked(&jwks);
-        let count = verifier.set_keys(jwks).context("it is not JSON")?;
-        ensure!(
-            count > 0,
-            "its list `keys` has no RSA, EC or Ed25519 key for signatures"
-        );
-        Ok(jwks.into())
+        take(verifier, &jwks)
     }
 }
 
-impl Fetcher {
-    /// The state directory keeps the last keys, for a backend that starts in an outage.
-    pub fn start(config: &Config, table: &Jwt) -> Result<Self> {
-        let (source, verifier) = table.open(config)?;
-        let place = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, table.jwks.as_bytes());
-        let name = format!("jwks-{}.json", hex::encode(&place.as_ref()[..8]));
-        let (verifier, copy) = (
-            Arc::new(verifier),
-            config.state_dir(Role::Backend)?.join(name),
-        );
-        Ok(Self {
-            table: table.clone(),
-            task: tokio::spawn(follow(source, verifier.clone(), copy)).abort_handle(),
-            verifier,
-        })
+impl Prepared {
+    /// Calls `review` whenever the keys have changed.
+    pub fn start(self, review: impl Fn() + Send + 'static) -> Fetcher {
+        if let Some(jwks) = self.read {
+            self.verifier.set_keys(&jwks).expect("it has been tried");
+        }
+        let task = tokio::spawn(follow(
+            self.source,
+            self.verifier.clone(),
+            self.copy,
+            review,
+        ));
+        Fetcher {
+            table: self.table,
+            verifier: self.verifier,
+            task: task.abort_handle(),
+        }
     }
 }
 
@@ -138,27 +191,55 @@ impl Drop for Fetcher {
     }
 }
 
-async fn follow(source: Source, verifier: Arc<JwtVerifier>, copy: PathBuf) {
+async fn follow(source: Source, verifier: Arc<JwtVerifier>, copy: PathBuf, review: impl Fn()) {
     let mut saved = tokio::fs::read(&copy).await.unwrap_or_default();
+    let mut in_force = Vec::new();
     loop {
-        match source.fetch_for(&verifier).await {
-            Ok(jwks) if jwks == saved => {}
-            Ok(jwks) => match tokio::fs::write(&copy, &jwks).await {
-                Ok(()) => saved = jwks,
-                Err(error) => tracing::warn!(%error, "cannot save the keys of JWTs"),
-            },
+        let fetched = source.fetch_for(&verifier).await;
+        match &fetched {
+            Ok((jwks, count)) => {
+                if std::mem::replace(&mut in_force, jwks.clone()) != *jwks {
+                    review();
+                    if *count == 0 {
+                        tracing::warn!(
+                            "courier.jwt.jwks has no usable key, so every JWT is refused"
+                        );
+                    }
+                }
+                if *jwks != saved && save(copy.clone(), jwks.clone()).await {
+                    saved.clone_from(jwks);
+                }
+            }
             Err(error) => {
-                let has_keys = verifier.has_keys() || verifier.set_keys(&saved).is_ok();
+                if !verifier.has_keys() && verifier.set_keys(&saved).is_ok() {
+                    review();
+                }
                 tracing::warn!(
                     error = format!("{error:#}"),
-                    has_keys,
+                    has_keys = verifier.has_keys(),
                     "cannot fetch courier.jwt.jwks"
                 );
             }
         }
         sleep(LEAST_GAP).await;
-        if verifier.has_keys() {
+        if fetched.is_ok() {
             _ = timeout(REFRESH, verifier.wants_keys()).await;
         }
     }
+}
+
+/// A copy that cannot be replaced is removed, since it may hold a key that has been withdrawn.
+async fn save(copy: PathBuf, jwks: Vec<u8>) -> bool {
+    let save = move || {
+        let saved = files::write(&copy, jwks, files::Readers::Anyone);
+        saved.inspect_err(|error| {
+            let is_removed = std::fs::remove_file(&copy).is_ok();
+            tracing::warn!(
+                error = format!("{error:#}"),
+                is_removed,
+                "cannot save the keys of JWTs"
+            );
+        })
+    };
+    matches!(tokio::task::spawn_blocking(save).await, Ok(Ok(())))
 }

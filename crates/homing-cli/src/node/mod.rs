@@ -1,5 +1,6 @@
 //! The life of a node's process: start, report, reload, drain, exit.
 
+mod access;
 mod admin;
 mod applications;
 pub mod backend;
@@ -8,12 +9,14 @@ pub mod bridge;
 mod courier;
 pub mod dispatch;
 mod identity;
+mod issuers;
 mod jwks;
 mod overload;
 mod reload;
 mod renewal;
 mod services;
 mod tls;
+mod warden;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -37,6 +40,7 @@ pub use jwks::Jwt;
 pub use metrics::Metrics;
 use renewal::CertificateFiles;
 pub use tls::Tls;
+pub use warden::gateway_ledger;
 
 use crate::config::{Config, ConfigArgs, Override};
 use crate::host::{raise_file_limit, unix_time};

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::SingleCertAndKey;
 
+use super::issuers::Issuers;
 use super::{Identity, Role, applications};
 use crate::config::Config;
 use crate::{files, pem};
@@ -19,6 +20,7 @@ pub struct Tls {
     pub identity: Identity,
     /// A resumed session skips client authentication, so a ticket is tied to these roots and their use.
     pub client_roots: Vec<u8>,
+    pub issuers: Issuers,
 }
 
 impl Tls {
@@ -28,12 +30,14 @@ impl Tls {
         let protocols = applications::protocols(config);
 
         let (mut clients, mut client_roots) = (WebPkiClientVerifier::no_client_auth(), Vec::new());
+        let mut issuers = Issuers::default();
         if let Some(forward) = config.forward.as_ref().filter(|forward| !forward.anonymous) {
             let path = origin.path(&forward.client_ca);
             let roots = pem::roots(&path).with_context(|| origin.at("forward.client_ca"))?;
+            issuers = Issuers::load(&path).with_context(|| origin.at("forward.client_ca"))?;
             let verifier =
                 WebPkiClientVerifier::builder_with_provider(roots.into(), homing::tls::provider());
-            // Other applications' clients have no certificate. `Applications::serve` checks for one.
+            // Other applications' clients have no certificate. `Applications::offers` checks for one.
             clients = if protocols.len() > 1 {
                 verifier.allow_unauthenticated()
             } else {
@@ -54,6 +58,7 @@ impl Tls {
             server,
             identity,
             client_roots,
+            issuers,
         })
     }
 

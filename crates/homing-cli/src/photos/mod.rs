@@ -3,7 +3,7 @@
 mod create;
 mod import;
 mod keeper;
-mod settings;
+pub mod settings;
 mod verify;
 
 use std::io::{self, BufWriter, Write};

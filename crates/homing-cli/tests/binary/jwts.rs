@@ -118,9 +118,10 @@ async fn keys_rotate_with_no_restart_and_their_outage_stops_neither_a_session_no
     served.store(ok(&new));
     let second = phone(&fleet, &new);
     assert_eq!(second.upload("2").await, Ok(()));
-    assert_eq!(first.upload("3").await, Ok(()));
-    let refusal = ClientError::Rejected(Fault::InvalidToken);
-    assert_eq!(phone(&fleet, &old).upload("4").await, Err(refusal));
+    let refusal = Err(ClientError::Rejected(Fault::InvalidToken));
+    assert_eq!(first.upload("3").await, refusal);
+    assert_eq!(phone(&fleet, &old).upload("4").await, refusal);
+    assert_eq!(plain.upload("2").await, Ok(()));
 
     served.store(ok("<h1>Down</h1>"));
     assert!(!fleet.homing(&check).await.status.success());

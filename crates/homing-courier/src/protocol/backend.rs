@@ -55,10 +55,26 @@ pub struct Load {
     pub discard_photos: bool,
 }
 
+/// The key that a session's token rests on.
+#[derive(Clone, Copy, Debug)]
+enum Signer {
+    Shared(KeyId),
+    #[cfg(feature = "server")]
+    Jwt(KeyId),
+}
+
 impl Config {
     pub fn new(token_key: TokenKey) -> Self {
         Self {
             token_keys: vec![token_key],
+            ..Self::closed()
+        }
+    }
+
+    /// Under these settings every phone is sent away as [`Fault::Busy`], and keeps its token.
+    pub fn closed() -> Self {
+        Self {
+            token_keys: Vec::new(),
             #[cfg(feature = "server")]
             jwt: None,
             max_photo_bytes: 32_000_000,
@@ -66,14 +82,29 @@ impl Config {
         }
     }
 
-    /// Returns the token's driver and expiry, and which of `token_keys` signed it.
-    fn verify(&self, token: &str, now_us: u64) -> Result<((Name, u64), Option<KeyId>), Fault> {
+    /// Says why a session that rests on this key, or on none yet, may not be served.
+    fn accepts(&self, signer: Option<Signer>) -> Result<(), Fault> {
+        let has_keys = !self.token_keys.is_empty();
+        #[cfg(feature = "server")]
+        let has_keys = has_keys || self.jwt.is_some();
+        let is_kept = match signer {
+            _ if !has_keys => return Err(Fault::Busy),
+            None => true,
+            Some(Signer::Shared(id)) => self.token_keys.iter().any(|key| key.id() == id),
+            #[cfg(feature = "server")]
+            Some(Signer::Jwt(id)) => self.jwt.as_ref().is_some_and(|it| !it.has_withdrawn(id)),
+        };
+        is_kept.then_some(()).ok_or(Fault::InvalidToken)
+    }
+
+    /// Returns the token's driver and expiry, and which key signed it.
+    fn verify(&self, token: &str, now_us: u64) -> Result<((Name, u64), Signer), Fault> {
         for key in &self.token_keys {
             match key.verify(token, now_us / 1_000_000) {
                 Ok(_) => {
                     return Ok((
                         token::claim(token).ok_or(Fault::InvalidToken)?,
-                        Some(key.id()),
+                        Signer::Shared(key.id()),
                     ));
                 }
                 Err(TokenError::Expired) => return Err(Fault::ExpiredToken),
@@ -82,7 +113,8 @@ impl Config {
         }
         #[cfg(feature = "server")]
         if let Some(jwt) = &self.jwt {
-            return Ok((jwt.verify(token, now_us / 1_000_000)?, None));
+            let (claim, key) = jwt.prove(token, now_us / 1_000_000)?;
+            return Ok((claim, Signer::Jwt(key)));
         }
         Err(Fault::InvalidToken)
     }
@@ -170,7 +202,7 @@ pub struct BackendSession {
     /// Until the hello has been accepted, it never expires.
     lease: Lease,
     /// The key of the token that the lease rests on.
-    key: Option<KeyId>,
+    key: Option<Signer>,
     origin: Option<Origin>,
     network: Option<Name>,
     /// The phone keeps its pings until it is told their outcomes.
@@ -243,9 +275,15 @@ impl BackendSession {
         self.lease.expiry_s()
     }
 
-    /// Whether the session rests on a token whose key `config` lacks. It must then be closed.
-    pub fn has_lost_its_key(&self, config: &Config) -> bool {
-        (self.key).is_some_and(|id| config.token_keys.iter().all(|key| key.id() != id))
+    /// Says why the session must be closed under `config`, as when that lacks its token's key.
+    pub fn check_key(&self, config: &Config) -> Result<(), Fault> {
+        config.accepts(self.key)
+    }
+
+    /// Has tokens judged by the wall clock, if that has been stepped ahead of the session's time.
+    /// Says whether that moves the deadline.
+    pub fn follow_wall_clock(&mut self, now_us: u64, unix_us: u64) -> bool {
+        self.lease.set_lag(unix_us.saturating_sub(now_us))
     }
 
     pub fn origin(&self) -> Option<Origin> {
@@ -301,8 +339,8 @@ impl BackendSession {
         now_us: u64,
         most_reports: usize,
     ) -> Result<(), Fault> {
-        if event != Event::Closed && self.has_lost_its_key(config) {
-            return Err(Fault::InvalidToken);
+        if event != Event::Closed {
+            self.check_key(config)?;
         }
         match event {
             #[cfg(feature = "server")]
@@ -627,11 +665,12 @@ impl BackendSession {
             // A bad token changes nothing: the session lasts as long as the one that it has.
             (kind::TOKEN, Some(driver), _) => {
                 if let Ok(token) = str::from_utf8(piece.bytes)
-                    && let Ok(((named, expiry_s), key)) = config.verify(token, now_us)
+                    && let Ok(((named, expiry_s), key)) =
+                        config.verify(token, self.lease.wall_us(now_us))
                     && named == *driver
                     && expiry_s >= self.lease.expiry_s()
                 {
-                    self.key = key;
+                    self.key = Some(key);
                     self.lease.extend(expiry_s, now_us);
                 }
             }
@@ -660,7 +699,8 @@ impl BackendSession {
         now_us: u64,
     ) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
-        let ((driver, expiry_s), key) = config.verify(token, now_us).inspect_err(|_| {
+        let wall_us = self.lease.wall_us(now_us);
+        let ((driver, expiry_s), key) = config.verify(token, wall_us).inspect_err(|_| {
             self.claimant = token::bearer(token);
         })?;
         (desk.admit(&driver, expiry_s)).inspect_err(|_| self.claimant = Some(driver.clone()))?;
@@ -688,8 +728,8 @@ impl BackendSession {
         }
         self.outbox.push_message(kind::WELCOME, &welcome);
         self.started_us = now_us;
-        self.lease = Lease::new(expiry_s, now_us);
-        self.key = key;
+        self.lease.begin(expiry_s, now_us);
+        self.key = Some(key);
         self.driver = Some(driver);
         Ok(())
     }

@@ -8,7 +8,10 @@ const LEAST_GAP_US: u64 = 250_000;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lease {
     expiry_s: u64,
+    /// By the wall clock.
     ask_at_us: u64,
+    /// How far the session's time, which every method takes and gives, is behind the wall clock.
+    lag_us: u64,
 }
 
 impl Lease {
@@ -20,7 +23,29 @@ impl Lease {
                 .saturating_sub(NOTICE_US)
                 .max(now_us)
                 .min(expiry_us),
+            lag_us: 0,
         }
+    }
+
+    /// Takes the session's first token.
+    pub fn begin(&mut self, expiry_s: u64, now_us: u64) {
+        *self = Self {
+            lag_us: self.lag_us,
+            ..Self::new(expiry_s, self.wall_us(now_us))
+        };
+    }
+
+    /// Says whether it has changed by more than two readings of one clock differ.
+    pub fn set_lag(&mut self, lag_us: u64) -> bool {
+        let has_stepped = lag_us.abs_diff(self.lag_us) > LEAST_GAP_US;
+        if has_stepped {
+            self.lag_us = lag_us;
+        }
+        has_stepped
+    }
+
+    pub fn wall_us(&self, now_us: u64) -> u64 {
+        now_us + self.lag_us
     }
 
     pub fn expiry_s(&self) -> u64 {
@@ -36,17 +61,17 @@ impl Lease {
     }
 
     pub fn has_expired(&self, now_us: u64) -> bool {
-        now_us >= self.expiry_us()
+        self.wall_us(now_us) >= self.expiry_us()
     }
 
     /// The time of the next request, or else of the expiry.
     pub fn deadline_us(&self) -> Option<u64> {
-        (self.expiry_us() < u64::MAX).then_some(self.ask_at_us)
+        (self.expiry_us() < u64::MAX).then_some(self.ask_at_us.saturating_sub(self.lag_us).max(1))
     }
 
     /// Says whether to ask for a fresh token now.
     pub fn take_request(&mut self, now_us: u64) -> bool {
-        let is_due = now_us >= self.ask_at_us;
+        let is_due = self.wall_us(now_us) >= self.ask_at_us;
         if is_due {
             self.plan_request(now_us);
         }
@@ -55,7 +80,7 @@ impl Lease {
 
     /// Each request halves the time that is left, so a login service that fails is tried again.
     fn plan_request(&mut self, now_us: u64) {
-        let left_us = self.expiry_us().saturating_sub(now_us);
+        let left_us = self.expiry_us().saturating_sub(self.wall_us(now_us));
         let notice_us = Some(NOTICE_US.min(left_us / 2)).filter(|&gap| gap >= LEAST_GAP_US);
         self.ask_at_us = self.expiry_us() - notice_us.unwrap_or(0);
     }

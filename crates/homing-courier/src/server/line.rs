@@ -198,6 +198,27 @@ impl Line {
         Some(Duration::from_micros(self.clock.now_us() - sent_us))
     }
 
+    /// Says whether that moves the protocol's deadline.
+    pub fn follow_wall_clock(&self, protocol: &mut BackendSession) -> bool {
+        // A pause between the two readings must not pass for a step ahead.
+        let unix_us = unix_us();
+        protocol.follow_wall_clock(self.clock.now_us(), unix_us)
+    }
+
+    /// Judges its token again, by these settings and the wall clock.
+    pub fn review(&self, config: &crate::Config) {
+        let mut state = self.state.lock();
+        let verdict = state.protocol.check_key(config);
+        let has_stepped = self.follow_wall_clock(&mut state.protocol);
+        drop(state);
+        match verdict {
+            Err(Fault::InvalidToken) => self.dismiss(),
+            Err(fault) => self.refuse(fault),
+            Ok(()) if has_stepped => self.ask_for_new_alarm(),
+            Ok(()) => {}
+        }
+    }
+
     pub fn refuse(&self, fault: Fault) {
         self.close(fault, Departure::Refused(fault));
     }
@@ -213,7 +234,7 @@ impl Line {
     }
 
     /// Closes it as a revocation does, but what has been acknowledged is still read.
-    pub fn dismiss(&self) {
+    fn dismiss(&self) {
         self.close(Fault::InvalidToken, Departure::Revoked);
     }
 
@@ -240,7 +261,11 @@ impl Line {
     }
 }
 
-/// Unix time, read once for each session, so that a step of the wall clock moves no deadline.
+fn unix_us() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// Unix time, read once for each session, so that a step of the wall clock moves only its token's deadline.
 pub(super) struct Clock {
     unix_us: u64,
     started: Instant,
@@ -249,7 +274,7 @@ pub(super) struct Clock {
 impl Clock {
     pub fn start() -> Self {
         Self {
-            unix_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+            unix_us: unix_us(),
             started: Instant::now(),
         }
     }

@@ -30,7 +30,7 @@ use self::pings::Outlet;
 pub use self::pings::{Ping, PingOwner, PingTicket};
 use self::roster::Roster;
 use self::task::SessionTask;
-pub use self::tunnels::Tunnel;
+pub use self::tunnels::{Guard, Tunnel};
 use self::vetting::Vetting;
 use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId, UpdateLabel};
 
@@ -89,11 +89,15 @@ impl Courier {
     /// Applies to every token and photo from now on, in open sessions too. A session whose token was
     /// signed with a key that `config` lacks is closed, once what it has delivered has been read.
     pub fn set_config(&self, config: Config) {
-        let config = Arc::new(config);
-        self.0.config.store(config.clone());
-        let mut lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
-        lines.retain(|line| line.state.lock().protocol.has_lost_its_key(&config));
-        lines.iter().for_each(|line| line.dismiss());
+        self.0.config.store(Arc::new(config));
+        self.review();
+    }
+
+    /// Judges every open session's token again. Call it when the keys of JWTs have changed, or the
+    /// wall clock has been stepped.
+    pub fn review(&self) {
+        let lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
+        (lines.iter()).for_each(|line| line.review(&self.0.config.load()));
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.
@@ -222,14 +226,10 @@ impl Courier {
         sessions.len() + tunnels.len()
     }
 
-    /// Runs `serve` for a session of another application, such as a gateway, unless a revocation
-    /// covers it. [`Self::revoke`] closes the session from then on.
-    pub fn guard<F: Future<Output = ()>>(
-        &self,
-        tunnel: Tunnel,
-        serve: F,
-    ) -> impl Future<Output = ()> + use<F> {
-        tunnel.guard(self.0.clone(), serve)
+    /// Has a session that proved a certificate obey the revocations, for as long as the result is kept.
+    /// It is closed as soon as one covers it, and held whenever drivers are not served.
+    pub fn guard(&self, tunnel: Tunnel) -> Guard {
+        Guard::new(self.clone(), tunnel)
     }
 
     /// Says until when every revocation is sure to have been passed to [`Self::revoke`]. From then
@@ -242,6 +242,11 @@ impl Courier {
     /// Whether sessions are served at present, as [`Self::serve_until`] has set.
     pub fn is_serving(&self) -> bool {
         self.0.vetting.is_serving()
+    }
+
+    /// Waits until sessions are served.
+    pub async fn serving(&self) {
+        self.0.vetting.clone().serving().await;
     }
 
     /// Serves a session until it ends.

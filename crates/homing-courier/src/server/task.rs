@@ -54,8 +54,10 @@ impl SessionTask {
         if let Err(fault) = ready!(self.serve(cx)) {
             self.line.refuse(fault);
             // A phone that keeps no pings has forgotten those that the transport acknowledged.
-            if matches!(fault, Fault::ExpiredToken | Fault::InvalidToken)
-                && self.listed.is_some()
+            if matches!(
+                fault,
+                Fault::ExpiredToken | Fault::InvalidToken | Fault::Busy
+            ) && self.listed.is_some()
                 && !self.line.is_revoked()
             {
                 _ = self.handle(Event::Closed);
@@ -137,6 +139,7 @@ impl SessionTask {
     fn handle_part(&mut self, event: Event) -> Result<Option<Event>, Fault> {
         let config = self.shared.config.load();
         let (outcome, reports) = self.line.act(|protocol, session, now_us| {
+            self.line.follow_wall_clock(protocol);
             let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
             self.clerk.token_expiry_s = protocol.expiry_s();
             (outcome, protocol.take_reports())
@@ -192,6 +195,8 @@ impl SessionTask {
         self.shared.records.on_arrival(&self.line, &driver);
         self.listed = Some((driver, visit));
         self.announce(ActivityKind::Arrived);
+        // A review of the roster may have passed since the token was verified.
+        self.line.review(&self.shared.config.load());
         Ok(())
     }
 

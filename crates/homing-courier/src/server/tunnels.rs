@@ -1,22 +1,16 @@
-//! Sessions of other applications that act for a driver, so that a revocation ends them too.
+//! Sessions whose certificates name drivers, so that a revocation ends them too.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use homing::Session;
+use homing::Bystander;
 
-use super::Shared;
+use super::Courier;
 use crate::Name;
-
-/// How long a session waits for a backend that has yet to learn who is revoked.
-const PATIENCE: Duration = Duration::from_secs(5);
-const REVOKED: &str = "the driver whom the client certificate names is revoked";
-const UNVETTED: &str = "this backend cannot tell who is revoked";
 
 /// A session whose client certificate names drivers. See [`Courier::guard`](super::Courier::guard).
 pub struct Tunnel {
-    pub session: Session,
+    pub session: Arc<Bystander>,
     pub drivers: Vec<Name>,
     /// When the certificate became valid, in Unix time. Its expiry says nothing of its age, since
     /// certificates outlast tokens by far, so a revocation covers those that began by its time.
@@ -38,50 +32,52 @@ impl Tunnels {
 }
 
 impl Tunnel {
-    pub(super) fn revoke(&self) {
-        tracing::info!(session = ?self.session.id(), "{REVOKED}");
-        self.session.close(self.close_code, REVOKED);
-    }
+    /// The reason with which a revocation closes it.
+    pub const REVOKED: &str = "the driver whom the client certificate names is revoked";
 
-    pub(super) async fn guard(self, shared: Arc<Shared>, serve: impl Future<Output = ()>) {
-        let vetted = tokio::time::timeout(PATIENCE, shared.vetting.clone().serving());
-        if Box::pin(vetted).await.is_err() {
-            return self.session.close(self.close_code, UNVETTED);
-        }
-        let tunnel = Arc::new(self);
-        let listing = Listing { shared, tunnel };
-        for driver in &listing.tunnel.drivers {
-            (listing.shared.records.traces).follow(driver, &listing.tunnel.session);
-        }
-        match listing.enter() {
-            true => serve.await,
-            false => listing.tunnel.revoke(),
-        }
+    pub(super) fn revoke(&self) {
+        tracing::info!(session = ?self.session.id(), "{}", Self::REVOKED);
+        self.session.close(self.close_code, Self::REVOKED);
     }
 }
 
 /// Strikes its tunnel off when it is dropped.
-struct Listing {
-    shared: Arc<Shared>,
+pub struct Guard {
+    courier: Courier,
     tunnel: Arc<Tunnel>,
 }
 
-impl Listing {
-    /// Lists the tunnel, and says whether it may be served. One lock covers both, so that no
-    /// revocation falls between them.
-    fn enter(&self) -> bool {
-        let (mut roster, tunnel) = (self.shared.roster.lock(), &self.tunnel);
+impl Guard {
+    /// The tunnel is listed before it is judged, so that no revocation falls between the two.
+    pub(super) fn new(courier: Courier, tunnel: Tunnel) -> Self {
+        let (shared, tunnel) = (&courier.0, Arc::new(tunnel));
+        (tunnel.session).with_connection(|it| it.set_valve(shared.valve.clone()));
         for driver in &tunnel.drivers {
-            let listed = roster.tunnels.0.entry(driver.clone()).or_default();
+            shared.records.traces.follow(driver, &tunnel.session);
+            let Tunnels(tunnels) = &mut shared.roster.lock().tunnels;
+            let listed = tunnels.entry(driver.clone()).or_default();
             listed.push(tunnel.clone());
         }
-        !(tunnel.drivers.iter()).any(|driver| roster.is_revoked(driver, tunnel.since_s))
+        let guard = Self { courier, tunnel };
+        if guard.is_revoked() {
+            guard.tunnel.revoke();
+        }
+        guard
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        let (roster, tunnel) = (self.courier.0.roster.lock(), &self.tunnel);
+        (tunnel.drivers.iter()).any(|driver| roster.is_revoked(driver, tunnel.since_s))
+    }
+
+    pub fn is_of(&self, courier: &Courier) -> bool {
+        Arc::ptr_eq(&self.courier.0, &courier.0)
     }
 }
 
-impl Drop for Listing {
+impl Drop for Guard {
     fn drop(&mut self) {
-        let Tunnels(tunnels) = &mut self.shared.roster.lock().tunnels;
+        let Tunnels(tunnels) = &mut self.courier.0.roster.lock().tunnels;
         for driver in &self.tunnel.drivers {
             let listed = tunnels.entry(driver.clone()).or_default();
             listed.retain(|it| !Arc::ptr_eq(it, &self.tunnel));

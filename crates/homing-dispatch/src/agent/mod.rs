@@ -29,7 +29,7 @@ use self::ranks::Outranked;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
-use crate::lease::{Lease, Query, Reach};
+use crate::lease::{Lease, Query, Reach, couriers};
 use crate::message::{
     Answer, BackendId, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
 };
@@ -223,7 +223,7 @@ impl<H: Host> Agent<H> {
         let roll = self.lease.recent_roll(now);
         Figures {
             heard: self.roster.count(),
-            roll: roll.map(|it| it.members.len()),
+            roll: roll.map(|it| couriers(it).count()),
             lapsed: roll.map_or(0, |it| it.lapsed.len()),
             hints: self.hints.len(),
             revocations: self.lease.revocations.count(),
@@ -280,11 +280,8 @@ impl<H: Host> Agent<H> {
         loop {
             let (lease, roster) = (&self.lease, &self.roster);
             let whole_roll = |call: &Call| {
-                lease.roll_since(call.roll_since).filter(|roll| {
-                    let mut members = roll.members.keys().copied().map(BackendId);
-                    call.answered.len() >= members.len()
-                        && members.all(|it| call.answered.contains(&it))
-                })
+                let roll = lease.roll_since(call.roll_since);
+                roll.filter(|roll| couriers(roll).all(|it| call.answered.contains(&it)))
             };
             let all_heard = |call: &Call| roster.staying().all(|it| call.answered.contains(&it));
             let is_done =
@@ -294,6 +291,9 @@ impl<H: Host> Agent<H> {
             };
             let lapsed =
                 whole_roll(&call).map(|roll| self.beyond(roll, |it| call.answered.contains(it)));
+            // A gateway hears no call, and confirms a revocation by its next renewal.
+            let has_gateways =
+                whole_roll(&call).is_some_and(|it| couriers(it).count() < it.members.len());
             let is_spread = lapsed.is_some() && all_heard(&call);
             let verdict = match is_spread {
                 true => Verdict::Kept,
@@ -304,7 +304,9 @@ impl<H: Host> Agent<H> {
             match lapsed {
                 Some(lapsed) => {
                     pushes.for_each(|push| self.denied(push));
-                    self.confirm_call(call.number, &lapsed);
+                    if !has_gateways {
+                        self.confirm_call(call.number, &lapsed);
+                    }
                 }
                 None => pushes.for_each(|push| self.answer(&push, Verdict::Unknown)),
             }

@@ -39,6 +39,15 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 /// How many revocations that the ledger lacks a leader commits at a time.
 const MAX_MENDING: usize = 16;
 
+/// The note of a backend that serves only gateways. Any other's is its [`Reach`].
+const GATEWAY: u8 = 3;
+
+/// The backends of the roll that drivers' phones can reach.
+pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
+    let couriers = roll.members.values().filter(|it| it.note != GATEWAY);
+    couriers.map(|it| BackendId(it.backend))
+}
+
 /// Something to ask of the ledger. Each gets one [`Outcome`].
 #[derive(Clone, Debug)]
 pub enum Query {
@@ -127,11 +136,19 @@ impl Lease {
         }
     }
 
+    pub fn of_gateway(backend: BackendId, name: String) -> Self {
+        let mut lease = Self::new(backend, name, false);
+        lease.renew.note = GATEWAY;
+        lease
+    }
+
     /// The next query that is due.
     pub fn poll(&mut self, now: Duration) -> Option<Query> {
         if self.deadline().is_some_and(|due| due <= now) {
             (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
-            self.renew.note = self.reach.steady(now) as u8;
+            if self.renew.publishes {
+                self.renew.note = self.reach.steady(now) as u8;
+            }
             return Some(Query::Renew(self.renew.clone()));
         }
         self.due.pop()
@@ -236,12 +253,7 @@ impl Lease {
     /// Until when drivers may be served. A renewal that fails counts too, so an outage of the ledger
     /// stops nothing, but a backend that wakes from a long pause first asks what it has missed.
     pub fn serves_until(&self) -> Duration {
-        self.tried_until() * u32::from(self.is_caught_up)
-    }
-
-    /// The same, for a backend that need not have had the whole list of revocations.
-    pub fn tried_until(&self) -> Duration {
-        self.tried_at.map_or(Duration::ZERO, |at| at + TERM)
+        self.tried_at.map_or(Duration::ZERO, |at| at + TERM) * u32::from(self.is_caught_up)
     }
 
     /// The roll, if the ledger has read it since `time`.
@@ -294,7 +306,7 @@ impl Lease {
             .recent_roll(now)
             .into_iter()
             .flat_map(|it| it.members.values());
-        let others = members.filter(|it| it.backend != self.renew.backend);
+        let others = members.filter(|it| it.backend != self.renew.backend && it.note != GATEWAY);
         // The note of one that has stopped renewing says nothing of the present.
         let others = others.filter(|it| !self.watch.is_quiet(it.backend));
         others.map(|it| Reach::from_note(it.note))
@@ -302,7 +314,7 @@ impl Lease {
 
     /// Whether it is among the first of the roll, where those that NATS joins to the others come first.
     fn leads(&self) -> bool {
-        let rank = |it: &homing_ledger::Lease| (it.note, it.backend);
+        let rank = |it: &homing_ledger::Lease| (Reach::from_note(it.note), it.backend);
         let own = self.roll.members.get(&self.renew.backend).map(rank);
         let mut ahead = (self.roll.members.values()).filter(|it| Some(rank(it)) > own);
         ahead.nth(LEADERS - 1).is_none()

@@ -30,9 +30,9 @@ impl Reach {
 
     pub fn from_note(note: u8) -> Self {
         match note {
-            0 => Self::Nothing,
             1 => Self::Minority,
-            _ => Self::HalfOrMore,
+            2 => Self::HalfOrMore,
+            _ => Self::Nothing,
         }
     }
 }

@@ -17,7 +17,7 @@ const CHECKS_FOR_A_SPARE: u32 = 40;
 /// How many earlier routes are remembered while the current one does not answer.
 const MOST_FALLBACKS: usize = 8;
 
-/// An uplink that the system has left. It has a path while the machine can send by it.
+/// An uplink that the system has left. It has a path while the machine can send by it, and no VPN is on.
 struct Fallback {
     uplink: Uplink,
     path: Option<PathId>,

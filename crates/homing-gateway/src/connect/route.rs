@@ -56,15 +56,10 @@ impl HostRoute {
     /// The default route that the system would use next. There is none if a rule or a narrower route
     /// chose the present one, as a VPN's do.
     pub fn spare_to(server: SocketAddr) -> io::Result<Option<Self>> {
-        let Some((present, mut flow)) = Self::look_up(server, None)? else {
+        let Some((present, flow)) = Self::look_up(server, None)? else {
             return Ok(None);
         };
-        let is_default = |entry: &RouteMessage| {
-            [DESTINATION_BITS, TABLE, KIND].map(|field| entry.head[field])
-                == [0, libc::RT_TABLE_MAIN, libc::RTN_UNICAST]
-        };
-        flow.head[FLAGS..].copy_from_slice(&RTM_F_FIB_MATCH.to_ne_bytes());
-        if !flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default) {
+        if !takes_default_route(flow)? {
             return Ok(None);
         }
         let table = RouteMessage::about_family_of(server.ip());
@@ -77,6 +72,15 @@ impl HostRoute {
         let route = Self::look_up(server, Some(interface))?.map(|(route, _)| route);
         Ok(route
             .filter(|route| route.interface == Some(interface) && present.may_give_way_to(*route)))
+    }
+
+    /// Whether it would go round a VPN that the system now routes the server into.
+    pub fn bypasses_vpn(self, server: SocketAddr) -> io::Result<bool> {
+        let Some((present, flow)) = Self::look_up(server, None)? else {
+            return Ok(false);
+        };
+        Ok(present.interface != self.interface
+            && !(takes_default_route(flow)? && present.may_give_way_to(self)))
     }
 
     /// Also gives the question that found it.
@@ -161,6 +165,16 @@ impl HostRoute {
             kind.into(),
         ))
     }
+}
+
+fn is_default(entry: &RouteMessage) -> bool {
+    [DESTINATION_BITS, TABLE, KIND].map(|field| entry.head[field])
+        == [0, libc::RT_TABLE_MAIN, libc::RTN_UNICAST]
+}
+
+fn takes_default_route(mut flow: RouteMessage) -> io::Result<bool> {
+    flow.head[FLAGS..].copy_from_slice(&RTM_F_FIB_MATCH.to_ne_bytes());
+    Ok(flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default))
 }
 
 fn octets(ip: IpAddr) -> Vec<u8> {

@@ -35,7 +35,10 @@ impl Uplink {
             self.route_for(server)
                 .is_some_and(|it| it.is_usable(server))
         };
-        servers.iter().any(is_usable)
+        let may_bypass_vpn = |&server| {
+            (self.route_for(server)).is_some_and(|it| it.bypasses_vpn(server).unwrap_or(true))
+        };
+        servers.iter().any(is_usable) && !servers.iter().any(may_bypass_vpn)
     }
 
     fn route_for(&self, server: SocketAddr) -> Option<HostRoute> {
