@@ -7,9 +7,10 @@
 //! | Concern | Operations |
 //! |---|---|
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`] |
-//! | Receipts | [`Claim`], [`Get`], [`List`], [`Bar`], [`Erase`] |
+//! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`] |
+//! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
-//! | Migration and mending | [`Import`], [`SetDigest`], [`ReplaceKey`], [`AcceptLoss`] |
+//! | Migration and mending | [`Import`], [`Supplant`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`] |
 //! | Kept updates | [`Keep`], [`Collect`], [`ClearExpired`] |
@@ -41,6 +42,7 @@ mod database;
 mod error;
 mod ledger;
 mod model;
+mod moving;
 mod rules;
 mod script;
 
@@ -48,7 +50,7 @@ pub use database::postgres::url::PostgresUrl;
 pub use error::{Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
-pub use rules::bars::{Bar, key_ending};
+pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar, key_ending};
 pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, ForgetDraft, ListDrafts, Piece, ReadDraft,
     TakeDueDraft,
@@ -61,7 +63,10 @@ pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::marks::{ReadHolders, Remark};
-pub use rules::photos::{Digest, Erase, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest};
+pub use rules::moves::{IsSealed, LoseEvents, Seal};
+pub use rules::photos::{
+    Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest, Supplant,
+};
 pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};

@@ -187,6 +187,10 @@ impl Results {
 pub(crate) struct Row(std::vec::IntoIter<Value>);
 
 impl Row {
+    pub(crate) fn rest(self) -> Vec<Value> {
+        self.0.collect()
+    }
+
     pub(crate) fn int(&mut self) -> i64 {
         match self.0.next() {
             Some(Value::Int(number)) => number,

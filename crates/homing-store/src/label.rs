@@ -22,7 +22,38 @@ pub struct Label {
     pub name: String,
 }
 
+/// A name begins with its ledger's epoch and a count of the labellings, except in the first release that had a ledger.
+fn generation(name: &str) -> [u64; 2] {
+    let mut numbers = name.rsplit('-').skip(1).flat_map(str::parse);
+    let (count, epoch) = (numbers.next(), numbers.next());
+    [epoch, count].map(Option::unwrap_or_default)
+}
+
 impl Label {
+    /// The label that follows the one that the parts of a ledger know.
+    pub(crate) fn next(heads: &[Head]) -> Self {
+        let epoch = heads.iter().map(|it| it.epoch).min().unwrap_or(0);
+        let counts = heads
+            .iter()
+            .flat_map(|it| &it.site)
+            .map(|it| generation(&it.label)[1]);
+        let count = counts.max().unwrap_or(0) + 1;
+        Self {
+            ledger: heads[0].id,
+            name: format!("{epoch}-{count}-{}", crate::layout::fresh_name()),
+        }
+    }
+
+    /// Whether another ledger with this one's ID wrote the label, or a later state of this one.
+    fn outdates(&self, head: &Head) -> bool {
+        let [epoch, count] = generation(&self.name);
+        let known = head.site.iter().filter(|_| head.state != State::Importing);
+        (head.site.is_some() && epoch > head.epoch)
+            || known
+                .map(|it| generation(&it.label))
+                .any(|it| [epoch, count] > it)
+    }
+
     pub fn text(&self) -> String {
         format!("{HEADING}\nledger {}\nlabel {}\n", self.ledger, self.name)
     }
@@ -116,7 +147,7 @@ pub(crate) enum Mismatch {
     )]
     EarlierRelease,
     #[error(
-        "the store belongs to another ledger, {0}: correct courier.ledger or courier.photos, or run `homing photos recover` if that ledger is lost"
+        "the store belongs to another ledger, {0}: correct courier.ledger or courier.photos, run `homing photos create` to move a folder's own ledger into an empty database, or run `homing photos recover` if that ledger is lost"
     )]
     OtherLedger(LedgerId),
     #[error(
@@ -135,6 +166,10 @@ pub(crate) enum Mismatch {
     Closed,
     #[error("the ledger has lost something that it had confirmed: run `homing photos recover`")]
     Restored,
+    #[error(
+        "the ledger is older than the store's label, so it has been replaced or restored: name the fleet's present ledger in courier.ledger. Only if that is lost, run `homing photos recover`"
+    )]
+    Outdated,
     #[error(
         "this is not the store that {0} names: name the fleet's store, or run `homing photos create` to make this the store"
     )]
@@ -158,6 +193,9 @@ pub(crate) fn judge(
 ) -> Result<(), Mismatch> {
     if head.id != label.ledger {
         return Err(Mismatch::OtherLedger(label.ledger));
+    }
+    if label.outdates(head) {
+        return Err(Mismatch::Outdated);
     }
     let known = head
         .site

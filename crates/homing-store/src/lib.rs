@@ -20,6 +20,7 @@ mod layout;
 mod pieces;
 mod proof;
 mod receipt;
+mod reconcile;
 mod registry;
 pub mod rules;
 mod shelf;

@@ -60,19 +60,29 @@ impl Services for Inner {
 /// The services of one claim. What they read of the store changes a row only once the store is proved.
 struct Settling<'a>(&'a Inner, &'a Claim);
 
+impl Settling<'_> {
+    async fn prove(&self) -> io::Result<()> {
+        match self.0.prove().await?.label == self.1.label {
+            true => Ok(()),
+            false => Err(Mismatch::Copy.into()),
+        }
+    }
+}
+
 impl Services for Settling<'_> {
     async fn run<T: Request>(&self, operation: &T) -> io::Result<T::Output> {
         self.0.run(operation).await
     }
 
     async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
-        self.0.get(key).await
+        let bytes = self.0.get(key).await?;
+        self.prove().await.map(|()| bytes)
     }
 
     async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
         let digest = self.0.digest(key).await?;
-        if digest != Some(self.1.digest) && self.0.prove().await?.label != self.1.label {
-            return Err(Mismatch::Copy.into());
+        if digest != Some(self.1.digest) {
+            self.prove().await?;
         }
         Ok(digest)
     }

@@ -8,10 +8,12 @@ use std::io;
 
 use bytes::Bytes;
 use homing_ledger::{
-    Bar, Claim, Claimed, Digest, Operation, Photo, PhotoKey, ReplaceKey, SetDigest, State,
+    Bar, Claim, Claimed, Condemn, Digest, Operation, Photo, PhotoKey, ReplaceKey, State,
 };
 
 use crate::label::Mismatch;
+use crate::reconcile::{self, Bearer, Verdict, reconcile};
+pub use crate::reconcile::{Held, examine};
 
 /// A claim is made again only after this or another backend has changed the delivery's row.
 const ROUNDS: usize = 4;
@@ -47,35 +49,12 @@ pub async fn settle(services: &impl Services, claim: &Claim) -> io::Result<Answe
     for _ in 0..ROUNDS {
         match services.run(claim).await? {
             Claimed::New(photo) => return Ok(Answer::Receipt(photo)),
-            Claimed::Repeat(photo) => {
-                // The phone erases its copy at a receipt, so this is the last chance to mend the store's.
-                if photo.key == claim.key
-                    || photo.erased
-                    || photo.body().is_some()
-                    || services.digest(&photo.key).await? == Some(claim.digest)
-                {
-                    return Ok(Answer::Receipt(photo));
-                }
-                if claim.extras.body.is_some() {
-                    return Err(io::Error::other(format!(
-                        "{} is missing or damaged",
-                        photo.key
-                    )));
-                }
-                let mend = ReplaceKey {
-                    old: photo.photo_key(),
-                    new_key: claim.key.clone(),
-                    digest: claim.digest,
-                    origin: claim.origin.clone(),
-                };
-                services.run(&mend).await?;
+            Claimed::Repeat(photo) if photo.key == claim.key && photo.extras.is_some() => {
+                return Ok(Answer::Receipt(photo));
             }
-            Claimed::Undigested(photo) => {
-                if learn_digest(services, &photo, Some(claim)).await?.is_none() {
-                    return Err(io::Error::other(format!(
-                        "the delivery's photo, {}, is missing and its digest is unknown: put it back, or run `homing photos delete --forget`",
-                        photo.key
-                    )));
+            Claimed::Repeat(photo) | Claimed::Undigested(photo) => {
+                if let Some(answer) = repeat(services, claim, photo).await? {
+                    return Ok(answer);
                 }
             }
             Claimed::Conflict => return Ok(Answer::Conflict),
@@ -90,35 +69,52 @@ pub async fn settle(services: &impl Services, claim: &Claim) -> io::Result<Answe
     Err(io::Error::other("the delivery's photo keeps changing"))
 }
 
-/// Deletes the bytes under a key, once no photo has that key or can ever take it. Says whether it did.
-pub async fn discard(services: &impl Services, spare: PhotoKey) -> io::Result<bool> {
-    let bar = Bar(spare);
-    let is_barred = services.run(&bar).await?;
-    if is_barred {
-        services.delete(&bar.0.key).await?;
+/// The phone erases its copy at a receipt, so this is the last chance to mend the store's, and to learn
+/// its headers. Gives `None` if the row has changed, so that the claim must be made again.
+async fn repeat(services: &impl Services, claim: &Claim, row: Photo) -> io::Result<Option<Answer>> {
+    let copy = Photo {
+        digest: Some(claim.digest),
+        bytes: claim.bytes,
+        key: claim.key.clone(),
+        extras: Some(claim.extras.clone()),
+        ..row.clone()
+    };
+    let content = async { services.get(&claim.key).await };
+    match reconcile(services, &row, &copy, Bearer::Phone(&claim.origin), content).await? {
+        Verdict::Spare if row.erased || (row.digest.is_some() && row.extras.is_some()) => {
+            Ok(Some(Answer::Receipt(row)))
+        }
+        Verdict::Spare => Ok(None),
+        Verdict::Different => Ok(Some(Answer::Conflict)),
+        Verdict::Mends if copy.body().is_some() || copy.key == row.key => Err(io::Error::other(
+            format!("{} is missing or damaged", row.key),
+        )),
+        Verdict::Mends => {
+            let mend = ReplaceKey {
+                old: row.photo_key(),
+                new_key: copy.key,
+                digest: claim.digest,
+                origin: claim.origin.clone(),
+            };
+            reconcile::replace(services, &mend).await.map(|_| None)
+        }
+        Verdict::Unknown => {
+            // The phone keeps the photo, and would leave another copy at each try.
+            discard(services, copy.photo_key()).await?;
+            Err(io::Error::other(format!(
+                "nothing shows whether this is the delivery's photo, {}: run `homing photos verify`, and then `import` the photo or `delete --forget` it",
+                row.key
+            )))
+        }
     }
-    Ok(is_barred)
 }
 
-/// Gives a photo's digest, which an imported one gets when it is first read. It is `None` if such a
-/// photo is missing. A `claim` for the same photo gives it an event, which it may never have had.
-pub async fn learn_digest(
-    services: &impl Services,
-    photo: &Photo,
-    claim: Option<&Claim>,
-) -> io::Result<Option<Digest>> {
-    if photo.digest.is_some() || photo.erased {
-        return Ok(photo.digest);
+/// Deletes the bytes under a key, once no photo has that key or can ever take it. Says whether it did.
+pub async fn discard(services: &impl Services, spare: PhotoKey) -> io::Result<bool> {
+    let is_barred = services.run(&Condemn(spare.clone())).await?;
+    if is_barred {
+        services.delete(&spare.key).await?;
+        services.run(&Bar(spare)).await?;
     }
-    let Some(digest) = services.digest(&photo.key).await? else {
-        return Ok(None);
-    };
-    let set = SetDigest {
-        photo: photo.photo_key(),
-        digest,
-        announce: claim
-            .filter(|it| it.digest == digest)
-            .map(|it| it.origin.clone()),
-    };
-    services.run(&set).await.map(|()| Some(digest))
+    Ok(is_barred)
 }

@@ -20,9 +20,10 @@ struct Tally {
     failed: u64,
     revocations: u64,
     set_aside: u64,
+    erased: u64,
 }
 
-pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
+pub async fn run(store: &PhotoStore, folders: &[PathBuf], is_final: bool) -> Result<()> {
     for folder in folders {
         let is_store = folder.join("v1/photos").is_dir();
         ensure!(
@@ -33,7 +34,7 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
     }
     let mut tally = Tally::default();
     for folder in folders {
-        (import(store, folder, &mut tally).await)
+        (import(store, folder, is_final, &mut tally).await)
             .with_context(|| format!("stopped in {}, after {tally}", folder.display()))?;
     }
     crate::print(tally.to_string())?;
@@ -47,12 +48,18 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-async fn import(store: &PhotoStore, folder: &Path, tally: &mut Tally) -> Result<()> {
+async fn import(
+    store: &PhotoStore,
+    folder: &Path,
+    is_final: bool,
+    tally: &mut Tally,
+) -> Result<()> {
     let mut reported = Instant::now();
     let count = |file: PathBuf, outcome| {
         match outcome {
             Ok(Imported::New) => tally.new += 1,
             Ok(Imported::Present) => tally.present += 1,
+            Ok(Imported::Erased) => tally.erased += 1,
             Ok(Imported::Revocation) => tally.revocations += 1,
             Ok(Imported::SetAside) => tally.set_aside += 1,
             Ok(Imported::Conflict(key)) => {
@@ -69,7 +76,10 @@ async fn import(store: &PhotoStore, folder: &Path, tally: &mut Tally) -> Result<
             reported = Instant::now();
         }
     };
-    Ok(store.import(folder, count).await?)
+    match is_final {
+        true => Ok(store.move_in(folder, count).await?),
+        false => Ok(store.import(folder, count).await?),
+    }
 }
 
 impl fmt::Display for Tally {
@@ -79,6 +89,9 @@ impl fmt::Display for Tally {
             "{} imported, {} already there, {} in conflict, {} failed",
             self.new, self.present, self.conflicts, self.failed
         )?;
+        if self.erased > 0 {
+            write!(f, "; {} had been erased, and stay so", self.erased)?;
+        }
         if self.revocations + self.set_aside > 0 {
             write!(
                 f,

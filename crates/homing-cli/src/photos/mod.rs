@@ -50,6 +50,9 @@ pub enum PhotosCommand {
     Import {
         #[arg(required = true, value_name = "FOLDER")]
         folders: Vec<PathBuf>,
+        /// End a move: close each folder's own ledger for good, and take all that it holds
+        #[arg(long = "final")]
+        is_final: bool,
     },
     /// Erase photos, other items and unfinished uploads. No other item can take an erased one's place.
     #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
@@ -148,7 +151,9 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             let (photo, mut output) = (photo.with_context(fault)?.ok_or_else(none)?, io::stdout());
             crate::written(output.write_all(&photo).and_then(|()| output.flush()))
         }
-        PhotosCommand::Import { folders } => import::run(&store, &folders).await,
+        PhotosCommand::Import { folders, is_final } => {
+            import::run(&store, &folders, is_final).await
+        }
         PhotosCommand::Delete {
             driver,
             delivery,
@@ -176,6 +181,11 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
         PhotosCommand::Recover { since } => {
             let created = store.recover().await.with_context(fault)?;
             create::describe(&store, &created).await?;
+            if created.restored_to.is_none() {
+                crate::print(
+                    "The ledger, or a part of it, had no receipt to date it by. If it is new or was restored, its small items, headers and events are lost, and you must repeat the revocations, lifts, deletions and kept updates of all time.".into(),
+                )?;
+            }
             verify::run(
                 &store,
                 &Recent {

@@ -21,6 +21,7 @@ pub async fn run(store: &PhotoStore, selection: &Selection, clear_unclaimed: boo
             Ok(Finding::Cleared(photo)) => ("cleared", photo),
             Ok(Finding::Unclaimed(photo)) => ("unclaimed", photo),
             Ok(Finding::Rival(photo)) => ("rival", photo),
+            Ok(Finding::Undecided(photo)) => ("undecided", photo),
             Err(error) => {
                 *counts.entry("unchecked").or_default() += 1;
                 return report(format_args!("cannot verify: {error}"));
@@ -42,7 +43,7 @@ pub async fn run(store: &PhotoStore, selection: &Selection, clear_unclaimed: boo
         !counts.contains_key("unchecked"),
         "some photos were not checked: mend the causes above, and run this again"
     );
-    let is_sound = !["missing", "damaged", "rival"]
+    let is_sound = !["missing", "damaged", "rival", "undecided"]
         .iter()
         .any(|it| counts.contains_key(it));
     ensure!(is_sound, NotYet("some receipts lack their photos".into()));

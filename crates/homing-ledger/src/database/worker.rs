@@ -144,7 +144,8 @@ struct Worker<D> {
     shared: Arc<Shared>,
     /// Is of the ledger that the connection leads to.
     memory: Option<Memory>,
-    failure: Option<(Instant, Error)>,
+    /// When the last try to connect failed, which ledger was then expected, and why.
+    failure: Option<(Instant, Option<LedgerId>, Error)>,
 }
 
 impl<D: Database> Worker<D> {
@@ -207,8 +208,10 @@ impl<D: Database> Worker<D> {
 
     async fn transact(&mut self, script: Script) -> Result<Vec<Rows>, Error> {
         let found = self.memory.map(|it| it.ledger);
-        if !self.database.is_connected() || *self.shared.id.lock() != found {
-            if let Some((when, error)) = &self.failure
+        let expected = *self.shared.id.lock();
+        if !self.database.is_connected() || expected != found {
+            if let Some((when, sought, error)) = &self.failure
+                && *sought == expected
                 && when.elapsed() < RETRY
             {
                 return Err(error.clone());
@@ -219,7 +222,7 @@ impl<D: Database> Worker<D> {
                     Error::Unknown(cause) => Error::Unavailable(cause),
                     other => other,
                 };
-                self.failure = Some((Instant::now(), error.clone()));
+                self.failure = Some((Instant::now(), expected, error.clone()));
                 return Err(error);
             }
         }

@@ -13,6 +13,8 @@ const AGE_US: u64 = 15_000_000;
 /// A key can be claimed for this many ages, which is at least an hour.
 const KEY_AGES: u64 = 240;
 pub(super) const NEVER: u64 = u64::MAX;
+/// The row stays until the key's bytes are known to be gone.
+const UNTIL_DELETED: u64 = i64::MAX as u64 - 1;
 
 /// Ends a key that is made while its driver's part has this [`Head::age`](crate::Head::age).
 pub fn key_ending(age: u64, random: u64) -> String {
@@ -27,6 +29,7 @@ pub(super) fn barred_at(key: &str) -> u64 {
 }
 
 /// Bars a key for good, unless the delivery's photo needs it. Gives `true` if its bytes may be deleted.
+/// Its row expires, so [`Condemn`] a key whose bytes are still there.
 #[derive(Clone, Debug)]
 pub struct Bar(pub PhotoKey);
 
@@ -39,10 +42,25 @@ pub(super) fn bar(script: &mut Script, at: &PhotoKey, until_age: u64) {
         "INSERT INTO barred (id, until_age)
          SELECT :key_id, CASE WHEN :until > age + :ages THEN :until ELSE age + :ages END FROM head
          WHERE NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key)
-         ON CONFLICT (id) DO NOTHING",
+         ON CONFLICT (id) DO UPDATE SET until_age = excluded.until_age
+         WHERE barred.until_age = :held OR (excluded.until_age >= :held AND barred.until_age < :held)",
+        held = UNTIL_DELETED,
         key_id = &fingerprint(&at.key)[..],
         until = until_age,
         ages = KEY_AGES,
+        driver = &at.driver,
+        delivery = &at.item,
+        key = &at.key,
+    );
+}
+
+/// Adds a statement that gives a row if the delivery's photo needs the key.
+fn bar_unless_needed(script: &mut Script, at: &PhotoKey, until_age: u64) {
+    lock_driver(script, &at.driver);
+    bar(script, at, until_age);
+    sql!(
+        script,
+        "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
         driver = &at.driver,
         delivery = &at.item,
         key = &at.key,
@@ -53,21 +71,80 @@ impl Operation for Bar {
     type Output = bool;
 
     fn write(&self, script: &mut Script) {
-        lock_driver(script, &self.0.driver);
-        bar(script, &self.0, barred_at(&self.0.key));
+        bar_unless_needed(script, &self.0, barred_at(&self.0.key));
         sql!(
             script,
-            "SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
             "UPDATE head SET age = age + 1, aged_us = :now WHERE abs(:now - aged_us) >= :least",
             "DELETE FROM barred WHERE until_age <= (SELECT age FROM head WHERE aged_us = :now)",
-            driver = &self.0.driver,
-            delivery = &self.0.item,
-            key = &self.0.key,
             least = AGE_US,
         );
     }
 
     fn read(&self, results: &mut Results) -> bool {
         results.optional().is_none()
+    }
+}
+
+/// Like [`Bar`], but its row stays until a `Bar` says that the bytes are gone. So no recovery finds them unbarred.
+#[derive(Clone, Debug)]
+pub struct Condemn(pub PhotoKey);
+
+impl Operation for Condemn {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        bar_unless_needed(script, &self.0, UNTIL_DELETED);
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_none()
+    }
+}
+
+/// Like [`Bar`], but its row never goes. It is for what an operator erases, which a backup may still hold.
+#[derive(Clone, Debug)]
+pub struct Banish(pub PhotoKey);
+
+impl Operation for Banish {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        bar_unless_needed(script, &self.0, NEVER);
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_none()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Barred {
+    /// It held a spare copy, or a photo that was refused.
+    AsSpare,
+    /// What it held was erased, or was replaced by a good copy.
+    AsErased,
+}
+
+/// Gives the key's bar, if that has a row.
+#[derive(Clone, Debug)]
+pub struct ReadBar(pub PhotoKey);
+
+impl Operation for ReadBar {
+    type Output = Option<Barred>;
+
+    fn write(&self, script: &mut Script) {
+        script.drivers.push(fingerprint(&self.0.driver));
+        sql!(
+            script,
+            "SELECT until_age FROM barred WHERE id = :key_id",
+            key_id = &fingerprint(&self.0.key)[..],
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Barred> {
+        Some(match results.optional()?.count() > UNTIL_DELETED {
+            true => Barred::AsErased,
+            false => Barred::AsSpare,
+        })
     }
 }

@@ -8,10 +8,12 @@ pub(crate) mod items;
 pub(crate) mod kept;
 pub(crate) mod leases;
 pub(crate) mod marks;
+pub(crate) mod moves;
 pub(crate) mod photos;
 pub(crate) mod receipts;
 pub(crate) mod revocations;
 pub(crate) mod roll;
+pub(crate) mod tables;
 pub(crate) mod witness;
 
 use crate::script::{Script, Value, fingerprint, sql};

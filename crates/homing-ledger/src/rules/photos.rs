@@ -233,22 +233,52 @@ impl Operation for Import {
     type Output = Option<Photo>;
 
     fn write(&self, script: &mut Script) {
+        let import = Supplant {
+            photo: self.photo.clone(),
+            old_key: None,
+            announce: self.announce.then(Origin::default),
+        };
+        import.write(script);
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Photo> {
+        results.optional().map(Photo::from_row)
+    }
+}
+
+/// Like [`Import`], but it also takes the place of a photo that has `old_key`, which is then forgotten.
+#[derive(Clone, Debug)]
+pub struct Supplant {
+    pub photo: Photo,
+    pub old_key: Option<String>,
+    pub announce: Option<Origin>,
+}
+
+impl Operation for Supplant {
+    type Output = Option<Photo>;
+
+    fn write(&self, script: &mut Script) {
         let photo = &self.photo;
         let id = lock_driver(script, &photo.driver);
         sql!(
             script,
-            "UPDATE drivers SET verdict = 1, stored_bytes = stored_bytes + :stored WHERE id = :id
-             AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
-             AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery)",
+            "UPDATE drivers SET verdict = 1, stored_bytes = stored_bytes + :stored - coalesce((
+                 SELECT bytes + :overhead FROM photos WHERE driver = :driver AND delivery = :delivery AND erased = 0), 0)
+             WHERE id = :id AND NOT EXISTS (SELECT 1 FROM barred WHERE barred.id = :key_id)
+             AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object <> :old)",
             "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, erased, extras)
              SELECT :driver, :delivery, :digest, :bytes, :key, :at, :erased, :extras
-             FROM drivers WHERE id = :id AND verdict = 1",
+             FROM drivers WHERE id = :id AND verdict = 1
+             ON CONFLICT (driver, delivery) DO UPDATE SET digest = excluded.digest, bytes = excluded.bytes,
+                 object = excluded.object, at_us = excluded.at_us, erased = excluded.erased, extras = excluded.extras",
             id = id.clone(),
             stored = if photo.erased {
                 0
             } else {
                 Quota::charge(photo.bytes)
             },
+            overhead = Quota::charge(0),
+            old = &self.old_key.clone().unwrap_or_default(),
             key_id = &fingerprint(&photo.key)[..],
             driver = &photo.driver,
             delivery = &photo.item,
@@ -259,8 +289,18 @@ impl Operation for Import {
             erased = photo.erased,
             extras = Extras::column(photo.extras.as_ref()),
         );
-        if self.announce {
-            announce(script, id, &photo.driver, &photo.item, &Origin::default());
+        if let Some(origin) = &self.announce {
+            announce(script, id, &photo.driver, &photo.item, origin);
+        }
+        if let Some(key) = self.old_key.clone() {
+            bar(
+                script,
+                &PhotoKey {
+                    key,
+                    ..photo.photo_key()
+                },
+                NEVER,
+            );
         }
         select_photo(script, &photo.driver, &photo.item);
     }
@@ -268,6 +308,44 @@ impl Operation for Import {
     fn read(&self, results: &mut Results) -> Option<Photo> {
         results.optional().map(Photo::from_row)
     }
+}
+
+/// Records the headers of a photo that has this key and digest, if they are unknown. If there are any,
+/// it announces the photo again, with the default origin.
+#[derive(Clone, Debug)]
+pub struct FillHeaders {
+    pub photo: PhotoKey,
+    pub digest: Digest,
+    pub headers: Vec<u8>,
+}
+
+impl Operation for FillHeaders {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        let PhotoKey { driver, item, key } = &self.photo;
+        let (id, headers) = (lock_driver(script, driver), self.headers.clone());
+        sql!(
+            script,
+            "UPDATE drivers SET verdict = 1 WHERE id = :id AND EXISTS (
+                 SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery AND object = :key
+                 AND erased = 0 AND digest = :digest AND extras = :unknown)",
+            "UPDATE photos SET extras = :extras FROM drivers
+             WHERE id = :id AND verdict = 1 AND driver = :driver AND delivery = :delivery",
+            id = id.clone(),
+            driver = driver,
+            delivery = item,
+            key = key,
+            digest = &self.digest[..],
+            unknown = Extras::column(None),
+            extras = Extras::column(Some(&Extras { headers, body: None })),
+        );
+        if !self.headers.is_empty() {
+            announce(script, id, driver, item, &Origin::default());
+        }
+    }
+
+    fn read(&self, _: &mut Results) {}
 }
 
 /// Sets the verdict to 1 if the delivery's photo has this key, is not erased, and lacks a digest

@@ -7,20 +7,22 @@ use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::stream::BoxStream;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{
-    AcceptLoss, Error, Head, Import, LedgerId, List, Photo, ReadHead, Refusal, SetSite, SetState,
-    State,
+    AcceptLoss, Error, Head, Import, IsSealed, List, LoseEvents, Part, Photo, ReadHead, Refusal,
+    Seal, SetSite, SetState, State,
 };
 
 use super::earlier::{self, Found};
-use super::rebuild;
+use super::rebuild::Loss;
+use super::{AT_ONCE, places};
+use crate::PhotoStore;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
-use crate::layout::{self, HIDING_SUFFIX, PHOTOS};
+use crate::layout::HIDING_SUFFIX;
+use crate::rules::Services;
 use crate::store::Inner;
 use crate::threads::blocking;
-use crate::{PhotoStore, Selection, Settings, trial};
 
 /// How many photos are recorded at once.
 const BATCH: usize = 2048;
@@ -29,7 +31,7 @@ const BATCH: usize = 2048;
 pub struct Created {
     /// The store was a copy, which lacks whatever was confirmed after it was made.
     pub was_copy: bool,
-    /// The time of the last receipt that a restored ledger knew of.
+    /// The time of the last receipt that a restored ledger knew of, in the part that went back furthest.
     pub restored_to: Option<SystemTime>,
     /// How many photos the ledger now has by the keys that were listed.
     pub photos: u64,
@@ -58,103 +60,83 @@ impl PhotoStore {
         let head = store.head().await?;
         let need = match &mismatch {
             None => None,
-            Some(Mismatch::Endpoint) => store.state_endpoint().await.map(|()| Some(Need::Label))?,
             // A folder's own ledger was copied with it.
             Some(Mismatch::Copy) if store.settings.ledger.is_none() => Some(Need::Rebuild),
-            Some(Mismatch::Copy) => Some(Need::Label),
+            Some(Mismatch::Copy | Mismatch::Endpoint) => Some(Need::Label),
             Some(Mismatch::Closed) => Some(Need::Import),
             Some(found @ (Mismatch::NoLabel | Mismatch::EarlierRelease)) => {
                 store.expect_no_other_store(head.as_ref(), found).await?;
                 Some(Need::Import)
             }
-            Some(Mismatch::OtherLedger(id)) if store.take_over_own_ledger(*id).await? => {
-                Some(Need::Label)
-            }
+            Some(found @ Mismatch::OtherLedger(id)) => match store.take_over_own_ledger(*id).await?
+            {
+                Some(true) => Some(Need::Label),
+                Some(false) => Some(Need::Rebuild),
+                None => return Err(found.clone().into()),
+            },
             Some(mismatch) => return Err(mismatch.clone().into()),
         };
         let mut created = match need {
-            Some(need) => store.establish(need).await?,
+            Some(need) => store.establish(need, mismatch.as_ref()).await?,
             None => Created::default(),
         };
         created.was_copy = mismatch == Some(Mismatch::Copy);
-        store.write_id_file().await.map(|()| created)
+        store.finish().await.map(|()| created)
     }
 
     /// Joins the ledger and the store as they now are, whichever was restored or lost, and gives a
     /// receipt to each delivery that has a photo and none. [`verify`](Self::verify) then says what is missing.
     pub async fn recover(&self) -> io::Result<Created> {
         let store = &self.0;
-        let (mismatch, _) = (store.compare(None).await?.err(), store.head().await?);
+        let (mismatch, head) = (store.compare(None).await?.err(), store.head().await?);
         match mismatch {
             // A folder that is not mounted must not pass for one that has lost everything.
-            Some(Mismatch::NoLabel) if store.shelf.folder().is_some_and(|it| !it.root.is_dir()) => {
-                return Err(Mismatch::NoLabel.into());
+            Some(Mismatch::NoLabel)
+                if store
+                    .shelf
+                    .folder()
+                    .is_some_and(|it| !it.root.join("v2").is_dir()) =>
+            {
+                return Err(io::Error::other(
+                    "there is no store here: mount it or restore it. If all of it is lost, make the directory v2 in it, and run this again",
+                ));
             }
-            Some(Mismatch::OtherLedger(_)) if store.has_receipts_since(0).await? => {
+            Some(Mismatch::OtherLedger(id))
+                if store.take_over_own_ledger(id).await?.is_none()
+                    && head.is_none_or(|it| !it.id.succeeds(id))
+                    && store.has_receipts().await? =>
+            {
                 return Err(io::Error::other(
                     "the ledger has another store's receipts: correct courier.ledger or courier.photos, or name an empty database",
                 ));
             }
             _ => {}
         }
-        let created = store.establish(Need::Rebuild).await?;
-        store.write_id_file().await.map(|()| created)
+        let created = store.establish(Need::Rebuild, mismatch.as_ref()).await?;
+        store.finish().await.map(|()| created)
     }
 
     /// Whether the store is an earlier release's, or its migration was cut short.
     pub async fn awaits_migration(&self) -> io::Result<bool> {
-        let mismatch = self.0.compare(None).await?.err();
-        Ok(matches!(
-            mismatch,
-            Some(Mismatch::EarlierRelease | Mismatch::Closed)
-        ))
-    }
-
-    /// Fails unless a bucket's key has every right that backends and commands need.
-    pub async fn check_rights(&self) -> io::Result<()> {
-        let (shelf, key) = (&self.0.shelf, layout::trial_key());
-        if shelf.folder().is_some() {
-            return Ok(());
-        }
-        let lacks = |right: &'static str| {
-            move |error| {
-                io::Error::other(format!(
-                    "the bucket's key must be allowed to {right} under {PHOTOS}/, and a trial failed: {error}"
-                ))
+        Ok(match self.0.compare(None).await?.err() {
+            Some(Mismatch::Closed) if self.0.settings.ledger.is_none() => {
+                !self.0.run(&IsSealed).await?
             }
-        };
-        let written = trial::write_and_read(shelf, &key, 16, None).await;
-        let parent = key.rsplit_once('/').map_or("", |it| it.0);
-        let listed = shelf.list(parent).try_next().await;
-        let deleted = shelf.delete(&key).await;
-        written.map_err(lacks("write and read"))?;
-        let unlisted = || io::Error::other("it does not list what was just written");
-        (listed.and_then(|it| it.ok_or_else(unlisted))).map_err(lacks("list"))?;
-        deleted.map_err(lacks("delete"))
-    }
-
-    /// Fails if a bucket's prefix leaves no room for the longest names. It works for all others.
-    pub async fn check_prefix(&self) -> io::Result<()> {
-        let (shelf, key) = (&self.0.shelf, layout::longest_key());
-        if shelf.folder().is_some() {
-            return Ok(());
-        }
-        let tried = async {
-            shelf.put(&key, &[], None).await?;
-            shelf.delete(&key).await
-        };
-        tried.await.map_err(|error| {
-            let remedy = "if the service finds it too long, give the store a shorter prefix";
-            io::Error::other(format!(
-                "cannot use the longest key that a photo needs; {remedy}: {error}"
-            ))
+            mismatch => matches!(mismatch, Some(Mismatch::EarlierRelease | Mismatch::Closed)),
         })
     }
 }
 
+/// Adds that the fleet gives no receipts meanwhile.
+pub(super) fn left_closed(error: io::Error) -> io::Error {
+    let text =
+        format!("{error}. The ledger gives no receipts until this command has been run to its end");
+    io::Error::new(error.kind(), text)
+}
+
 impl Inner {
     /// Turns to whichever ledger the settings name, and gives its head.
-    async fn head(&self) -> io::Result<Option<Head>> {
+    pub(super) async fn head(&self) -> io::Result<Option<Head>> {
         match self.ledger.run(&ReadHead).await {
             Err(Error::Refused(Refusal::Missing(_))) => Ok(None),
             Err(Error::Refused(Refusal::OtherLedger { found, .. })) => {
@@ -165,43 +147,18 @@ impl Inner {
         }
     }
 
-    async fn has_receipts_since(&self, since_us: u64) -> io::Result<bool> {
-        let first = List {
-            since_us,
-            limit: 1,
-            ..List::default()
-        };
-        match self.ledger.run_everywhere(&first).await {
+    async fn has_receipts(&self) -> io::Result<bool> {
+        match self
+            .ledger
+            .run_everywhere(&List {
+                limit: 1,
+                ..List::default()
+            })
+            .await
+        {
             Err(Error::Refused(Refusal::Missing(_))) => Ok(false),
             pages => Ok(!pages?.iter().all(Vec::is_empty)),
         }
-    }
-
-    /// Closes a folder's own ledger, if that is `id`, and copies it into a database that no store has used.
-    async fn take_over_own_ledger(&self, id: LedgerId) -> io::Result<bool> {
-        let head = self.head().await?;
-        let is_unused = head
-            .as_ref()
-            .is_none_or(|it| it.state == State::Importing && it.epoch == 1);
-        if !is_unused || self.settings.ledger.is_none() || self.shelf.folder().is_none() {
-            return Ok(false);
-        }
-        let own = PhotoStore::new(self.location.clone(), Settings::default())?;
-        if own.0.head().await?.is_none_or(|it| it.id != id) {
-            return Ok(false);
-        }
-        if head.is_none() {
-            // With an ID of its own, the new ledger is never taken for the old one.
-            self.ledger.expect(LedgerId(layout::random()));
-        }
-        self.ledger.create().await?;
-        own.ledger().run(&SetState(State::Importing)).await?;
-        for revocation in own.0.revocations().await? {
-            self.ledger.revoke(&revocation).await?;
-        }
-        let rows = own.0.rows(&Selection::default()).map_ok(Found::Photo);
-        (self.record(rows.boxed(), false, &mut Created::default())).await?;
-        Ok(true)
     }
 
     /// A ledger that has receipts takes a store with no label of its own only if that is the same
@@ -212,8 +169,9 @@ impl Inner {
         };
         let is_here = site.bucket == label::bucket_of(&self.location);
         let was_relabelled = *found == Mismatch::EarlierRelease && self.shelf.folder().is_none();
-        let was_cut_short = head.state == State::Importing;
-        if (is_here && (was_relabelled || was_cut_short)) || !self.has_receipts_since(0).await? {
+        // A write that is cut short can erase a bucket's label, but not a folder's.
+        let was_cut_short = head.state == State::Importing && self.shelf.folder().is_none();
+        if (is_here && (was_relabelled || was_cut_short)) || !self.has_receipts().await? {
             return Ok(());
         }
         Err(io::Error::other(
@@ -224,7 +182,6 @@ impl Inner {
     /// It may lead to a copy that kept its times. So the ledger stays closed until the store has a new
     /// label, which the other endpoints show only if they lead to the same bucket.
     async fn state_endpoint(&self) -> io::Result<()> {
-        (self.ledger.run_everywhere(&SetState(State::Importing))).await?;
         let (label, written) = label::read(self.shelf.label().await?)?;
         let mut site = label::site(&label, written, &self.location);
         let known = self.head().await?.and_then(|it| it.site);
@@ -233,62 +190,169 @@ impl Inner {
         Ok(self.ledger.run_everywhere(&SetSite(site)).await.map(drop)?)
     }
 
-    async fn establish(&self, mut need: Need) -> io::Result<Created> {
+    async fn establish(&self, mut need: Need, found: Option<&Mismatch>) -> io::Result<Created> {
         let (ledger, shelf, mut created) = (&self.ledger, &self.shelf, Created::default());
         shelf.in_folder(Folder::create).await?;
-        if self.settings.ledger.is_none() {
-            shelf.in_folder(Folder::make_ledger_file).await?;
+        self.make_own_ledger().await?;
+        ledger.create().await?;
+        let heads = ledger.run_everywhere(&ReadHead).await?;
+        if heads.iter().any(|it| it.state == State::Open) {
+            self.expect_rights().await?;
         }
-        let head = ledger.create().await?;
+        if self.settings.ledger.is_none() {
+            ledger.run(&Seal(false)).await?;
+        }
         // Such photos had a ledger, and nothing shows that this one has all of their receipts.
-        if need == Need::Import && rebuild::winners(shelf).try_next().await?.is_some() {
+        if need == Need::Import
+            && places::writes_by_item(shelf, None)
+                .try_next()
+                .await?
+                .is_some()
+        {
             need = Need::Rebuild;
         }
-        if need == Need::Rebuild {
-            created.restored_to = self.last_receipt().await?;
-            ledger.run_everywhere(&AcceptLoss).await?;
+        let losses = match need {
+            Need::Rebuild => self.accept_losses(&heads, found, &mut created).await?,
+            _ => Vec::new(),
+        };
+        let before = label::read(shelf.label().await?);
+        // Backends change the site until the ledger is closed.
+        let closed = ledger
+            .run_everywhere(&(SetState(State::Importing), ReadHead))
+            .await;
+        let closed = closed.map_err(|it| left_closed(it.into()))?;
+        let labelled = async {
+            if found == Some(&Mismatch::Endpoint) {
+                self.state_endpoint().await?;
+            }
+            shelf.in_folder(earlier::shut_folder).await?;
+            self.label().await
+        };
+        if let Err(error) = labelled.await {
+            let is_unchanged = need == Need::Label
+                && shelf
+                    .label()
+                    .await
+                    .is_ok_and(|it| label::read(it) == before);
+            return Err(
+                match is_unchanged && self.go_back_to(&heads, closed).await.is_ok() {
+                    true => error,
+                    false => left_closed(error),
+                },
+            );
         }
-        ledger.run_everywhere(&SetState(State::Importing)).await?;
-
-        let was_earlier = label::read(shelf.label().await?) == Err(Mismatch::EarlierRelease);
-        shelf.in_folder(earlier::shut_folder).await?;
-        self.label(&head).await?;
-        if need != Need::Label {
-            if shelf.folder().is_none() {
-                earlier::shut_bucket(shelf, was_earlier).await?;
+        let opened = async {
+            if need != Need::Label {
+                if shelf.folder().is_none() {
+                    earlier::shut_bucket(shelf, before == Err(Mismatch::EarlierRelease)).await?;
+                }
+                self.record_store(&losses, &mut created).await?;
             }
-            let mut revocations = earlier::revocations(shelf);
-            while let Some(revocation) = revocations.try_next().await? {
-                ledger.revoke(&revocation).await?;
-                created.revocations += 1;
-            }
-            // Consumers may have missed the events that a ledger lost, but not all that it ever had.
-            let announce = need == Need::Rebuild && head.site.is_some();
-            let mut passes = vec![(earlier::photos(shelf, None), false)];
-            if need == Need::Rebuild {
-                // A named photo had a receipt. In a folder it may be a link, whose own key is better.
-                let place = usize::from(shelf.folder().is_none());
-                passes.insert(place, (rebuild::winners(shelf), announce));
-            }
-            for (found, announce) in passes {
-                self.record(found, announce, &mut created).await?;
-            }
-        }
-
-        // A folder that was unmounted meanwhile would look like one with no more photos.
-        label::read(shelf.label().await?)?;
-        ledger.run_everywhere(&SetState(State::Open)).await?;
+            // A folder that was unmounted meanwhile would look like one with no more photos.
+            label::read(shelf.label().await?)?;
+            io::Result::Ok(ledger.run_everywhere(&SetState(State::Open)).await?)
+        };
+        opened.await.map_err(left_closed)?;
         // The ledger may be a restored one, or another command may have labelled the store meanwhile.
         self.compare(None).await??;
         Ok(created)
     }
 
+    async fn go_back_to(&self, heads: &[Head], closed: Vec<(State, Head)>) -> Result<(), Error> {
+        for (part, (_, head)) in closed.into_iter().enumerate() {
+            let both = (
+                SetSite(head.site.unwrap_or_default()),
+                SetState(heads[part].state),
+            );
+            self.ledger.run_on(part, &both).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts a new epoch, and says how far back each part may have gone.
+    async fn accept_losses(
+        &self,
+        heads: &[Head],
+        found: Option<&Mismatch>,
+        created: &mut Created,
+    ) -> io::Result<Vec<Loss>> {
+        let lasts = (0..heads.len()).map(|part| self.ledger.last_receipt_us(part));
+        let lasts = future::try_join_all(lasts).await?;
+        let earliest = lasts.iter().copied().min().flatten();
+        created.restored_to = earliest.map(|it| UNIX_EPOCH + Duration::from_micros(it));
+        self.ledger.run_everywhere(&AcceptLoss).await?;
+        // A copy may have the times of its copying. An epoch is the second of the recovery that accepted one.
+        let has_own_times = !matches!(
+            found,
+            Some(Mismatch::Copy | Mismatch::NoLabel | Mismatch::OtherLedger(_))
+        );
+        let losses = heads.iter().zip(lasts).map(|(head, last)| Loss {
+            announces: head.site.is_some() || last.is_some(),
+            since_s: match has_own_times {
+                true => head.epoch.max(last.unwrap_or(0) / 1_000_000),
+                false => u64::MAX,
+            },
+        });
+        let losses = Vec::from_iter(losses);
+        for part in (0..losses.len()).filter(|&it| !losses[it].announces) {
+            self.ledger.run_on(part, &LoseEvents).await?;
+        }
+        Ok(losses)
+    }
+
+    /// Records what an earlier release left, and rebuilds the receipts of the parts that have `losses`.
+    async fn record_store(&self, losses: &[Loss], created: &mut Created) -> io::Result<()> {
+        let (ledger, shelf) = (&self.ledger, &self.shelf);
+        let mut revocations = earlier::revocations(shelf);
+        while let Some(revocation) = revocations.try_next().await? {
+            ledger.revoke(&revocation).await?;
+            created.revocations += 1;
+        }
+        if losses.is_empty() {
+            return self
+                .record(earlier::photos(shelf, None), false, created)
+                .await;
+        }
+        // A revocation is in the first part and in its driver's, and either may have lost it.
+        for part in (0..losses.len()).filter(|_| losses.len() > 1) {
+            for revocation in self.revocations(part).await? {
+                ledger.revoke(&revocation).await?;
+            }
+        }
+        let rebuilt = places::writes_by_item(shelf, None).map_ok(|writes| {
+            let loss = losses[Part::of_driver(&writes[0].driver, losses.len()).index];
+            self.rebuild(writes, loss)
+        });
+        let add = |count, has_receipt| future::ok(count + u64::from(has_receipt));
+        created.photos += rebuilt
+            .try_buffer_unordered(4 * AT_ONCE)
+            .try_fold(0, add)
+            .await?;
+        // A new ledger knows of no erasure.
+        let announces = losses.iter().any(|it| it.announces);
+        let plain =
+            earlier::photos(shelf, None).map_ok(|found| self.unless_erased(found, announces));
+        let plain = plain.try_buffered(4 * AT_ONCE).try_filter_map(future::ok);
+        self.record(plain.boxed(), announces, created).await
+    }
+
+    async fn unless_erased(&self, mut found: Found, may_be: bool) -> io::Result<Option<Found>> {
+        if let Found::Photo(photo) = &mut found
+            && may_be
+            && self.row(&photo.driver, &photo.item).await?.is_none()
+        {
+            photo.digest = self.digest(&photo.key).await?;
+            if self.is_erased(photo).await? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(found))
+    }
+
     /// A new label ends the claims of backends that still use any other copy.
-    async fn label(&self, head: &Head) -> io::Result<()> {
-        let label = Label {
-            ledger: head.id,
-            name: layout::fresh_name(),
-        };
+    async fn label(&self) -> io::Result<()> {
+        let heads = self.ledger.run_everywhere(&ReadHead).await?;
+        let (label, head) = (Label::next(&heads), &heads[0]);
         self.shelf.write_label(label.text().into()).await?;
         let (found, written) = label::read(self.shelf.label().await?)?;
         if found != label {
@@ -338,17 +402,9 @@ impl Inner {
         Ok(())
     }
 
-    /// The ledger lists forwards only, so this halves the span until it has the second.
-    async fn last_receipt(&self) -> io::Result<Option<SystemTime>> {
-        let (mut least, mut beyond) = (0, 1 << 34);
-        while beyond - least > 1 {
-            let middle = u64::midpoint(least, beyond);
-            match self.has_receipts_since(middle * 1_000_000).await? {
-                true => least = middle,
-                false => beyond = middle,
-            }
-        }
-        Ok((least > 0).then(|| UNIX_EPOCH + Duration::from_secs(least)))
+    async fn finish(&self) -> io::Result<()> {
+        self.remove_moved_ledger().await?;
+        self.write_id_file().await
     }
 
     async fn write_id_file(&self) -> io::Result<()> {

@@ -1,39 +1,59 @@
-//! Erases photos.
+//! Erases photos. A row is marked first and forgotten last, so that no byte outlives all record of it.
 
 use std::io;
 
 use futures_util::{TryStreamExt, future};
-use homing_ledger::{Draft, Erase, Photo, TrimEvents};
+use homing_ledger::{Banish, Draft, Erase, Photo, TrimEvents};
 
-use super::{AT_ONCE, Selection, earlier, micros};
-use crate::layout::{self, NAMED, PHOTOS};
-use crate::rules::{self, Services};
+use super::{AT_ONCE, Selection, earlier, micros, places};
+use crate::layout::{self, NAMED};
+use crate::reconcile::{self, is_undecided, key_by_content};
+use crate::rules::Services;
 use crate::store::Inner;
 use crate::{PhotoStore, drafts};
 
 impl PhotoStore {
-    /// Erases photos, and says how many. Each delivery keeps its photo's digest, and so takes no
+    /// Erases photos with all their copies, and says how many. Each delivery keeps its photo's digest, and so takes no
     /// other photo, unless told to `forget`. It finishes what an earlier call began. Erasing all by age
     /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
-        let store = &self.0;
+        let (store, driver) = (&self.0, selection.driver.as_deref());
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
-        store.record_hidden(selection.driver.as_deref()).await?;
+        store.remove_moved_ledger().await?;
+        store.record_hidden(driver).await?;
         let clear = async |draft: Draft| drafts::clear(&**store, &draft.id).await;
         store
             .drafts(selection)
             .try_for_each_concurrent(AT_ONCE, clear)
             .await?;
-        let erased = store.rows(selection).map_ok(|it| store.erase(it, forget));
+        let erased = store.rows(selection).map_ok(|it| store.erase(it));
         let add = |count, was_whole| future::ok(count + u64::from(was_whole));
         let erased = erased
             .try_buffer_unordered(AT_ONCE)
             .try_fold(0, add)
             .await?;
-        if let (Some(before), None) = (selection.before, &selection.driver) {
+        let copies = places::all(&store.shelf, driver)
+            .try_filter(|it| future::ready(selection.has_item(&it.item)));
+        let erase_copy = |it: Photo| store.erase_copy(selection.has_time(it.at_us), it);
+        copies.try_for_each_concurrent(AT_ONCE, erase_copy).await?;
+        if forget {
+            let rows = store
+                .rows(selection)
+                .try_filter(|it| future::ready(it.erased));
+            rows.try_for_each_concurrent(AT_ONCE, |it| store.forget(it))
+                .await?;
+        }
+        if let Selection {
+            before: Some(before),
+            driver: None,
+            delivery: None,
+            name: None,
+            since: None,
+        } = selection
+        {
             let trim = TrimEvents {
-                before_us: micros(before),
+                before_us: micros(*before),
                 limit: 10_000,
             };
             while store
@@ -49,35 +69,65 @@ impl PhotoStore {
 }
 
 impl Inner {
-    /// The row goes last, so that no byte outlives all record of it.
-    async fn erase(&self, photo: Photo, forget: bool) -> io::Result<bool> {
-        if !forget {
-            rules::learn_digest(self, &photo, None).await?;
+    /// Marks the row, and deletes what it names. The key goes first, so that a repeat or `verify` cannot link it again.
+    pub(super) async fn erase(&self, photo: Photo) -> io::Result<bool> {
+        if photo.digest.is_none() && !photo.erased {
+            reconcile::examine(self, &photo).await?;
         }
-        let mut erase = Erase {
-            photo: photo.photo_key(),
-            forget: false,
-        };
-        let was_whole = self.run(&erase).await?;
-        self.delete_bytes(&photo).await?;
-        if forget {
-            erase.forget = true;
-            self.run(&erase).await?;
+        let was_whole = self
+            .run(&Erase {
+                photo: photo.photo_key(),
+                forget: false,
+            })
+            .await?;
+        if !is_undecided(&photo) {
+            self.shelf.delete(&photo.key).await?;
+        }
+        // A bucket's listing may hide these.
+        if !places::is_write(&photo) {
+            self.shelf
+                .delete(&layout::under(NAMED, &photo.driver, &photo.item))
+                .await?;
+            earlier::delete_claims(&self.shelf, &photo).await?;
         }
         Ok(was_whole)
     }
 
-    /// The key goes first, so that a repeat or `verify` cannot link it again.
-    async fn delete_bytes(&self, photo: &Photo) -> io::Result<()> {
-        self.shelf.delete(&photo.key).await?;
-        let is_earlier = layout::below(PHOTOS, &photo.key).is_none();
-        let named = layout::under(NAMED, &photo.driver, &photo.item);
-        if named != photo.key && (is_earlier || self.shelf.folder().is_some()) {
-            self.shelf.delete(&named).await?;
-        }
-        if is_earlier {
-            earlier::delete_claims(&self.shelf, photo).await?;
+    /// Deletes one of an erased item's objects, or one that has no receipt if it `is_selected` by its own time.
+    pub(super) async fn erase_copy(&self, is_selected: bool, copy: Photo) -> io::Result<()> {
+        let goes = match self.row(&copy.driver, &copy.item).await? {
+            None => is_selected,
+            // A later write of other bytes may have had a receipt that a restore has lost.
+            Some(row) => {
+                row.erased
+                    && (is_selected
+                        || !places::is_write(&copy)
+                        || self.is_barred(&self.shelf, &copy).await?
+                        || self.digest(&copy.key).await? == row.digest)
+            }
+        };
+        // The delivery's next photo may have the plain name.
+        let is_plain = layout::below(NAMED, &copy.key).is_some();
+        if goes && (is_plain || self.run(&Banish(copy.photo_key())).await?) {
+            self.shelf.delete(&copy.key).await?;
         }
         Ok(())
+    }
+
+    /// Removes an erased photo's row. A copy of a folder may still have it by its plain name alone.
+    pub(super) async fn forget(&self, photo: Photo) -> io::Result<()> {
+        let was_linked = self.shelf.folder().is_some() && photo.item.name.is_empty();
+        if let Some(digest) = photo
+            .digest
+            .filter(|_| was_linked || !places::is_write(&photo))
+        {
+            self.run(&Banish(key_by_content(&photo, &digest))).await?;
+        }
+        self.run(&Erase {
+            photo: photo.photo_key(),
+            forget: true,
+        })
+        .await
+        .map(drop)
     }
 }

@@ -20,7 +20,7 @@ const INCOMING: &str = "v1/incoming";
 const CHECKS: &str = "v1/checks";
 /// Holds a revocation or lift as an empty `DRIVER.SEQUENCE.UNTIL`.
 const REVOKED: &str = "v1/marks/revoked";
-const CLAIMS: &str = "v1/claims";
+pub(super) const CLAIMS: &str = "v1/claims";
 /// Hold a pointer to each photo that MinIO hides, and a copy of it, as `DRIVER.d/DELIVERY.p`.
 const POINTERS: &str = "v1/hidden";
 const TWINS: &str = "v1/twins";
@@ -104,6 +104,13 @@ pub(super) enum Found {
 }
 
 impl Found {
+    pub fn photo(self) -> Option<Photo> {
+        match self {
+            Self::Photo(photo) => Some(photo),
+            Self::Stray(_) => None,
+        }
+    }
+
     /// Gives `None` for what never was a photo.
     pub fn new(object: Object) -> Option<Self> {
         // Dots in names are escaped, so a name that begins with one is a file manager's or NFS's.
@@ -119,7 +126,7 @@ impl Found {
     }
 }
 
-fn photo((driver, item): (String, ItemId), object: Object) -> Photo {
+pub(super) fn photo((driver, item): (String, ItemId), object: Object) -> Photo {
     Photo {
         driver,
         item,
@@ -172,6 +179,19 @@ fn hidden_names(area: &str, key: &str) -> Option<(String, ItemId)> {
         layout::unescape(driver)?,
         layout::unescape(delivery)?.into(),
     ))
+}
+
+/// The copy that an earlier release made of this item's photo, if MinIO hides that.
+pub(super) async fn twin(shelf: &Shelf, of: &Photo) -> io::Result<Option<Object>> {
+    let [driver, delivery] = [&of.driver, &of.item.delivery].map(|it| layout::escape(it));
+    match driver.ends_with(HIDING_SUFFIX) || delivery.ends_with(HIDING_SUFFIX) {
+        true => {
+            shelf
+                .look_up(&format!("{TWINS}/{driver}.d/{delivery}.p"))
+                .await
+        }
+        false => Ok(None),
+    }
 }
 
 /// The photo of a driver whom MinIO leaves out of a listing of all. It asks nothing about other drivers.

@@ -9,6 +9,7 @@ use homing_ledger::{Draft, DraftId, Get, ItemId, List, ListDrafts, Part, Photo};
 
 use super::micros;
 use crate::label::Mismatch;
+use crate::reconcile::is_undecided;
 use crate::rules::Services;
 use crate::store::Inner;
 use crate::{PhotoStore, shelf};
@@ -25,7 +26,7 @@ pub struct Selection {
 }
 
 impl Selection {
-    fn has_item(&self, item: &ItemId) -> bool {
+    pub(super) fn has_item(&self, item: &ItemId) -> bool {
         self.delivery.iter().all(|it| *it == item.delivery)
             && self.name.iter().all(|it| *it == item.name)
     }
@@ -108,7 +109,8 @@ impl Inner {
 impl PhotoStore {
     /// The photos that have receipts and are not erased, from the ledger's index.
     pub fn list(&self, selection: &Selection) -> impl Stream<Item = io::Result<Photo>> + use<'_> {
-        let photos = (self.0.rows(selection)).try_filter(|it| future::ready(!it.erased));
+        let photos = (self.0.rows(selection))
+            .try_filter(|it| future::ready(!it.erased && !is_undecided(it)));
         let driver = selection.driver.clone();
         let ready = async move {
             self.0.expect_own_ledger().await?;
@@ -144,11 +146,18 @@ impl Inner {
             let text = format!("the photo at {} is {what}", photo.key);
             io::Error::new(io::ErrorKind::InvalidData, text)
         };
+        if is_undecided(photo) {
+            return Err(fault("one of several, which `homing photos verify` names"));
+        }
         let bytes = match photo.body() {
             Some(body) => [Bytes::copy_from_slice(body)],
             None => [(self.shelf.get(&photo.key).await?).ok_or_else(|| fault("missing"))?],
         };
-        if photo.digest.is_some_and(|it| it != shelf::digest(&bytes)) {
+        let has_other_size = bytes[0].len() as u64 != photo.bytes;
+        if photo
+            .digest
+            .map_or(has_other_size, |it| it != shelf::digest(&bytes))
+        {
             return Err(fault("damaged"));
         }
         let [bytes] = bytes;

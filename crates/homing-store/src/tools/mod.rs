@@ -5,7 +5,12 @@ mod delete;
 mod earlier;
 mod import;
 mod list;
+mod own_ledger;
+mod places;
 mod rebuild;
+mod rights;
+mod source;
+mod take;
 mod verify;
 
 pub use create::Created;

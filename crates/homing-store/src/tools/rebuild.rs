@@ -1,55 +1,151 @@
-//! Tells from the store alone which of a delivery's writes had the receipt.
+//! Tells from the store which of an item's objects had the receipt that a ledger has lost.
 
-use std::io::{self, ErrorKind};
+use std::io;
 
-use futures_util::stream::BoxStream;
-use futures_util::{StreamExt, TryStreamExt, future, stream};
-use homing_ledger::Photo;
+use homing_ledger::{Banish, Barred, Origin, Photo, ReadBar, Supplant};
 
-use super::earlier::Found;
-use super::micros;
-use crate::layout::{self, NAMED, PHOTOS};
+use super::places;
+use crate::reconcile::{self, Held, is_undecided, key_by_content};
+use crate::rules::Services;
 use crate::shelf::Shelf;
-use crate::threads::blocking;
+use crate::store::Inner;
 
-/// One write of each delivery. A listing has a delivery's writes side by side.
-pub(super) fn winners(shelf: &Shelf) -> BoxStream<'_, io::Result<Found>> {
-    let writes = shelf.list(PHOTOS).try_filter_map(|object| {
-        future::ok(match Found::new(object) {
-            Some(Found::Photo(photo)) => Some(Some(photo)),
-            _ => None,
-        })
-    });
-    let mut held: Vec<Photo> = Vec::new();
-    let writes_and_end = writes.chain(stream::once(future::ok(None)));
-    let deliveries = writes_and_end.try_filter_map(move |next| {
-        let is_another = held
-            .first()
-            .zip(next.as_ref())
-            .is_none_or(|(first, next)| (&first.driver, &first.item) != (&next.driver, &next.item));
-        let whole = (is_another && !held.is_empty()).then(|| std::mem::take(&mut held));
-        held.extend(next);
-        future::ok(whole)
-    });
-    let winners = deliveries.try_filter_map(|writes| winner(shelf, writes));
-    winners.map_ok(Found::Photo).boxed()
+/// The objects that may have had an item's receipt. No two have the same content.
+#[derive(Default)]
+pub(super) struct Candidates {
+    pub photos: Vec<Photo>,
+    /// There is one, and the item's plain name leads to the same bytes. Only a receipt does that.
+    pub is_proved: bool,
 }
 
-/// A folder's link shows the winner, which is none of these if it leads elsewhere. With no link, the
-/// oldest is the likeliest, since later ones were refused for it.
-async fn winner(shelf: &Shelf, mut writes: Vec<Photo>) -> io::Result<Option<Photo>> {
-    if let Some(folder) = shelf.folder() {
-        let link = (folder.root).join(layout::under(NAMED, &writes[0].driver, &writes[0].item));
-        match blocking(move || link.metadata()).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            link => {
-                let link = link?;
-                let linked = (link.len(), micros(link.modified()?));
-                writes.retain(|it| (it.bytes, it.at_us) == linked);
-                // Two writes can have one size and time, and then the link itself must serve.
-                return Ok(writes.pop().filter(|_| writes.is_empty()));
+/// What a recovery knows of one part of the ledger.
+#[derive(Clone, Copy)]
+pub(super) struct Loss {
+    /// Consumers may have missed the events that a ledger lost, but not all that it ever had.
+    pub announces: bool,
+    /// Only a write of this second or later is known to be newer than the ledger.
+    pub since_s: u64,
+}
+
+impl Inner {
+    /// Chooses among an item's `writes` in this store or another. A sole one is read only if the caller `wants_digest`.
+    pub(super) async fn candidates(
+        &self,
+        shelf: &Shelf,
+        mut writes: Vec<Photo>,
+        wants_digest: bool,
+    ) -> io::Result<Candidates> {
+        // Of writes with the same bytes, the first is the likeliest to have been announced.
+        writes.sort_by_key(|it| it.at_us);
+        let mut unbarred = Vec::new();
+        for write in writes {
+            if !self.is_barred(shelf, &write).await? {
+                unbarred.push(write);
             }
         }
+        let Some(first) = unbarred.first() else {
+            return Ok(Candidates::default());
+        };
+        let plain = places::plain(shelf, first).await?;
+        if !wants_digest && unbarred.len() == 1 && plain.as_ref().is_none_or(|it| it.1) {
+            return Ok(Candidates {
+                photos: unbarred,
+                is_proved: plain.is_some(),
+            });
+        }
+        let mut photos: Vec<Photo> = Vec::new();
+        for mut write in unbarred {
+            write.digest = shelf.digest(&write.key).await?;
+            if write.digest.is_some() && photos.iter().all(|it| it.digest != write.digest) {
+                photos.push(write);
+            }
+        }
+        if let Some((mut plain, _)) = plain {
+            plain.digest = shelf.digest(&plain.key).await?;
+            if let Some(linked) = photos.iter().find(|it| it.digest == plain.digest) {
+                return Ok(Candidates {
+                    photos: vec![linked.clone()],
+                    is_proved: true,
+                });
+            }
+            if !self.is_erased(&plain).await?
+                && self.run(&ReadBar(plain.photo_key())).await?.is_none()
+            {
+                // It is an earlier release's photo, unless it is a link that was cut short in a copy.
+                let start = shelf.get(&plain.key).await?.unwrap_or_default();
+                for write in std::mem::replace(&mut photos, vec![plain]) {
+                    if shelf
+                        .get(&write.key)
+                        .await?
+                        .is_some_and(|it| it.starts_with(&start))
+                    {
+                        photos.push(write);
+                    }
+                }
+            }
+        }
+        Ok(Candidates {
+            photos,
+            is_proved: false,
+        })
     }
-    Ok(writes.into_iter().min_by_key(|it| it.at_us))
+
+    /// Whether a write's key is barred. If it was erased, so are its bytes under the item's plain name.
+    pub(super) async fn is_barred(&self, shelf: &Shelf, write: &Photo) -> io::Result<bool> {
+        let bar = self.run(&ReadBar(write.photo_key())).await?;
+        if bar == Some(Barred::AsErased)
+            && let Some(digest) = shelf.digest(&write.key).await?
+        {
+            self.run(&Banish(key_by_content(write, &digest))).await?;
+        }
+        Ok(bar.is_some())
+    }
+
+    /// Whether what was read under a plain name was gone, or is a photo that has been forgotten.
+    pub(super) async fn is_erased(&self, plain: &Photo) -> io::Result<bool> {
+        match &plain.digest {
+            Some(digest) => {
+                Ok(self.run(&ReadBar(key_by_content(plain, digest))).await?
+                    == Some(Barred::AsErased))
+            }
+            None => Ok(true),
+        }
+    }
+
+    /// Gives an item its receipt back, if it has lost it. Says whether one of these writes then has it.
+    pub(super) async fn rebuild(&self, writes: Vec<Photo>, loss: Loss) -> io::Result<bool> {
+        let row = self.row(&writes[0].driver, &writes[0].item).await?;
+        let has_receipt = |row: &Option<Photo>| {
+            row.iter()
+                .any(|row| writes.iter().any(|it| it.key == row.key))
+        };
+        if has_receipt(&row) {
+            return Ok(true);
+        }
+        let wants_digest = loss.announces || row.is_some();
+        let Candidates { photos, is_proved } = self
+            .candidates(&self.shelf, writes.clone(), wants_digest)
+            .await?;
+        let photo = match (row.as_ref().filter(|it| !is_undecided(it)), &photos[..]) {
+            (None, [photo]) => photo.clone(),
+            (None, [_, _, ..]) => reconcile::undecided(&photos),
+            // The row's photo was forgotten and replaced, in the time that the ledger has lost.
+            (Some(row), [photo])
+                if (is_proved || photo.at_us / 1_000_000 >= loss.since_s)
+                    && row
+                        .digest
+                        .map_or(row.bytes != photo.bytes, |it| photo.digest != Some(it))
+                    && !matches!(reconcile::examine(self, row).await?, Held::Whole(_)) =>
+            {
+                photo.clone()
+            }
+            _ => return Ok(false),
+        };
+        let supplant = Supplant {
+            announce: (loss.announces && !is_undecided(&photo)).then(Origin::default),
+            old_key: row.map(|it| it.key),
+            photo,
+        };
+        Ok(has_receipt(&self.run(&supplant).await?))
+    }
 }

@@ -8,9 +8,11 @@ use futures_util::{Stream, StreamExt, TryStreamExt, future};
 use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReadDraft, ReplaceKey};
 
 use super::earlier::{self, Found};
-use super::{AT_ONCE, Selection, micros};
+use super::rebuild::Loss;
+use super::{AT_ONCE, Selection, micros, places};
 use crate::label::Accepted;
 use crate::layout::{self, PHOTOS, PIECES};
+use crate::reconcile::{self, Bearer, Held, Verdict, is_undecided, reconcile};
 use crate::rules::{self, Services};
 use crate::shelf::Object;
 use crate::store::Inner;
@@ -35,6 +37,8 @@ pub enum Finding {
     Unclaimed(Photo),
     /// An earlier release wrote it, and its delivery's receipt is for other bytes.
     Rival(Photo),
+    /// It may be the photo that had its delivery's receipt, and nothing shows whether it is.
+    Undecided(Photo),
 }
 
 impl PhotoStore {
@@ -56,6 +60,15 @@ impl PhotoStore {
         let strays = pieces.map(async |piece| store.clear_stray_piece(piece?).await);
         report_all(strays, &mut report).await;
 
+        let undecided = store
+            .rows(selection)
+            .try_filter(|it| future::ready(is_undecided(it) && !it.erased));
+        report_all(
+            undecided.map(async |row| store.decide(row?).await),
+            &mut report,
+        )
+        .await;
+
         let written = store
             .shelf
             .list(&driver.map_or(PHOTOS.into(), layout::photos_of));
@@ -76,7 +89,7 @@ impl PhotoStore {
 
         let rows = store
             .rows(selection)
-            .try_filter(|it| future::ready(!it.erased));
+            .try_filter(|it| future::ready(!it.erased && !is_undecided(it)));
         let findings = rows.map(async |row| store.examine(row?).await);
         let whole = report_all(findings, &mut report).await;
         match store.look().await? == accepted {
@@ -120,22 +133,36 @@ impl Inner {
         })))
     }
 
-    async fn examine(&self, photo: Photo) -> io::Result<Option<Finding>> {
-        let found = match (photo.body(), photo.digest) {
-            (Some(body), _) => Some(shelf::digest(&[Bytes::copy_from_slice(body)])),
-            (None, Some(_)) => self.digest(&photo.key).await?,
-            (None, None) => rules::learn_digest(self, &photo, None).await?,
+    /// Gives an undecided delivery's receipt to the photo that the operator has left it.
+    async fn decide(&self, row: Photo) -> io::Result<Option<Finding>> {
+        let items = places::writes_by_item(&self.shelf, Some(&row.driver));
+        let mut writes = items.try_filter(|it| future::ready(it[0].item == row.item));
+        let left = match writes.try_next().await? {
+            None => places::plain(&self.shelf, &row).await?.map(|it| vec![it.0]),
+            writes => writes,
         };
-        if found.is_some() && photo.digest.is_none_or(|it| Some(it) == found) {
-            self.link(&photo).await;
-            return Ok(None);
+        let loss = Loss {
+            announces: true,
+            since_s: u64::MAX,
+        };
+        match left {
+            Some(left) => self.rebuild(left, loss).await.map(|_| None),
+            None => Ok(Some(Finding::Missing(row.clone()))),
         }
+    }
+
+    async fn examine(&self, photo: Photo) -> io::Result<Option<Finding>> {
+        let finding = match reconcile::examine(self, &photo).await? {
+            Held::Whole(_) => {
+                self.link(&photo).await;
+                return Ok(None);
+            }
+            Held::Damaged => Finding::Damaged,
+            Held::Missing => Finding::Missing,
+        };
         // It may just have been erased or mended.
         let is_current = self.row(&photo.driver, &photo.item).await?.as_ref() == Some(&photo);
-        Ok(is_current.then_some(match found {
-            Some(_) => Finding::Damaged(photo),
-            None => Finding::Missing(photo),
-        }))
+        Ok(is_current.then(|| finding(photo)))
     }
 
     /// Decides what becomes of one object in the store.
@@ -145,46 +172,78 @@ impl Inner {
         store: &Accepted,
         clear_unclaimed: bool,
     ) -> io::Result<Option<Finding>> {
-        let is_named = layout::below(PHOTOS, &object.key).is_none();
+        let is_named = !places::is_write(&object);
         let row = match self.row(&object.driver, &object.item).await? {
             Some(row) if row.key == object.key && !row.erased => return Ok(None),
+            Some(row) if row.key == object.key => return self.clear(object).await,
             Some(row) => row,
-            None if is_named => {
-                // It may have been erased and forgotten since it was listed.
-                let digest @ Some(_) = self.digest(&object.key).await? else {
-                    return Ok(None);
-                };
-                let (photo, announce) = (Photo { digest, ..object }, true);
-                let recorded = self.run(&Import { photo, announce }).await?;
-                return Ok(recorded.map(Finding::Recorded));
-            }
-            None if clear_unclaimed => return self.clear(object).await,
-            None => return Ok(Some(Finding::Unclaimed(object))),
+            None if is_named => return self.record_late(object, clear_unclaimed).await,
+            None => return self.orphan(object, clear_unclaimed).await,
         };
         let Some(bytes) = self.shelf.get(&object.key).await? else {
             return Ok(None);
         };
         let bytes = [bytes];
-        let (digest, wanted) = (
-            shelf::digest(&bytes),
-            rules::learn_digest(self, &row, None).await?,
-        );
-        if wanted != Some(digest) && row.key != object.key {
-            return match (is_named, clear_unclaimed) {
-                // A folder's link is mended when its photo is examined.
-                (true, _) if self.shelf.folder().is_some() => Ok(None),
-                (true, _) => Ok(Some(Finding::Rival(object))),
-                (false, true) => self.clear(object).await,
-                (false, false) => Ok(Some(Finding::Unclaimed(object))),
-            };
+        let digest = shelf::digest(&bytes);
+        let object = Photo {
+            digest: Some(digest),
+            ..object
+        };
+        let content = async { Ok(Some(bytes[0].clone())) };
+        match reconcile(self, &row, &object, Bearer::Other, content).await? {
+            Verdict::Mends => Ok(self
+                .mend(&row, &bytes, digest, store)
+                .await?
+                .map(Finding::Mended)),
+            Verdict::Spare if is_named && !row.erased => Ok(None),
+            Verdict::Spare => self.clear(object).await,
+            Verdict::Unknown if !row.erased => Ok(Some(Finding::Undecided(object))),
+            // A folder's link is mended when its photo is examined.
+            _ if is_named && self.shelf.folder().is_some() && !self.is_erased(&object).await? => {
+                Ok(None)
+            }
+            _ if is_named && !self.is_erased(&object).await? => Ok(Some(Finding::Rival(object))),
+            _ if is_named => self.clear(object).await,
+            _ if row.erased
+                || self.is_barred(&self.shelf, &object).await?
+                || matches!(reconcile::examine(self, &row).await?, Held::Whole(_)) =>
+            {
+                self.orphan(object, clear_unclaimed).await
+            }
+            // It may have replaced the receipt's photo, in a time that the ledger has lost.
+            _ => Ok(Some(Finding::Undecided(object))),
         }
-        if !row.erased && self.digest(&row.key).await? != Some(digest) {
-            let mended = self.mend(&row, &bytes, digest, store).await?;
-            return Ok(mended.map(Finding::Mended));
+    }
+
+    /// Records what has a plain name and no row, unless it was erased and forgotten.
+    async fn record_late(
+        &self,
+        mut photo: Photo,
+        clear_unclaimed: bool,
+    ) -> io::Result<Option<Finding>> {
+        photo.digest = self.digest(&photo.key).await?;
+        if photo.digest.is_none() {
+            return Ok(None);
         }
-        match is_named && !row.erased {
-            true => Ok(None),
-            false => self.clear(object).await,
+        if self.is_erased(&photo).await? {
+            return self.clear(photo).await;
+        }
+        let import = Import {
+            photo,
+            announce: true,
+        };
+        match self.run(&import).await? {
+            Some(recorded) => Ok(Some(Finding::Recorded(recorded))),
+            None if clear_unclaimed => self.clear(import.photo).await,
+            None => Ok(Some(Finding::Unclaimed(import.photo))),
+        }
+    }
+
+    /// A write that is no copy of a receipt's photo stays, unless no receipt can ever have it.
+    async fn orphan(&self, write: Photo, clear_unclaimed: bool) -> io::Result<Option<Finding>> {
+        match self.is_barred(&self.shelf, &write).await? || clear_unclaimed {
+            true => self.clear(write).await,
+            false => Ok(Some(Finding::Unclaimed(write))),
         }
     }
 
@@ -222,7 +281,7 @@ impl Inner {
             origin: Origin::default(),
         };
         self.put_as(row, &mend.new_key, bytes, store).await?;
-        let mended = self.run(&mend).await?.filter(|it| it.key == mend.new_key);
+        let mended = reconcile::replace(self, &mend).await?;
         match &mended {
             Some(photo) => self.link(photo).await,
             // The photo has been erased or mended meanwhile.

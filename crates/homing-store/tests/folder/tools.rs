@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::SystemTime;
 
-use homing_store::{Finding, PhotoStore, Selection};
+use homing_store::{Finding, PhotoStore, Selection, StoreError};
 use tempfile::TempDir;
 
 use crate::{copy, count, handle, is_conflict, listed, new_store, send};
@@ -164,11 +164,24 @@ async fn a_ledger_that_was_restored_or_lost_is_rebuilt_from_the_photos() {
         assert_eq!(store.create().await.is_err(), is_lost);
         let recovered = store.recover().await.unwrap();
         assert_eq!(recovered.restored_to.is_none(), is_lost);
-        assert_eq!(
-            verify(&store, false).await,
-            ["2", "3", "3", "3", "4"].map(|it| format!("Unclaimed {it}"))
-        );
+        let unclaimed = ["Unclaimed 2", "Unclaimed 4"];
+        let undecided = [&unclaimed[..], &["Undecided 3"; 4]].concat();
+        assert_eq!(verify(&store, false).await, undecided);
         store.accept().await.unwrap();
+        // Until the operator chooses, the third's candidates get no answer, and any other photo is refused.
+        assert!(is_conflict(send(&store, "ann", "3", b"another").await));
+        for candidate in ["parcel", "a loser"] {
+            let outcome = send(&store, "ann", "3", candidate.as_bytes()).await;
+            assert!(matches!(outcome, Err(StoreError::Io(_))), "{outcome:?}");
+        }
+        assert_eq!(verify(&store, true).await[2..], ["Undecided 3"; 4]);
+        for file in root.path().join("v2/photos/ann").read_dir().unwrap() {
+            let file = file.unwrap().path();
+            if fs::read(&file).unwrap() == b"a loser" {
+                fs::remove_file(file).unwrap();
+            }
+        }
+        assert_eq!(verify(&store, false).await, [""; 0]);
         for delivery in ["1", "2", "3", "4"] {
             assert!(is_conflict(send(&store, "ann", delivery, b"a loser").await));
             send(&store, "ann", delivery, b"parcel").await.unwrap();

@@ -147,7 +147,7 @@ impl Run {
         let Some(photo) = self.world.run(&get(&delivery)).await? else {
             return Ok(());
         };
-        rules::learn_digest(&self.world, &photo, None).await?;
+        rules::examine(&self.world, &photo).await?;
         self.history.borrow_mut().erased.insert(delivery);
         let erase = Erase {
             photo: photo.photo_key(),

@@ -64,7 +64,8 @@ async fn fetch(ledger: &impl Parts, request: &Request, max_bytes: usize) -> Resu
         after = Some(last_in_common(ledger, part, seen, epoch).await?);
     }
     let limit = request.limit.map_or(MOST_EVENTS, |it| it.min(MOST_EVENTS));
-    let EventPage { events, cursor } = read(after.unwrap_or(0), limit).await?;
+    let EventPage { mut events, cursor } = read(after.unwrap_or(0), limit).await?;
+    super::split::complete(ledger, part, &mut events).await?;
     let mut answer = json!({"result": "events", "parts": ledger.parts(), "last": cursor.numbered});
     let (mut after, mut epoch) = (after.unwrap_or(cursor.trimmed), request.epoch);
     if after > cursor.numbered {

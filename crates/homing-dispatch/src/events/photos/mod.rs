@@ -3,6 +3,7 @@
 mod fetch;
 mod mark;
 mod relay;
+mod split;
 
 use std::sync::Arc;
 
@@ -104,7 +105,11 @@ fn body(part: usize, event: &Event) -> Body<'_> {
 /// It gives `None` if the ledger's text is no driver's name.
 fn message(part: usize, event: &Event) -> Option<Message> {
     // A restored ledger gives its numbers again, but no two photos ever have one key.
-    let id = hex::encode(&digest(&SHA256, event.key.as_bytes()).as_ref()[..16]);
+    let mut id = hex::encode(&digest(&SHA256, event.key.as_bytes()).as_ref()[..16]);
+    // One that was recovered with no headers is announced again once they are known.
+    if event.origin.backend == 0 && event.extras.iter().any(|it| !it.headers.is_empty()) {
+        id.push_str("-headers");
+    }
     let body = serde_json::to_vec(&body(part, event)).expect("text and numbers are JSON");
     let driver = event.driver.parse().ok()?;
     Some(Message::new(Kind::Photo, driver, id, body.into()))

@@ -6,7 +6,7 @@ use homing_ledger::{Error, EventCursor, EventPage, NumberEvents, ReadEvents};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::mark::{Mark, Watch, has_work};
-use super::{Parts, message};
+use super::{Parts, message, split};
 use crate::events::message::Class;
 use crate::events::{Events, Source};
 
@@ -17,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How often it records its progress. Its successor repeats what was published since.
 const MARK_EVERY: Duration = Duration::from_millis(200);
 /// A page and a mark take two commits, so this keeps up with the target while a commit takes under half a second.
-const PAGE: u64 = 8192;
+pub(super) const PAGE: u64 = 8192;
 
 /// Returns once the backend is finishing, and has no more to do here.
 pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: impl Fn() -> bool) {
@@ -76,6 +76,8 @@ struct Turn {
     marked_at: Instant,
     /// The last event that a backend which is finishing waits for.
     last_owed: Option<u64>,
+    /// When it last found that earlier events of its drivers wait in another part.
+    waits_since: Option<Instant>,
 }
 
 enum Step {
@@ -104,6 +106,10 @@ impl<L: Parts> Relay<'_, L> {
             busy_at: Instant::now(),
             marked_at: Instant::now(),
             last_owed: None,
+            waits_since: match cursor.published {
+                0 => self.must_wait().await,
+                _ => None,
+            },
         };
         loop {
             let began = Instant::now();
@@ -122,11 +128,20 @@ impl<L: Parts> Relay<'_, L> {
 
     async fn step(&self, turn: &mut Turn, may_relay: bool) -> Result<Step, Error> {
         let is_finishing = *self.events.finishing.borrow();
-        let has_room = self.events.room(Class::Photos) > 0;
+        if turn
+            .waits_since
+            .is_some_and(|it| it.elapsed() >= WATCH_EVERY)
+        {
+            turn.waits_since = self.must_wait().await;
+        }
+        if turn.waits_since.is_some() && is_finishing {
+            turn.last_owed = Some(0);
+        }
+        let has_room = self.events.room(Class::Photos) > 0 && turn.waits_since.is_none();
         let after = turn.mark.skip_published(turn.queued);
         let limit = PAGE * u64::from(has_room);
         let both = (NumberEvents { limit }, ReadEvents { after, limit });
-        let EventPage { events, cursor } = match turn.is_busy && has_room {
+        let EventPage { mut events, cursor } = match turn.is_busy && has_room {
             true => self.ledger.run_on(self.part, &both).await?.1,
             false => self.read(after, limit).await?,
         };
@@ -136,6 +151,7 @@ impl<L: Parts> Relay<'_, L> {
             return Ok(Step::End);
         }
 
+        split::complete(self.ledger, self.part, &mut events).await?;
         for event in &events {
             turn.queued = event.number;
             if turn.mark.is_published(event.number) {
@@ -175,6 +191,10 @@ impl<L: Parts> Relay<'_, L> {
         }
         let has_more = events.len() as u64 == PAGE || cursor.pending && !was_busy;
         Ok(if has_more { Step::Again } else { Step::Wait })
+    }
+
+    async fn must_wait(&self) -> Option<Instant> {
+        (split::must_wait(self.ledger, self.part).await != Ok(false)).then(Instant::now)
     }
 
     async fn read(&self, after: u64, limit: u64) -> Result<EventPage, Error> {

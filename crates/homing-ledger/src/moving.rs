@@ -1,0 +1,183 @@
+//! Carries one ledger's contents into another. The source is a folder's own, so it has one part.
+//! Each call can be cut short anywhere and made again.
+
+use std::collections::HashMap;
+
+use crate::rules::moves::{AdoptEvents, Inherit, LastReceipts, ReadCounters};
+use crate::rules::tables::{
+    ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, TABLES, Table, WriteRows,
+};
+use crate::script::{Operation, Results, Script, Value, sql};
+use crate::{Error, Event, Ledger, Origin, Part, ReadEvents};
+
+/// A commit takes no more rows once it has this many bytes.
+const COMMIT_BYTES: usize = 1 << 20;
+const EVENTS_AT_ONCE: u64 = 250;
+
+impl Ledger {
+    /// Replaces all that this ledger holds with all that `source` does. Neither may be in use.
+    pub async fn copy_from(&self, source: &Self) -> Result<(), Error> {
+        for table in &*TABLES {
+            self.clear(table).await?;
+            self.copy(source, table).await?;
+        }
+        let counters = source.run(&ReadCounters).await?;
+        self.run_everywhere(&counters).await.map(drop)
+    }
+
+    /// Bars the keys that `source` has barred for good, and counts its drivers' use of the day.
+    pub async fn add_bars_and_use(&self, source: &Self) -> Result<(), Error> {
+        self.copy(source, &LASTING_BARS).await?;
+        self.copy(source, &DAILY_USE).await
+    }
+
+    /// Takes the kept updates of `source`, and says whether it did. Until the move `is_final` they may still be read
+    /// there. So only a ledger that has never served takes them, in place of those that it took before.
+    pub async fn add_kept(&self, source: &Self, is_final: bool) -> Result<bool, Error> {
+        let counters = self.run(&ReadCounters).await?;
+        match counters.roll {
+            0 => self.clear(&KEPT).await?,
+            _ if !is_final => return Ok(false),
+            _ => {}
+        }
+        if is_final {
+            self.run(&Inherit {
+                roll: 1,
+                ..counters
+            })
+            .await?;
+        }
+        self.copy(source, &KEPT).await.map(|()| true)
+    }
+
+    /// Whether this ledger can go on from the numbered events of `source`: it has had no relay, and has no others.
+    pub async fn can_adopt_events(&self, source: &Self) -> Result<bool, Error> {
+        let read = |after, limit| ReadEvents { after, limit };
+        let cursor = self.run(&read(0, 0)).await?.cursor;
+        if cursor.version > 0 || cursor.numbered == 0 {
+            return Ok(cursor.version == 0);
+        }
+        let last = read(cursor.numbered - 1, 1);
+        let (own, other) = (self.run(&last).await?, source.run(&last).await?);
+        let name = |it: &Event| (it.number, it.epoch, it.at_us, it.driver.clone());
+        Ok(match other.cursor.trimmed >= cursor.numbered {
+            true => cursor.published == cursor.numbered,
+            false => (own.events.first().zip(other.events.first()))
+                .is_some_and(|(a, b)| name(a) == name(b)),
+        })
+    }
+
+    /// Takes the numbered events of `source` with their numbers, if it [can](Self::can_adopt_events).
+    pub async fn adopt_events(&self, source: &Self) -> Result<(), Error> {
+        let (mut goes_on, limit) = (self.can_adopt_events(source).await?, EVENTS_AT_ONCE);
+        while goes_on {
+            let after = self
+                .run(&ReadEvents { after: 0, limit: 0 })
+                .await?
+                .cursor
+                .numbered;
+            let page = &source.run(&ReadEvents { after, limit }).await?;
+            goes_on = self.run(&AdoptEvents { after, page }).await? && !page.events.is_empty();
+        }
+        Ok(())
+    }
+
+    /// Numbers further events in a later epoch than `source` does, so that its followers skip none of them.
+    pub async fn outrank(&self, source: &Self) -> Result<(), Error> {
+        let epoch = source.run(&ReadCounters).await?.epoch + 1;
+        self.run(&Inherit {
+            epoch,
+            age: 0,
+            roll: 0,
+            revision: 0,
+        })
+        .await
+    }
+
+    /// The origins of the events that may not have been published, or else of `all`, by their photos' keys.
+    pub async fn origins_of_events(&self, all: bool) -> Result<HashMap<String, Origin>, Error> {
+        let (mut origins, mut after) = (HashMap::new(), Some(0));
+        // An event that gets its number meanwhile is found by the second loop.
+        while let Some(id) = after {
+            let page = self.run(&ReadPending(id)).await?;
+            after = page.last().map(|it| it.0);
+            origins.extend(page.into_iter().map(|(_, key, origin)| (key, origin)));
+        }
+        let cursor = self.run(&ReadEvents { after: 0, limit: 0 }).await?.cursor;
+        let mut next = Some(if all { 0 } else { cursor.published });
+        while let Some(after) = next {
+            let limit = EVENTS_AT_ONCE;
+            let events = self.run(&ReadEvents { after, limit }).await?.events;
+            next = events.last().map(|it| it.number);
+            origins.extend(events.into_iter().map(|it| (it.key, it.origin)));
+        }
+        Ok(origins)
+    }
+
+    /// When a part gave the last receipt that it still has. Those that were rebuilt from the store do not count.
+    pub async fn last_receipt_us(&self, part: usize) -> Result<Option<u64>, Error> {
+        let mut before_us = u64::MAX;
+        loop {
+            match self.run_on(part, &LastReceipts { before_us }).await? {
+                (0, 0) => return Ok(None),
+                (0, earliest) => before_us = earliest,
+                (last, _) => return Ok(Some(last)),
+            }
+        }
+    }
+
+    async fn clear(&self, table: &'static Table) -> Result<(), Error> {
+        while self
+            .run_everywhere(&ClearRows(table))
+            .await?
+            .contains(&true)
+        {}
+        Ok(())
+    }
+
+    async fn copy(&self, source: &Self, table: &'static Table) -> Result<(), Error> {
+        let (mut next, of) = (Some(Vec::new()), self.parts());
+        let size = |value: &Value| match value {
+            Value::Int(_) => 8,
+            Value::Bytes(bytes) => bytes.len(),
+        };
+        while let Some(after) = next {
+            let rows;
+            (rows, next) = source.run(&ReadRows(table, after)).await?;
+            let widest = rows.iter().map(|row| row.iter().map(size).sum()).max();
+            for rows in rows.chunks(COMMIT_BYTES.div_ceil(widest.unwrap_or(1))) {
+                for index in 0..of {
+                    let own = rows
+                        .iter()
+                        .filter(|it| table.belongs(it, Part { index, of }));
+                    self.run_on(index, &WriteRows(table, own.cloned().collect()))
+                        .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Gives the ID, key and origin of each waiting event after this ID.
+struct ReadPending(u64);
+
+impl Operation for ReadPending {
+    type Output = Vec<(u64, String, Origin)>;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT id, object, backend, note FROM pending WHERE id > :after ORDER BY id LIMIT 1000",
+            after = self.0,
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> Self::Output {
+        let rows = results.rows().map(|mut row| {
+            let (id, key, backend, note) = (row.count(), row.text(), row.wide(), row.bytes());
+            (id, key, Origin { backend, note })
+        });
+        rows.collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! A folder's own ledger, and its move into a database.
+
+use std::{fs, io};
+
+use homing_ledger::{LedgerId, Seal, State};
+
+use crate::folder::{self, Folder};
+use crate::layout::LEDGER;
+use crate::store::Inner;
+use crate::{PhotoStore, Settings};
+
+/// Stands in a folder whose own ledger has moved, so that old settings do not make it a new one.
+const MOVED: &str = "v1/ledger-has-moved";
+
+impl Inner {
+    /// This folder with its own ledger, if it has one and the settings name a database.
+    fn with_own_ledger(&self) -> io::Result<Option<PhotoStore>> {
+        let folder = self
+            .shelf
+            .folder()
+            .filter(|_| self.settings.ledger.is_some());
+        let has_own = folder.map_or(Ok(false), |it| it.root.join(LEDGER).try_exists())?;
+        has_own
+            .then(|| PhotoStore::new(self.location.clone(), Settings::default()))
+            .transpose()
+    }
+
+    /// Seals the folder's own ledger, if that is `id`, and copies it into a database that no store has used.
+    /// If it did, it says whether that ledger was fit to give receipts.
+    pub(super) async fn take_over_own_ledger(&self, id: LedgerId) -> io::Result<Option<bool>> {
+        let head = self.head().await?;
+        let is_unused = (head.iter())
+            .all(|it| it.id.succeeds(id) && it.site.is_none() && it.state == State::Importing);
+        let Some(own) = self.with_own_ledger()?.filter(|_| is_unused) else {
+            return Ok(None);
+        };
+        if own.0.head().await?.is_none_or(|it| it.id != id) {
+            return Ok(None);
+        }
+        let was_fit = own.0.compare(None).await?.is_ok();
+        self.expect_rights().await?;
+        self.ledger.expect(head.map_or(id.successor(), |it| it.id));
+        self.ledger.create().await?;
+        own.ledger().run(&Seal(true)).await?;
+        let copied = self.ledger.copy_from(own.ledger()).await;
+        copied.map_err(|it| super::create::left_closed(it.into()))?;
+        Ok(Some(was_fit))
+    }
+
+    /// Call it once the database is accepted. The ledger that it came from holds small items, which no erasure would reach.
+    pub(super) async fn remove_moved_ledger(&self) -> io::Result<()> {
+        let Some(own) = self.with_own_ledger()? else {
+            return Ok(());
+        };
+        // One with the database's ID was replaced and not moved, so it may hold what nothing else does.
+        let id = self.head().await?.map(|it| it.id);
+        if self.shelf.get(MOVED).await?.is_none()
+            && !matches!(own.0.head().await, Ok(Some(head)) if Some(head.id) != id && head.state != State::Open)
+        {
+            return Ok(());
+        }
+        self.shelf.in_folder(remove_ledger).await
+    }
+
+    /// Makes the file of a folder's own ledger, if it is to have one.
+    pub(super) async fn make_own_ledger(&self) -> io::Result<()> {
+        if self.settings.ledger.is_some() {
+            return Ok(());
+        }
+        if self.shelf.get(MOVED).await?.is_some() {
+            return Err(io::Error::other(format!(
+                "this folder's ledger has moved into a database: name that in courier.ledger. If it is lost, name an empty one, or delete {MOVED}"
+            )));
+        }
+        self.shelf.in_folder(Folder::make_ledger_file).await
+    }
+}
+
+/// The ledger's own name goes last, so that another run finds what this one leaves.
+fn remove_ledger(folder: &Folder) -> io::Result<()> {
+    folder.write(
+        MOVED,
+        &["This folder's ledger has moved into a database.\n".into()],
+    )?;
+    let directory = folder.root.join("v2");
+    for entry in fs::read_dir(&directory)? {
+        let key = format!("v2/{}", entry?.file_name().display());
+        if key.starts_with(LEDGER) && key != LEDGER {
+            folder.delete(&key)?;
+        }
+    }
+    folder.delete(LEDGER)?;
+    folder::sync(&directory)
+}

@@ -1,0 +1,50 @@
+//! A folder that is imported, and how far its ledger is believed.
+
+use std::io;
+use std::path::Path;
+
+use homing_ledger::LedgerId;
+
+use crate::label::{self, Label};
+use crate::layout::LEDGER;
+use crate::{Location, PhotoStore, Settings};
+
+pub(super) struct Source {
+    pub store: PhotoStore,
+    /// An earlier release's folder has none.
+    pub label: Option<Label>,
+    /// It has a ledger of its own, which its label names.
+    pub has_ledger: bool,
+    /// Why its own ledger cannot be read.
+    pub fault: Option<io::Error>,
+    /// It is a backup of the store that imports it, or what is left of that.
+    pub is_own: bool,
+}
+
+impl Source {
+    pub async fn open(folder: &Path, importer: LedgerId) -> io::Result<Self> {
+        let store = PhotoStore::new(Location::Folder(folder.into()), Settings::default())?;
+        let label = label::read(store.0.shelf.label().await?)
+            .ok()
+            .map(|it| it.0);
+        let (id, fault) = match folder.join(LEDGER).try_exists()? {
+            false => (None, None),
+            true => match store.0.head().await {
+                Ok(head) => (head.map(|it| it.id), None),
+                Err(error) => {
+                    let remedy =
+                        "If that ledger is beyond repair, move it away, to import the photos alone";
+                    (None, Some(io::Error::other(format!("{error}. {remedy}"))))
+                }
+            },
+        };
+        let named = label.as_ref().map(|it| it.ledger).or(id);
+        Ok(Self {
+            has_ledger: id.is_some() && id == named,
+            is_own: named.is_some_and(|it| it == importer || importer.succeeds(it)),
+            store,
+            label,
+            fault,
+        })
+    }
+}
