@@ -21,11 +21,15 @@ fn rewrite(bytes: &[u8], step: usize, name: &str) -> (Rewriter, Vec<u8>) {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let step = 1 + bytes.len() % 64;
-    rewrite(
+    let answer = |rewriter: &mut Rewriter| {
+        (bytes.chunks(step)).for_each(|it| rewriter.note_answer(&mut it.to_vec()));
+    };
+    let (mut rewriter, _) = rewrite(
         &[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", bytes].concat(),
         step,
         "ann",
     );
+    answer(&mut rewriter);
 
     for start in [
         "PUT / HTTP/1.1\r\n",
@@ -34,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let (mut rewriter, once) = rewrite(&[start.as_bytes(), bytes].concat(), step, "ann");
         let (_, renamed) = rewrite(&once, 1000, "bob");
         assert_eq!(rewrite(&renamed, 1000, "ann").1, once);
-        rewriter.note_answer(b"HTTP/1.1 ");
-        bytes.chunks(step).for_each(|it| rewriter.note_answer(it));
+        rewriter.note_answer(&mut b"HTTP/1.1 ".to_vec());
+        answer(&mut rewriter);
     }
 });

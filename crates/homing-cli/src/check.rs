@@ -154,6 +154,8 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     if let Some(courier) = config.served_courier() {
         node::courier_settings(config, &courier)?;
     }
+    config.services.open(config)?;
+    config.http3_gateway()?;
     if let Some(table) = &config.dispatch {
         node::dispatch::settings(config, table)?;
     }

@@ -11,6 +11,7 @@ mod http3;
 mod relay;
 mod rewrite;
 mod service;
+mod signature;
 mod smuggling;
 mod tab;
 mod tcp;
@@ -22,5 +23,6 @@ pub use http3::{HTTP3_ALPN, HttpGateway};
 #[doc(hidden)]
 pub use rewrite::{Pulled, Rewriter};
 pub use service::{InvalidService, Service};
+pub use signature::{InvalidKey, SigningKey};
 pub use tcp::{Outcome, TCP_ALPN, TcpGateway};
 pub use windows::transport_config;

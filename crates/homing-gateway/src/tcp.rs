@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::caller::{self, Vouched};
 use crate::relay::{self, Owner, Requests};
 use crate::tab::Tab;
-use crate::{Service, StreamCode};
+use crate::{Service, SigningKey, StreamCode};
 
 pub const TCP_ALPN: &[u8] = b"homing/tcp";
 
@@ -36,6 +36,7 @@ pub struct TcpGateway {
     service: Service,
     proxy_destination: Option<SocketAddr>,
     is_http: bool,
+    key: Option<SigningKey>,
 }
 
 impl TcpGateway {
@@ -44,6 +45,7 @@ impl TcpGateway {
             service,
             proxy_destination: None,
             is_http: false,
+            key: None,
         }
     }
 
@@ -61,6 +63,11 @@ impl TcpGateway {
             is_http: true,
             ..self
         }
+    }
+
+    /// Signs [those headers](Self::with_http_headers). The service must check that, since bodies are no longer searched for forgeries.
+    pub fn with_signing_key(self, key: Option<SigningKey>) -> Self {
+        Self { key, ..self }
     }
 
     /// Serves a session until it ends. It forwards whoever completed the handshake, so demand client
@@ -103,7 +110,7 @@ impl TcpGateway {
         match self.dial(tab.session(), driver.as_ref()).await {
             Ok(tcp) => {
                 let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
-                let requests = vouched.map(|it| Box::new(Requests::new(it, &tab)));
+                let requests = vouched.map(|it| Box::new(Requests::new(it, self.key, &tab)));
                 let outcome =
                     relay::relay(tcp, Owner::Service, (send, recv), Some(tab), requests).await;
                 let Err(error) = outcome else {

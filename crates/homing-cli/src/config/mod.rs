@@ -239,6 +239,7 @@ fn default_client_ca() -> PathBuf {
 #[serde(deny_unknown_fields)]
 pub struct Http3 {
     pub to: HostPort,
+    pub key_file: Option<PathBuf>,
     #[serde(default = "one_minute", deserialize_with = "values::at_least_a_second")]
     pub timeout: Duration,
 }

@@ -1,14 +1,14 @@
 //! The table `[services]`: what drivers may open streams to, by name.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use homing_courier::Name;
-use homing_gateway::TcpGateway;
+use homing_gateway::{HttpGateway, SigningKey, TcpGateway};
 use serde::Deserialize;
 
-use super::{HostPort, Override};
+use super::{Config, HostPort, Override};
 
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Services(BTreeMap<ServiceName, ServiceUrl>);
@@ -20,7 +20,8 @@ struct ServiceName(Name);
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
 enum ServiceUrl {
-    Http(HostPort),
+    /// With the file of its signing key.
+    Http(HostPort, Option<PathBuf>),
     Proxy(HostPort),
     Tcp(HostPort),
 }
@@ -30,14 +31,17 @@ impl Services {
         self.0.is_empty()
     }
 
-    /// The PROXY protocol names `public` as its destination.
-    pub fn open(&self, public: SocketAddr) -> Result<BTreeMap<Name, TcpGateway>> {
+    pub fn open(&self, config: &Config) -> Result<BTreeMap<Name, TcpGateway>> {
         let gateway = |to: &HostPort| to.to_string().parse().map(TcpGateway::new);
         let mut gateways = BTreeMap::new();
         for (ServiceName(name), url) in &self.0 {
             let gateway = match url {
-                ServiceUrl::Http(to) => gateway(to)?.with_http_headers(),
-                ServiceUrl::Proxy(to) => gateway(to)?.with_proxy_protocol(public),
+                ServiceUrl::Http(to, file) => {
+                    let key = config
+                        .signing_key(&format!("services.{}", name.as_str()), file.as_deref())?;
+                    gateway(to)?.with_http_headers().with_signing_key(key)
+                }
+                ServiceUrl::Proxy(to) => gateway(to)?.with_proxy_protocol(config.balancer.listen),
                 ServiceUrl::Tcp(to) => gateway(to)?,
             };
             gateways.insert(name.clone(), gateway);
@@ -52,6 +56,25 @@ impl Services {
         ServiceName::try_from(name.to_owned())?;
         ServiceUrl::try_from(url.to_owned())?;
         Ok(Override::new("services", name, url))
+    }
+}
+
+impl Config {
+    pub fn http3_gateway(&self) -> Result<Option<HttpGateway>> {
+        let Some(http3) = &self.http3 else {
+            return Ok(None);
+        };
+        let key = self.signing_key("http3.key_file", http3.key_file.as_deref())?;
+        let gateway = HttpGateway::new(http3.to.to_string().parse()?).with_signing_key(key);
+        Ok(Some(gateway.with_response_timeout(http3.timeout)))
+    }
+
+    fn signing_key(&self, setting: &str, file: Option<&Path>) -> Result<Option<SigningKey>> {
+        let read = |file| -> Result<_> {
+            let text = crate::files::read_secret(&self.origin.path(file))?;
+            Ok(SigningKey::new(&text)?)
+        };
+        (file.map(read).transpose()).with_context(|| self.origin.at(setting))
     }
 }
 
@@ -75,7 +98,13 @@ impl TryFrom<String> for ServiceUrl {
 
     fn try_from(text: String) -> Result<Self, String> {
         match text.trim_end_matches('/').split_once("://") {
-            Some(("http", to)) => to.parse().map(Self::Http),
+            Some(("http", to)) => match to.split_once("?key_file=") {
+                Some((to, file)) => Ok(Self::Http(
+                    to.trim_end_matches('/').parse()?,
+                    Some(file.into()),
+                )),
+                None => Ok(Self::Http(to.parse()?, None)),
+            },
             Some(("proxy", to)) => to.parse().map(Self::Proxy),
             Some(("tcp", to)) => to.parse().map(Self::Tcp),
             _ => Err(format!(

@@ -34,12 +34,7 @@ impl Applications {
                 gateway
             })
         });
-        let http =
-            config.http3.as_ref().map(|http3| -> Result<_> {
-                Ok(HttpGateway::new(http3.to.to_string().parse()?)
-                    .with_response_timeout(http3.timeout))
-            });
-        let (tcp, http) = (tcp.transpose()?, http.transpose()?);
+        let (tcp, http) = (tcp.transpose()?, config.http3_gateway()?);
         // This comes last, since it changes a courier that is running.
         let courier = kept.open(config)?;
         Ok(Self {

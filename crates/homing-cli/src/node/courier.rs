@@ -77,7 +77,7 @@ impl CourierSlot {
         let setup = &Program::running().courier;
         let has_gateway =
             config.forward.is_some() || config.http3.is_some() || !config.services.is_empty();
-        let services = (self.services).serve(config.services.open(config.balancer.listen)?);
+        let services = (self.services).serve(config.services.open(config)?);
         let hold = match table.discard && setup.is_none() && !has_gateway {
             true => Hold::Never,
             false => Hold::UntilRead,

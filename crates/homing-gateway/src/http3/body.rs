@@ -15,16 +15,16 @@ pub(super) struct RequestBody<'a> {
     /// What is left of the content length, if one was given.
     missing: Option<u64>,
     pub has_ended: bool,
-    pub forgeries: Forgeries,
+    forgeries: Option<Forgeries>,
 }
 
 impl<'a> RequestBody<'a> {
-    pub fn new(frames: &'a mut Frames, length: Option<u64>) -> Self {
+    pub fn new(frames: &'a mut Frames, length: Option<u64>, is_searched: bool) -> Self {
         Self {
             frames,
             missing: length,
             has_ended: false,
-            forgeries: Forgeries::default(),
+            forgeries: is_searched.then(Forgeries::default),
         }
     }
 
@@ -32,9 +32,11 @@ impl<'a> RequestBody<'a> {
     /// are held until the stream has ended well, because they make the request complete.
     pub async fn next(&mut self) -> Result<Vec<u8>, Failure> {
         let piece = self.read().await?;
-        self.forgeries.check(&piece).or(Err(BAD_REQUEST))?;
+        if let Some(forgeries) = &mut self.forgeries {
+            forgeries.check(&piece).or(Err(BAD_REQUEST))?;
+        }
         let Some(missing) = self.missing else {
-            self.forgeries.end_line();
+            self.forgeries.iter_mut().for_each(Forgeries::end_chunk);
             return Ok([format!("{:x}\r\n", piece.len()).as_bytes(), &piece, b"\r\n"].concat());
         };
         self.missing = missing.checked_sub(piece.len() as u64);
@@ -59,6 +61,7 @@ impl<'a> RequestBody<'a> {
                 _ => return Err(Failure::Session(Code::H3_FRAME_UNEXPECTED)),
             }
         }
+        (self.forgeries.iter().try_for_each(Forgeries::end)).or(Err(BAD_REQUEST))?;
         self.has_ended = true;
         Ok(Vec::new())
     }

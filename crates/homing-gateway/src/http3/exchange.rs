@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::body::RequestBody;
 use super::frames::{self, Frames, HEADERS};
 use super::head::Head;
+use super::pool::connect;
 use super::response::{Link, Reply};
 use super::{Client, Failure};
 use crate::relay::{Owner, Socket};
@@ -116,17 +117,21 @@ impl Exchange<'_> {
             gateway,
             tab,
             vouched,
+            pool,
             ..
         } = self.client;
         let mut head = match self.frames.next(|_| 1).await? {
-            Some((HEADERS, block)) => {
-                Head::translate(&block, vouched.lock().headers(tab.session()))?
-            }
+            Some((HEADERS, block)) => Head::translate(
+                &block,
+                vouched.lock().headers(tab.session()),
+                gateway.key.as_ref(),
+            )?,
             Some(_) => return Err(Failure::Session(Code::H3_FRAME_UNEXPECTED)),
             None => return Err(Failure::Reset(Code::H3_REQUEST_INCOMPLETE)),
         };
         self.charge.add(head.text.capacity());
-        let (mut body, mut first) = (RequestBody::new(&mut self.frames, head.length), Vec::new());
+        let mut body = RequestBody::new(&mut self.frames, head.length, gateway.key.is_none());
+        let mut first = Vec::new();
         // Where the head leaves it open, only the stream shows whether there is a body.
         if head.length.map_or(!head.expects_100, |length| length == 0) {
             first = body.next().await?;
@@ -140,14 +145,14 @@ impl Exchange<'_> {
             }
             self.reply.reserve();
         }
-        let mut kept = gateway.pool.take();
+        let mut kept = pool.take(&gateway.service);
         let keeps_alive = loop {
             // The service may just have been closing all its kept connections.
             let may_repeat = kept.is_some() && !has_body && head.method.is_idempotent();
             let tcp = match kept.take() {
                 Some(tcp) => tcp,
                 None => tokio::select! {
-                    tcp = Box::pin(gateway.pool.connect(gateway.response_timeout)) => tcp.map_err(|it| self.client.bad_gateway(it))?,
+                    tcp = Box::pin(connect(&gateway.service, gateway.response_timeout)) => tcp.map_err(|it| self.client.bad_gateway(it))?,
                     Ok(_) = self.reply.send.stopped() => return Err(Failure::Cancelled),
                 },
             };
@@ -186,7 +191,7 @@ impl Exchange<'_> {
                 outcome => break outcome?,
             }
         };
-        Ok(keeps_alive && !body.forgeries.may_hold_request())
+        Ok(keeps_alive && !has_body)
     }
 }
 
@@ -237,11 +242,9 @@ fn let_go(client: &Client, link: Link, outcome: Result<bool, Failure>) -> Option
     let Link {
         socket, has_body, ..
     } = link;
-    // A request that followed an unread upload would wait for it, and could reset it.
-    let is_read = || !has_body || socket.progress().is_ok_and(|(_, queued)| queued == 0);
     match outcome {
         _ if !socket.is_written() => socket.reset(),
-        Ok(true) if is_read() => client.gateway.pool.keep(socket.into_tcp()),
+        Ok(true) => client.pool.keep(&client.gateway.service, socket.into_tcp()),
         Err(Failure::Cancelled | Failure::SessionEnded) if has_body => return Some(socket),
         _ => {}
     }

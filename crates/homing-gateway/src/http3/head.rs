@@ -5,6 +5,7 @@ use h3::qpack::{self, DecoderError, HeaderField};
 use http::{HeaderMap, Method, StatusCode, Uri, header};
 
 use super::{Failure, MAX_HEADER_BYTES};
+use crate::SigningKey;
 use crate::caller::{Header, is_misspelt_framing, is_vouched};
 use crate::http1::{parse_length, write_header};
 
@@ -30,7 +31,11 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub fn translate(block: &[u8], vouched: &[Header]) -> Result<Self, Failure> {
+    pub fn translate(
+        block: &[u8],
+        vouched: &[Header],
+        key: Option<&SigningKey>,
+    ) -> Result<Self, Failure> {
         let (method, uri, headers) = decode(block)?;
         if method.as_str().eq_ignore_ascii_case("CONNECT") {
             return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
@@ -58,7 +63,8 @@ impl Head {
             // RFC 9114 §4.2.1.
             write_header(&mut text, "cookie", &crumbs.join(&b"; "[..]));
         }
-        for (name, value) in vouched {
+        let signature = key.map(|it| it.sign(method.as_str(), path, vouched));
+        for (name, value) in vouched.iter().chain(&signature) {
             write_header(&mut text, name.as_str(), value.as_bytes());
         }
         text.extend(b"x-forwarded-proto: https\r\nvia: 3 homing\r\n");
@@ -72,8 +78,11 @@ impl Head {
         })
     }
 
-    /// Says how a body whose length the client left open is framed.
+    /// Says how a body whose length the client left open is framed, and that no request follows a body.
     pub fn finish(&mut self, has_body: bool) {
+        if has_body {
+            write_header(&mut self.text, "connection", b"close");
+        }
         let framing = match (self.length, has_body, &self.method) {
             (None, true, _) => "transfer-encoding: chunked\r\n\r\n",
             // RFC 9110 §8.6.

@@ -28,9 +28,9 @@ use tokio::time::{Instant, sleep};
 
 use self::departed::Departed;
 use self::pool::Pool;
-use crate::Service;
 use crate::caller::Vouched;
 use crate::tab::Tab;
+use crate::{Service, SigningKey};
 
 pub const HTTP3_ALPN: &[u8] = b"h3";
 
@@ -44,10 +44,10 @@ const GOAWAY_LINGER: Duration = Duration::from_secs(1);
 
 const GOAWAY_CHECK: Duration = Duration::from_millis(100);
 
-/// Clones share their connections to the service.
 #[derive(Clone)]
 pub struct HttpGateway {
-    pool: Arc<Pool>,
+    service: Service,
+    key: Option<SigningKey>,
     response_timeout: Duration,
 }
 
@@ -56,6 +56,7 @@ pub struct HttpGateway {
 struct Client {
     gateway: HttpGateway,
     tab: Tab,
+    pool: Pool,
     vouched: Arc<Mutex<Vouched>>,
     departed: Arc<Departed>,
     requests: Arc<Mutex<Requests>>,
@@ -85,7 +86,8 @@ enum Failure {
 impl HttpGateway {
     pub fn new(service: Service) -> Self {
         Self {
-            pool: Arc::new(Pool::new(service)),
+            service,
+            key: None,
             response_timeout: Duration::from_secs(60),
         }
     }
@@ -97,6 +99,11 @@ impl HttpGateway {
             response_timeout,
             ..self
         }
+    }
+
+    /// Signs each request. The service must check that, since bodies are no longer searched for forgeries.
+    pub fn with_signing_key(self, key: Option<SigningKey>) -> Self {
+        Self { key, ..self }
     }
 
     /// Serves a session until it ends, or has drained.
@@ -111,6 +118,7 @@ impl HttpGateway {
             gateway,
             tab: Tab::open(session.clone()),
             vouched: Arc::new(Mutex::new(Vouched::new(&session, None))),
+            pool: Pool::default(),
             departed: Arc::default(),
             requests: Arc::default(),
         });

@@ -232,7 +232,7 @@ impl Response<'_> {
                     self.deadline = Instant::now() + self.client.gateway.response_timeout
                 }
                 Err(_) => {
-                    tracing::warn!(service = %self.client.gateway.pool.service, "the service did not answer in time");
+                    tracing::warn!(service = %self.client.gateway.service, "the service did not answer in time");
                     return Err(Failure::Status(StatusCode::GATEWAY_TIMEOUT));
                 }
             }
@@ -273,7 +273,7 @@ async fn write(
 
 impl Client {
     pub(super) fn bad_gateway(&self, error: impl std::fmt::Display) -> Failure {
-        tracing::warn!(service = %self.gateway.pool.service, %error, "the service gave no whole response");
+        tracing::warn!(service = %self.gateway.service, %error, "the service gave no whole response");
         Failure::Status(StatusCode::BAD_GATEWAY)
     }
 }

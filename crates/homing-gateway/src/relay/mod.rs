@@ -19,6 +19,7 @@ use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, SetOnce};
+use tokio::time::timeout;
 
 use self::last_bytes::Until;
 pub(crate) use self::requests::Requests;
@@ -31,6 +32,10 @@ use crate::tab::Tab;
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
 pub(crate) const LEAST_CHUNK_BYTES: usize = 8 * 1024;
+
+/// A service that is told to close does so without waiting for the end of a body. Many clients read their
+/// answer only once they have sent that, so it is taken from them for this long.
+const LINGER: Duration = Duration::from_secs(30);
 
 /// Until a relay ends well, closing the socket resets it. So even when this process is killed, a
 /// cut-off transfer does not end in a FIN.
@@ -109,14 +114,16 @@ impl Relay {
             match written {
                 Ok(()) => socket.note_written(),
                 // The sender may not read its answer until its writes fail.
-                Err(_) if self.reset.initialized() => recv.stop(StreamCode::Broken as u64),
+                Err(_) if self.reset.initialized() => self.refuse_rest(recv).await,
                 Err(error) => return Err(error),
             }
             Ok(())
         };
         let outbound = async {
             let end = self.read_into(send).await?;
-            self.requests.iter().for_each(|it| it.note_answer(&[]));
+            self.requests
+                .iter()
+                .for_each(|it| it.note_answer(&mut Vec::new()));
             if end == End::Unwanted {
                 if send.stopped().await == Ok(Some(StreamCode::Broken as u64)) {
                     socket.note_failed_listener();
@@ -147,6 +154,9 @@ impl Relay {
                 Err(error) = socket.failure() => self.note_reset(error).kind(),
             };
             last_bytes::of_stream(&session, id, Until::Stalled).await;
+            if self.requests.iter().any(|it| it.is_answered()) {
+                std::future::pending().await
+            }
             io::Error::from(kind)
         };
         tokio::select! {
@@ -161,6 +171,14 @@ impl Relay {
     fn note_reset(&self, error: io::Error) -> io::Error {
         _ = self.reset.set(error.kind());
         error
+    }
+
+    async fn refuse_rest(&self, recv: &mut RecvStream) {
+        if self.requests.iter().any(|it| it.is_closing()) {
+            let drain = async { while let Ok(Some(_)) = recv.read_with(<[u8]>::len).await {} };
+            _ = Box::pin(timeout(LINGER, drain)).await;
+        }
+        recv.stop(StreamCode::Broken as u64);
     }
 
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
@@ -181,7 +199,7 @@ impl Relay {
             match self.pass_on(recv.id(), chunk).await {
                 // The other end closed in good order, and what it sent first may still be unread.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {
-                    recv.stop(StreamCode::Broken as u64);
+                    self.refuse_rest(recv).await;
                     return Ok(());
                 }
                 Err(error) if error.raw_os_error().is_some() => return Err(self.note_reset(error)),
@@ -215,9 +233,11 @@ impl Relay {
                     last_bytes::of_stream(send.session(), id, Until::Taken).await;
                     return Err(kind.into());
                 }
-                return Ok(send.finish().map_or(End::Unwanted, |()| End::Finished));
+                break;
             }
-            self.requests.iter().for_each(|it| it.note_answer(&chunk));
+            self.requests
+                .iter()
+                .for_each(|it| it.note_answer(&mut chunk));
             let writing = pin!(send.write_all(&chunk));
             if self
                 .socket
@@ -227,6 +247,10 @@ impl Relay {
             {
                 return Ok(End::Unwanted);
             }
+            if self.requests.iter().any(|it| it.is_answered()) {
+                break;
+            }
         }
+        Ok(send.finish().map_or(End::Unwanted, |()| End::Finished))
     }
 }

@@ -5,6 +5,7 @@ use std::io;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::SigningKey;
 use crate::caller::Vouched;
 use crate::rewrite::{Pulled, Rewriter};
 use crate::tab::{Charge, Tab};
@@ -15,9 +16,9 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    pub fn new(vouched: Vouched, tab: &Tab) -> Self {
+    pub fn new(vouched: Vouched, key: Option<SigningKey>, tab: &Tab) -> Self {
         Self {
-            state: Mutex::new((Rewriter::default(), vouched, tab.charge(0))),
+            state: Mutex::new((Rewriter::new(key), vouched, tab.charge(0))),
             answered: Notify::new(),
         }
     }
@@ -38,9 +39,19 @@ impl Requests {
     }
 
     /// No bytes mean that no more will be read from the service.
-    pub(super) fn note_answer(&self, bytes: &[u8]) {
-        self.state.lock().0.note_answer(bytes);
+    pub(super) fn note_answer(&self, bytes: &mut Vec<u8>) {
+        let (rewriter, _, charge) = &mut *self.state.lock();
+        rewriter.note_answer(bytes);
+        charge.set(rewriter.held_bytes());
         self.answered.notify_one();
+    }
+
+    pub(super) fn is_closing(&self) -> bool {
+        self.state.lock().0.is_closing()
+    }
+
+    pub(super) fn is_answered(&self) -> bool {
+        self.state.lock().0.is_answered()
     }
 
     fn try_pull(&self) -> io::Result<Pulled> {

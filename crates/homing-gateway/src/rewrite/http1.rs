@@ -1,44 +1,30 @@
 //! HTTP/1 requests, one after another.
 //!
-//! Bytes pass unread only once the service has agreed to a WebSocket. To know which response is that
-//! request's, it follows them all.
+//! A service may leave a body unread, so a request that has one is its connection's last, and both ends are
+//! told so. Bytes pass unread only once the service has agreed to a WebSocket.
 
-use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 
 use httparse::Status;
 
-use super::MAX_HEAD_BYTES;
-use crate::caller::{Header, is_misspelt_framing, is_vouched, spelling};
+use super::responses::{Asked, End, Responses};
+use super::{MAX_HEAD_BYTES, Stamp};
+use crate::caller::{is_misspelt_framing, is_vouched, spelling};
 use crate::http1::{Body, NotHttp, Step, write_header};
 use crate::smuggling::Forgeries;
 
-const MAX_HEADERS: usize = 256;
+pub(super) const MAX_HEADERS: usize = 256;
 /// Further requests wait for responses to these.
 const MAX_PIPELINED: usize = 1024;
 
 pub(super) struct Http1 {
     body: Body,
-    /// It sees a WebSocket's bytes too, since a smuggled request can make a response's body pass for a 101.
+    /// It sees a WebSocket's bytes too, since a service's proxy can be made to take a response's body for a 101.
     forgeries: Forgeries,
     /// `None` once they have ended or cannot be followed. No upgrade is agreed after that.
     responses: Option<Responses>,
-}
-
-#[derive(Default)]
-struct Responses {
-    /// The requests whose responses have yet to begin.
-    awaited: VecDeque<Asked>,
-    body: Body,
-    /// The start of a head or of a chunk's framing.
-    partial: Vec<u8>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Asked {
-    Head,
-    WebSocket,
-    Other,
+    pub is_closing: bool,
+    pub is_answered: bool,
 }
 
 impl Http1 {
@@ -47,6 +33,8 @@ impl Http1 {
             body: Body::Over,
             forgeries: Forgeries::default(),
             responses: Some(Responses::default()),
+            is_closing: false,
+            is_answered: false,
         }
     }
 
@@ -60,18 +48,19 @@ impl Http1 {
     pub fn step(
         &mut self,
         input: &[u8],
-        vouched: &[Header],
+        stamp: Stamp<'_>,
         out: &mut Vec<u8>,
     ) -> Result<Step, NotHttp> {
         if self.body != Body::Over {
             let step = self.body.step(input, out)?;
-            match step {
-                Step::Pass(length) => self.forgeries.check(&input[..length])?,
-                _ => self.forgeries.end_line(),
+            if stamp.key.is_none() {
+                self.search(input, &step)?;
             }
             return Ok(step);
         }
-        self.forgeries = Forgeries::default();
+        if self.is_closing {
+            return Ok(Step::Replace(input.len().min(MAX_HEAD_BYTES)));
+        }
         if let Some(Responses { awaited, .. }) = &self.responses
             && (awaited.back() == Some(&Asked::WebSocket) || awaited.len() >= MAX_PIPELINED)
         {
@@ -85,23 +74,40 @@ impl Http1 {
         };
         self.body = Body::announced(request.headers)?.unwrap_or_default();
         let asked = classify(&request, self.body)?;
+        self.is_closing = asked == Asked::Last;
         self.responses
             .iter_mut()
             .for_each(|it| it.awaited.push_back(asked));
         out.reserve(length + 256);
-        write_head(&request, asked, vouched, out);
+        write_head(&request, asked, stamp, out);
         Ok(Step::Replace(length))
     }
 
-    pub fn note_answer(&mut self, bytes: &[u8]) {
-        let Some(responses) = &mut self.responses else {
+    fn search(&mut self, input: &[u8], step: &Step) -> Result<(), NotHttp> {
+        match *step {
+            Step::Pass(length) => self.forgeries.check(&input[..length])?,
+            _ => self.forgeries.end_chunk(),
+        }
+        match self.body {
+            Body::Over | Body::Trailers => self.forgeries.end(),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn note_answer(&mut self, bytes: &mut Vec<u8>) {
+        let Some(Err(end)) = self.responses.as_mut().map(|it| it.follow(bytes)) else {
             return;
         };
-        if bytes.is_empty() || responses.follow(bytes).is_none() {
-            self.responses = None;
-        } else if responses.body == Body::Endless {
-            (self.body, self.responses) = (Body::Endless, None);
+        self.responses = None;
+        match end {
+            End::WebSocket => self.body = Body::Endless,
+            End::Answered => self.is_answered = true,
+            End::Lost => {}
         }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.responses.as_ref().map_or(0, Responses::held_bytes)
     }
 }
 
@@ -114,6 +120,7 @@ fn classify(request: &httparse::Request<'_, '_>, body: Body) -> Result<Asked, No
         // Some services would take these bodies for further requests.
         (_, Body::ChunkSize) if request.version == Some(0) => Err(NotHttp("chunks in HTTP/1.0")),
         ("GET" | "HEAD", _) if body != Body::Over => Err(NotHttp("a GET or HEAD with a body")),
+        _ if body != Body::Over => Ok(Asked::Last),
         ("GET", _) if request.headers.iter().any(is_websocket) => Ok(Asked::WebSocket),
         ("HEAD", _) => Ok(Asked::Head),
         _ => Ok(Asked::Other),
@@ -125,7 +132,7 @@ fn classify(request: &httparse::Request<'_, '_>, body: Body) -> Result<Asked, No
 fn write_head(
     request: &httparse::Request<'_, '_>,
     asked: Asked,
-    vouched: &[Header],
+    stamp: Stamp<'_>,
     out: &mut Vec<u8>,
 ) {
     let version = match request.version {
@@ -141,7 +148,8 @@ fn write_head(
         if is_like("connection") {
             for option in value.split(|&it| it == b',').map(<[u8]>::trim_ascii) {
                 let is = |it: &str| option.eq_ignore_ascii_case(it.as_bytes());
-                if asked != Asked::WebSocket && (is("close") || is("keep-alive")) {
+                if matches!(asked, Asked::Head | Asked::Other) && (is("close") || is("keep-alive"))
+                {
                     write(name, option);
                 }
             }
@@ -153,54 +161,12 @@ fn write_head(
         write("Connection", b"Upgrade");
         write("Upgrade", b"websocket");
     }
-    for (name, value) in vouched {
+    if asked == Asked::Last {
+        write("Connection", b"close");
+    }
+    let [method, target] = [request.method, request.path].map(Option::unwrap_or_default);
+    for (name, value) in stamp.headers(method, target) {
         write(name.as_str(), value.as_bytes());
     }
     out.extend(b"\r\n");
-}
-
-impl Responses {
-    fn follow(&mut self, bytes: &[u8]) -> Option<()> {
-        let mut joined = std::mem::take(&mut self.partial);
-        let mut input = bytes;
-        if !joined.is_empty() {
-            joined.extend_from_slice(bytes);
-            input = &joined;
-        }
-        while !input.is_empty() {
-            let step = match self.body {
-                Body::Over => self.read_head(input)?,
-                _ => self.body.step(input, &mut std::io::sink()).ok()?,
-            };
-            let (Step::Pass(length) | Step::Replace(length)) = step else {
-                break;
-            };
-            input = &input[length..];
-        }
-        self.partial = input.to_vec();
-        (input.len() < MAX_HEAD_BYTES).then_some(())
-    }
-
-    /// RFC 9112 §6.3.
-    fn read_head(&mut self, input: &[u8]) -> Option<Step> {
-        let asked = *self.awaited.front()?;
-        let mut headers = [MaybeUninit::uninit(); MAX_HEADERS];
-        let mut response = httparse::Response::new(&mut []);
-        let parsed = httparse::ParserConfig::default().parse_response_with_uninit_headers(
-            &mut response,
-            input,
-            &mut headers,
-        );
-        let Status::Complete(length) = parsed.ok()? else {
-            return Some(Step::NeedsInput);
-        };
-        self.body = match (response.code?, asked) {
-            (101, _) => (asked == Asked::WebSocket).then_some(Body::Endless)?,
-            (100..200, _) => return Some(Step::Pass(length)),
-            (204 | 304, _) | (_, Asked::Head) => Body::Over,
-            _ => Body::announced(response.headers).ok()??,
-        };
-        self.awaited.pop_front();
-        Some(Step::Pass(length))
-    }
 }

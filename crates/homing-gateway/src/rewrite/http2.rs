@@ -10,14 +10,16 @@ use h2::frame::{Data, Frame, HEADER_LEN, Head, Headers, Kind};
 use http::Method;
 use tokio::io::Join;
 
-use super::MAX_HEAD_BYTES;
-use crate::caller::{Header, is_vouched};
+use super::bodies::Bodies;
+use super::{MAX_HEAD_BYTES, Stamp};
+use crate::caller::is_vouched;
 use crate::http1::{NotHttp, Step, pass};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
+pub(super) const END_STREAM: u8 = 0x01;
 const END_HEADERS: u8 = 0x04;
-const PADDED: u8 = 0x08;
+pub(super) const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 
 /// The codec's first buffers, and a table of the usual size.
@@ -32,6 +34,7 @@ type Codec = h2::Codec<Join<Cursor<Vec<u8>>, Vec<u8>>, Bytes>;
 
 pub(super) struct Http2 {
     codec: Codec,
+    bodies: Bodies,
     /// What is left of a frame that passes as it is.
     passing: u64,
     /// The codec's buffers have grown to hold it.
@@ -49,6 +52,7 @@ impl Http2 {
         codec.set_send_header_table_size(0);
         Self {
             codec,
+            bodies: Bodies::default(),
             passing: 0,
             largest_block: 0,
             has_resized_table: false,
@@ -56,26 +60,36 @@ impl Http2 {
     }
 
     pub fn held_bytes(&self) -> usize {
-        CODEC_BYTES + 4 * self.largest_block + usize::from(self.has_resized_table) * TABLE_BYTES
+        CODEC_BYTES
+            + 4 * self.largest_block
+            + usize::from(self.has_resized_table) * TABLE_BYTES
+            + self.bodies.held_bytes()
+    }
+
+    pub fn note_answer(&mut self, bytes: &[u8]) {
+        self.bodies.note_answer(bytes);
     }
 
     pub fn step(
         &mut self,
         input: &[u8],
-        vouched: &[Header],
+        stamp: Stamp<'_>,
         out: &mut Vec<u8>,
     ) -> Result<Step, NotHttp> {
         if self.passing == 0 {
             let Some((head, length)) = frame(input) else {
                 return Ok(Step::NeedsInput);
             };
+            if stamp.key.is_none() {
+                self.bodies.begin(head, length)?;
+            }
             match head.kind() {
                 Kind::Continuation | Kind::PushPromise => return Err(MALFORMED),
                 Kind::Headers => {
                     let Some(frames) = header_frames(input)? else {
                         return Ok(Step::NeedsInput);
                     };
-                    let rewritten = self.rewrite(frames, vouched).ok_or(MALFORMED)?;
+                    let rewritten = self.rewrite(frames, stamp).ok_or(MALFORMED)?;
                     self.has_resized_table |= resizes_table(head, frames);
                     self.largest_block = self.largest_block.max(frames.len().max(rewritten.len()));
                     out.extend(rewritten);
@@ -84,24 +98,26 @@ impl Http2 {
                 _ => self.passing = length as u64,
             }
         }
+        self.bodies
+            .check(&input[..input.len().min(self.passing as usize)])?;
         Ok(pass(&mut self.passing, input))
     }
 
-    fn rewrite(&mut self, frames: &[u8], vouched: &[Header]) -> Option<Vec<u8>> {
+    fn rewrite(&mut self, frames: &[u8], stamp: Stamp<'_>) -> Option<Vec<u8>> {
         let (codec, cx) = (&mut self.codec, &mut Context::from_waker(Waker::noop()));
         *codec.get_mut().reader_mut() = Cursor::new(frames.to_vec());
         let Poll::Ready(Some(Ok(Frame::Headers(headers)))) = Pin::new(&mut *codec).poll_next(cx)
         else {
             return None;
         };
-        codec.buffer(vouch(headers, vouched)?).ok()?;
+        codec.buffer(vouch(headers, stamp)?).ok()?;
         let is_written = matches!(codec.flush(cx), Poll::Ready(Ok(())));
         is_written.then(|| std::mem::take(codec.get_mut().writer_mut()))
     }
 }
 
 /// Trailers become a bare end of their request.
-fn vouch(headers: Headers, vouched: &[Header]) -> Option<Frame> {
+fn vouch(headers: Headers, stamp: Stamp<'_>) -> Option<Frame> {
     let (id, is_last) = (headers.stream_id(), headers.is_end_stream());
     let (pseudo, mut fields) = (!headers.is_over_size()).then(|| headers.into_parts())?;
     let Some(method) = &pseudo.method else {
@@ -123,7 +139,7 @@ fn vouch(headers: Headers, vouched: &[Header]) -> Option<Frame> {
     for name in Vec::from_iter(forged.cloned()) {
         fields.remove(name);
     }
-    fields.extend(vouched.iter().cloned());
+    fields.extend(stamp.headers(method.as_str(), pseudo.path.as_deref().unwrap_or_default()));
     let mut headers = Headers::new(id, pseudo, fields);
     if is_last {
         headers.set_end_stream();
@@ -132,7 +148,7 @@ fn vouch(headers: Headers, vouched: &[Header]) -> Option<Frame> {
 }
 
 /// The head and the whole length of the frame that `input` begins.
-fn frame(input: &[u8]) -> Option<(Head, usize)> {
+pub(super) fn frame(input: &[u8]) -> Option<(Head, usize)> {
     let header @ &[a, b, c, ..] = input.first_chunk::<HEADER_LEN>()?;
     Some((
         Head::parse(header),

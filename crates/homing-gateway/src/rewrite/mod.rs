@@ -1,16 +1,19 @@
 //! Puts the gateway's headers on every request of an HTTP connection, and takes the client's own off.
 //!
-//! It does no I/O, and ends no connection: responses, bodies and flow control pass as they are, so an
-//! idle connection holds almost nothing. Every head is parsed and written anew, so the service cannot
-//! find a request where this found none.
+//! It does no I/O. Bodies and flow control pass as they are, so an idle connection holds almost nothing.
+//! Every head is parsed and written anew, and in HTTP/1 none follows a body, so the service cannot find a
+//! request where this found none.
 
+mod bodies;
 mod http1;
 mod http2;
+mod responses;
 #[cfg(test)]
 mod tests;
 
 use self::http1::Http1;
 use self::http2::{Http2, PREFACE};
+use crate::SigningKey;
 use crate::caller::Header;
 use crate::http1::{NotHttp, Step};
 use crate::relay::CHUNK_BYTES;
@@ -29,6 +32,21 @@ pub enum Pulled {
 pub struct Rewriter {
     input: Vec<u8>,
     version: Version,
+    key: Option<SigningKey>,
+}
+
+/// What the gateway says of each request.
+#[derive(Clone, Copy)]
+struct Stamp<'a> {
+    vouched: &'a [Header],
+    key: Option<&'a SigningKey>,
+}
+
+impl Stamp<'_> {
+    fn headers(self, method: &str, target: &str) -> impl Iterator<Item = Header> {
+        let signature = self.key.map(|it| it.sign(method, target, self.vouched));
+        self.vouched.iter().cloned().chain(signature)
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +58,14 @@ enum Version {
 }
 
 impl Rewriter {
+    /// With a key it signs each request, and without one it searches each body.
+    pub fn new(key: Option<SigningKey>) -> Self {
+        Self {
+            key,
+            ..Self::default()
+        }
+    }
+
     /// Takes more of the client's bytes, after [`Pulled::NeedsInput`].
     pub fn push(&mut self, chunk: Vec<u8>) {
         match self.input.is_empty() {
@@ -51,9 +77,10 @@ impl Rewriter {
     /// Gives about a chunk at most, since a few bytes can unpack to a long head.
     pub fn pull(&mut self, vouched: &[Header]) -> Result<Pulled, NotHttp> {
         let (mut out, mut read, mut want) = (Vec::new(), 0, Pulled::NeedsInput);
+        let key = self.key.as_ref();
         while read < self.input.len() && out.len() < CHUNK_BYTES {
             let input = &self.input[read..];
-            read += match self.version.step(input, vouched, &mut out)? {
+            read += match self.version.step(input, Stamp { vouched, key }, &mut out)? {
                 Step::Pass(length) if length == self.input.len() => {
                     return Ok(Pulled::Bytes(std::mem::take(&mut self.input)));
                 }
@@ -80,35 +107,42 @@ impl Rewriter {
         })
     }
 
-    /// Shows it the service's bytes, and then none for their end.
-    pub fn note_answer(&mut self, bytes: &[u8]) {
+    /// Turns the service's bytes into those for the client. No bytes mean their end.
+    pub fn note_answer(&mut self, bytes: &mut Vec<u8>) {
         match &mut self.version {
             Version::One(http1) => http1.note_answer(bytes),
             Version::Unknown if bytes.is_empty() => {
                 self.version = Version::One(Http1::unanswered())
             }
-            Version::Unknown | Version::Two(_) => {}
+            Version::Two(http2) => http2.note_answer(bytes),
+            Version::Unknown => {}
         }
+    }
+
+    /// Whether the connection's last request has begun. Any bytes after its body are dropped.
+    pub fn is_closing(&self) -> bool {
+        matches!(&self.version, Version::One(it) if it.is_closing)
+    }
+
+    /// Whether that request has its whole answer.
+    pub fn is_answered(&self) -> bool {
+        matches!(&self.version, Version::One(it) if it.is_answered)
     }
 
     pub fn held_bytes(&self) -> usize {
         match &self.version {
             Version::Two(http2) => self.input.capacity() + http2.held_bytes(),
-            _ => self.input.capacity(),
+            Version::One(http1) => self.input.capacity() + http1.held_bytes(),
+            Version::Unknown => self.input.capacity(),
         }
     }
 }
 
 impl Version {
-    fn step(
-        &mut self,
-        input: &[u8],
-        vouched: &[Header],
-        out: &mut Vec<u8>,
-    ) -> Result<Step, NotHttp> {
+    fn step(&mut self, input: &[u8], stamp: Stamp<'_>, out: &mut Vec<u8>) -> Result<Step, NotHttp> {
         match self {
-            Self::One(http1) => http1.step(input, vouched, out),
-            Self::Two(http2) => http2.step(input, vouched, out),
+            Self::One(http1) => http1.step(input, stamp, out),
+            Self::Two(http2) => http2.step(input, stamp, out),
             Self::Unknown if input.starts_with(PREFACE) => {
                 *self = Self::Two(Box::new(Http2::new()));
                 Ok(Step::Pass(PREFACE.len()))

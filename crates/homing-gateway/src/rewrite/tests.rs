@@ -5,6 +5,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use super::*;
 
 const ANN: &str = "homing-driver: ann\r\n\r\n";
+const CLOSE: &str = "Connection: close\r\n";
 const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Role: boss\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n";
 const SWITCH: &str = "HTTP/1.1 101 Switching Protocols\r\n\r\n";
@@ -28,7 +29,8 @@ fn text(rewriter: &mut Rewriter, input: &str, step: usize) -> String {
 
 #[test]
 fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
-    let length = FORGED.len();
+    let inner = "GET /pay HTTP/1.1\r\n\r\n";
+    let length = inner.len();
     let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n";
     let cases = [
         (FORGED.to_owned(), format!("GET /pay HTTP/1.1\r\n{ANN}")),
@@ -41,21 +43,25 @@ fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
                 .into(),
             format!("GET / HTTP/1.1\r\nConnection: close\r\n{ANN}"),
         ),
+    ];
+    let with_bodies = [
         (
             format!(
-                "PUT / HTTP/1.1\r\nTransfer_Encoding: chunked\r\nContent-Length: {length}\r\n\r\n{FORGED}"
+                "PUT / HTTP/1.1\r\nTransfer_Encoding: chunked\r\nConnection: keep-alive\r\nContent-Length: {length}\r\n\r\n{inner}"
             ),
-            format!("PUT / HTTP/1.1\r\nContent-Length: {length}\r\n{ANN}{FORGED}"),
+            format!("PUT / HTTP/1.1\r\nContent-Length: {length}\r\n{CLOSE}{ANN}{inner}"),
         ),
         (
-            format!("{chunked}\r\n0{length:X} ;a=\nb\r\n{FORGED}\r\n0\r\nhoming-driver: b\r\n\r\n"),
-            format!("{chunked}{ANN}{length:x}\r\n{FORGED}\r\n0\r\n\r\n"),
+            format!("{chunked}\r\n0{length:X} ;a=\nb\r\n{inner}\r\n0\r\nhoming-driver: b\r\n\r\n"),
+            format!("{chunked}{CLOSE}{ANN}{length:x}\r\n{inner}\r\n0\r\n\r\n"),
         ),
     ];
     for seed in 0..300 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let (sent, expected): (String, String) =
-            (0..8).map(|_| rng.choice(&cases).unwrap().clone()).unzip();
+        let last = rng.choice(&with_bodies).unwrap().clone();
+        let dropped = (FORGED.to_owned(), String::new());
+        let requests = (0..8).map(|_| rng.choice(&cases).unwrap().clone());
+        let (sent, expected): (String, String) = requests.chain([last, dropped]).unzip();
         assert_eq!(
             text(&mut Rewriter::default(), &sent, 1 + seed as usize),
             expected
@@ -73,6 +79,9 @@ fn what_a_service_might_frame_differently_is_refused() {
         post("Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n99\r\nhoming-driver: boss"),
         post("Content-Length: 99\r\n\r\nGET / HTTP/1.1\r\nHoming-Session: 7"),
         post("Transfer-Encoding: chunked\r\n\r\n5\r\nGET /\r\n99\r\nx-forwarded-for: 1"),
+        post("Transfer-Encoding: chunked\r\n\r\na\r\nhoming-dri\r\n99\r\nver: boss"),
+        post("Content-Length: 19\r\n\r\nGET / HTTP/1.1\r\na: "),
+        post("Transfer-Encoding: chunked\r\n\r\n13\r\nGET / HTTP/1.1\r\na: \r\n0"),
         post("Content-Length: +1"),
         post("Content-Length: 1, 1"),
         post("Content-Length: 18446744073709551616"),
@@ -107,24 +116,113 @@ fn bytes_pass_unread_only_after_the_upgrades_own_101() {
             "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{length:x}\r\n{SWITCH}\r\n0\r\n\r\n"
         ),
     ];
+    let unread = "GET /pay HTTP/1.1\r\nUpgrade: h2c\r\n\r\n";
     let mended = format!("GET /pay HTTP/1.1\r\n{ANN}");
     let refusal = "HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n";
     for (answer, expected) in [
-        (SWITCH, FORGED),
+        (SWITCH, unread),
         (refusal, &mended),
         ("nonsense", &mended),
         ("", &mended),
     ] {
         for step in 1..60 {
             let rewriter = &mut Rewriter::default();
-            let sent = format!("HEAD / HTTP/1.1\r\n\r\n{FORGED}{FORGED}{UPGRADE}\r\n{FORGED}");
+            let sent = format!("HEAD / HTTP/1.1\r\n\r\n{FORGED}{FORGED}{UPGRADE}\r\n{unread}");
             assert!(text(rewriter, &sent, step).ends_with(&format!("{UPGRADE}{ANN}")));
-            (earlier.concat().as_bytes().chunks(step)).for_each(|it| rewriter.note_answer(it));
+            (earlier.concat().as_bytes().chunks(step))
+                .for_each(|it| rewriter.note_answer(&mut it.to_vec()));
             assert_eq!(rewriter.pull(&[]), Ok(Pulled::NeedsAnswer));
-            rewriter.note_answer(answer.as_bytes());
+            rewriter.note_answer(&mut answer.into());
             assert_eq!(text(rewriter, "", step), expected);
         }
     }
+}
+
+#[test]
+fn only_the_answer_to_a_body_is_changed_and_nothing_follows_it() {
+    let (ok, kept) = (
+        "HTTP/1.1 200 OK\r\n",
+        "Connection: keep-alive,\r\n a\r\nKeep-Alive: max=5\r\n",
+    );
+    let earlier = format!("{ok}{kept}Content-Length: 2\r\n\r\nhiHTTP/1.1 100 Go\r\n\r\n");
+    for (framing, body) in [
+        ("Content-Length: 0\r\n", ""),
+        ("content-length:2\r\n", "ok"),
+        (
+            "Transfer-Encoding: chunked\r\n",
+            "02;a\r\nok\r\n0\r\nA: b\r\n\r\n",
+        ),
+    ] {
+        for step in 1..300 {
+            let rewriter = &mut Rewriter::default();
+            text(
+                rewriter,
+                &format!("{FORGED}PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\n"),
+                step,
+            );
+            let mut passed = String::new();
+            for piece in format!("{earlier}{ok}{kept}{framing}\r\n{body}{SWITCH}")
+                .as_bytes()
+                .chunks(step)
+            {
+                let mut piece = piece.to_vec();
+                rewriter.note_answer(&mut piece);
+                passed += str::from_utf8(&piece).unwrap();
+                if rewriter.is_answered() {
+                    break;
+                }
+            }
+            assert_eq!(passed, format!("{earlier}{ok}{framing}{CLOSE}\r\n{body}"));
+        }
+    }
+}
+
+#[test]
+fn an_http2_body_is_searched_across_its_frames_and_other_streams() {
+    let (post, other) = (frame(1, 4, b"\x83"), b"\0\0\x01\0\0\0\0\0\x03\n".to_vec());
+    for (first, second, is_forged) in [
+        (&b"\x02homing-dri\n\n"[..], &b"ver: boss"[..], true),
+        (b"\0GET / HT", b"TP/1.1\r\na: ", true),
+        (b"\x0ahoming-dri", b"ver: boss", false),
+    ] {
+        let sent = [
+            PREFACE,
+            &post,
+            &frame(0, 8, first),
+            &other,
+            &frame(0, 1, second),
+        ]
+        .concat();
+        for step in 1..sent.len() {
+            assert_eq!(
+                feed(&mut Rewriter::default(), &sent, step).is_err(),
+                is_forged
+            );
+        }
+    }
+}
+
+#[test]
+fn http2_bodies_are_bounded_and_those_that_the_service_resets_are_forgotten() {
+    for is_reset in [true, false] {
+        let rewriter = &mut Rewriter::default();
+        feed(rewriter, PREFACE, 99).unwrap();
+        let are_taken = (1..4000u32).step_by(2).all(|id| {
+            let [mut post, mut reset] = [frame(1, 4, b"\x83"), frame(3, 0, &[0; 4])];
+            post[5..9].copy_from_slice(&id.to_be_bytes());
+            reset[5..9].copy_from_slice(&(id * u32::from(is_reset)).to_be_bytes());
+            let is_taken = feed(rewriter, &post, 99).is_ok();
+            (reset.chunks(1 + id as usize % 13))
+                .for_each(|it| rewriter.note_answer(&mut it.to_vec()));
+            is_taken
+        });
+        assert_eq!(are_taken, is_reset);
+    }
+}
+
+fn frame(kind: u8, flags: u8, block: &[u8]) -> Vec<u8> {
+    let length = (block.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags, 0, 0, 0, 1], block].concat()
 }
 
 /// The two ends of a connection whose requests are rewritten in pieces of this size.
@@ -169,7 +267,7 @@ async fn every_http2_request_names_the_driver_and_loses_its_trailers() {
             expected.insert("homing-driver", "ann".parse().unwrap());
             request.headers_mut().extend::<[Header; 2]>(forged.clone());
             let (response, mut body) = client.send_request(request, false).unwrap();
-            body.send_data(FORGED.into(), false).unwrap();
+            body.send_data(SWITCH.into(), false).unwrap();
             body.send_trailers(HeaderMap::from_iter(forged)).unwrap();
 
             let (mut request, mut respond) = seen.recv().await.unwrap();
@@ -177,7 +275,7 @@ async fn every_http2_request_names_the_driver_and_loses_its_trailers() {
                 (request.uri().path(), request.headers()),
                 ("/scan", &expected)
             );
-            assert_eq!(request.body_mut().data().await.unwrap().unwrap(), FORGED);
+            assert_eq!(request.body_mut().data().await.unwrap().unwrap(), SWITCH);
             while request.body_mut().data().await.is_some() {}
             assert_eq!(request.body_mut().trailers().await.unwrap(), None);
             respond.send_response(Response::new(()), true).unwrap();
@@ -188,14 +286,6 @@ async fn every_http2_request_names_the_driver_and_loses_its_trailers() {
 
 #[test]
 fn http2_headers_that_unpack_widely_come_a_chunk_at_a_time_and_stray_ones_are_refused() {
-    let frame = |kind: u8, flags: u8, block: &[u8]| {
-        [
-            &(block.len() as u32).to_be_bytes()[1..],
-            &[kind, flags, 0, 0, 0, 1],
-            block,
-        ]
-        .concat()
-    };
     // A GET that puts a header of 3,967 bytes in the table, and one that uses it 15 times.
     let first = frame(
         1,

@@ -93,7 +93,7 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
     let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
     let (mut send, mut recv, mut service) = site.connect().await;
     let upgrade = "GET / HTTP/1.1\r\nHoming_Driver: boss\r\nUpgrade: websocket\r\n\r\n";
-    let unread = upgrade.replace("Driver", "Role");
+    let unread = upgrade.replace("Homing_Driver", "Role");
     let sent = upgrade.repeat(2) + &unread;
     send.write_all(sent.as_bytes()).await.unwrap();
     for status in [204, 101] {

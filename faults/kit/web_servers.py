@@ -1,0 +1,85 @@
+"""Real HTTP/1 servers. Each leaves bodies unread, answers with the request's target, and notes its head in `SEEN`."""
+
+import contextlib
+import json
+from pathlib import Path
+
+from rig import gateway
+from rig.case import need, until
+from rig.network import listens
+from rig.process import Process
+
+SEEN = Path("seen")
+NODE = """
+require("http").createServer((request, response) => {
+    require("fs").appendFileSync("seen", JSON.stringify([request.method, request.url, request.headers]) + "\\n");
+    response.end(request.url);
+}).listen(8081, "127.0.0.1");
+"""
+WSGI = """
+import json
+
+def application(request, respond):
+    headers = {k[5:].lower().replace("_", "-"): v for k, v in request.items() if k[:5] == "HTTP_"}
+    with open("seen", "a") as seen:
+        seen.write(json.dumps([request["REQUEST_METHOD"], request["RAW_URI"], headers]) + "\\n")
+    respond("200 OK", [])
+    return [request["RAW_URI"].encode()]
+"""
+
+
+class Site(gateway.Web):
+    """Of the three, only this takes an unread body for a request."""
+
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):
+            super().handle()
+
+    def log_message(self, format: str, *args: object) -> None:
+        pass
+
+    def do_GET(self) -> None:
+        headers = {name.lower(): it.strip() for name, it in self.headers.items()}
+        with SEEN.open("a") as seen:
+            seen.write(json.dumps([self.command, self.path, headers]) + "\n")
+        self.reply(self.path.encode())
+
+    do_POST = do_GET
+
+
+def once_it_listens(port: int) -> str:
+    need(until(lambda: listens("127.0.0.1", port), 60), f"nothing listens on {port}")
+    return f"127.0.0.1:{port}"
+
+
+def start() -> dict[str, str]:
+    """Their addresses, by name."""
+    Path("wsgi.py").write_text(WSGI)
+    Process("node", "node", "-e", NODE)
+    Process("gunicorn", "gunicorn", "--threads=8", "--bind=127.0.0.1:8082", "wsgi")
+    others = {"node": once_it_listens(8081), "gunicorn": once_it_listens(8082)}
+    return {"python": gateway.serve(Site), **others}
+
+
+def behind_nginx(service: str, port: int, protocol: str = "") -> str:
+    """nginx keeps its connections to the service, and shares them between its clients."""
+    settings = Path(f"nginx{port}.conf").absolute()
+    settings.write_text(f"""
+        daemon off; master_process off; pid {settings}.pid; error_log stderr; events {{}}
+        http {{
+            access_log off; client_max_body_size 0; client_body_temp_path {settings}.bodies;
+            upstream api {{ server {service} max_fails=0; keepalive 4; }}
+            server {{
+                listen 127.0.0.1:{port} {protocol};
+                location / {{ proxy_pass http://api; proxy_http_version 1.1; proxy_set_header Connection ""; proxy_read_timeout 20s; }}
+            }}
+        }}""")
+    Process(f"nginx{port}", "nginx", "-e", "stderr", "-c", settings)
+    return once_it_listens(port)
+
+
+def seen() -> list[tuple[str, str, dict[str, str]]]:
+    return [tuple(json.loads(it)) for it in SEEN.read_text().splitlines()]
