@@ -33,7 +33,12 @@ def connect_as(fleet: Fleet, port: int, subject: str, *extensions: str) -> int:
 
 
 def dial(port: int) -> socket.socket:
-    return socket.create_connection(("127.0.0.1", port), 30)
+    link = socket.socket()
+    link.settimeout(30)
+    # A refusal's reset can come before `connect` returns, and such a link never echoes.
+    with contextlib.suppress(ConnectionResetError):
+        link.connect(("127.0.0.1", port))
+    return link
 
 
 def echoes(link: socket.socket) -> bool:
