@@ -146,14 +146,14 @@ impl Connection {
         self.end(now, CloseReason::Transport(error), Some(farewell), true);
     }
 
-    /// Client: gives the session up for a newer one. Its backend is told, in case it wakes.
-    pub(crate) fn close_as_superseded(&mut self, now: Time) {
+    /// Client: gives a silent session up. Its backend is told, in case it wakes.
+    pub(crate) fn give_up(&mut self, now: Time, reason: CloseReason) {
         let farewell = Farewell {
             application: false,
             code: ErrorCode::NO_ERROR.0,
             text: "superseded".into(),
         };
-        self.end(now, CloseReason::Superseded, Some(farewell), true);
+        self.end(now, reason, Some(farewell), true);
     }
 
     pub(super) fn on_peer_close(&mut self, now: Time, application: bool, code: u64, reason: &[u8]) {

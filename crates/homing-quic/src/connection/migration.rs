@@ -86,6 +86,12 @@ impl Connection {
         self.paths.as_client().is_some_and(|it| it.awaits_port)
     }
 
+    /// Client: whether a move waits for an ID, and moves alone have spent them all.
+    pub(crate) fn is_out_of_ids(&self) -> bool {
+        let waits = |it: &ClientPaths| it.lacks_id() && !it.awaits_port;
+        self.paths.as_client().is_some_and(waits) && !self.peer_ids.is_reserve_spent
+    }
+
     /// Client: how many ports of this path it tries for itself.
     pub(crate) fn ports_on(&self, path: Path) -> usize {
         let paths = self.paths.as_client();

@@ -119,10 +119,12 @@ impl Connection {
     }
 
     /// Client: once it has searched for another balancer, a silent session sends only the checks
-    /// that it is asked for, until its server is heard.
-    pub(crate) fn supersede(&mut self, now: Time) {
-        if let Some(paths) = self.paths.client().filter(|it| it.has_searched(now)) {
-            paths.supersede(now);
+    /// that it is asked for, until its server is heard or its successor ends.
+    pub(crate) fn set_superseded(&mut self, now: Time, has_successor: bool) {
+        if let Some(paths) = self.paths.client()
+            && (!has_successor || paths.has_searched(now))
+        {
+            paths.set_superseded(has_successor);
         }
     }
 

@@ -198,9 +198,8 @@ impl Connection {
             return Time::NEVER;
         };
         let log = &self.data.sent;
-        // A packet that waits in a full fleet's queue reaches a balancer after any verdict, and one that is shed never does.
-        let is_late =
-            self.recovery.rtt() > QUEUED_RTT || paths.wait_if_shed(log.last_eliciting).is_some();
+        // A packet that waits in a full fleet's queue reaches a balancer after any verdict.
+        let is_late = self.recovery.rtt() > QUEUED_RTT;
         let is_queued = is_late && self.is_crowded(log.last_eliciting);
         let late = self.idle.late_follow_up_at(log);
         if is_queued {

@@ -1,6 +1,7 @@
 //! A client that outlives its sessions: it remembers the paths, dials, and dials again.
 
 mod backoff;
+mod liveness;
 mod race;
 mod tcp;
 #[cfg(all(test, feature = "server"))]
@@ -18,10 +19,9 @@ use self::vigil::Vigil;
 use crate::paths::Choice;
 use crate::recovery::Networks;
 use crate::ways::Ways;
-use crate::ways::budget::FALSE_ALARM;
 use crate::{
-    ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, Kind, MAX_DATAGRAM, Path,
-    PathEvent, ResetToken, Route, Time, Transmit,
+    ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
+    ResetToken, Route, Time, Transmit,
 };
 
 /// After false alarms, a silence must last this much longer before a second session is dialled. A
@@ -52,6 +52,7 @@ pub enum DialerEvent {
 /// When the current session goes silent, the dialer opens a second one and keeps the first. A
 /// balancer's doubt about the backend makes it do so as soon as an answer is overdue. The first
 /// goes on if its backend wakes, and otherwise ends with [`CloseReason::Superseded`] or a reset.
+/// If the second ends meanwhile, the dialer opens another, since the first may need it to do either.
 ///
 /// A session is announced only once its handshake is confirmed, since it could not survive a move
 /// before that (RFC 9000 §9).
@@ -65,8 +66,10 @@ pub struct Dialer {
     goal: Goal,
     /// When the first race for that goal began, or never.
     dial_began: Time,
-    /// Another session is wanted because the current one is silent.
+    /// Another session is wanted because the current one is silent, or there is none and an older one is.
     is_for_silence: bool,
+    /// Moves put that dial off no further than this.
+    put_off_until: Time,
     /// A doubt has hastened a dial during this silence, so further failures back off as usual.
     is_doubt_heeded: bool,
     next_number: u32,
@@ -110,6 +113,7 @@ impl Dialer {
             goal: Goal::Satisfied,
             dial_began: Time::NEVER,
             is_for_silence: false,
+            put_off_until: Time::NEVER,
             is_doubt_heeded: false,
             next_number: 0,
             failure: None,
@@ -120,6 +124,13 @@ impl Dialer {
     /// Asks for a session, unless one is open or on its way. The first is dialled at once, later
     /// ones after a random pause, so that a dead backend's phones do not all return together.
     pub fn dial(&mut self, now: Time) {
+        // A dial for a silent session's sake is now the application's own.
+        if self.current().is_none()
+            && std::mem::take(&mut self.is_for_silence)
+            && matches!(self.goal, Goal::DialAt(_))
+        {
+            self.end_dial();
+        }
         if matches!(self.goal, Goal::Satisfied) && self.current().is_none() {
             self.goal = Goal::DialAt(match self.next_number {
                 0 => now,
@@ -439,82 +450,15 @@ impl Dialer {
         self.mind_silence(now);
         self.pursue_goal(now);
         self.keep_vigils(now);
-        let current = self.slots.iter().find(|slot| slot.role == Role::Current);
-        if let Some(session) = current.map(|slot| &slot.connection)
+        let leader = self.leader().map(|index| &self.slots[index]);
+        if let Some(session) = leader.map(|slot| &slot.connection)
             && let Some((path, is_wide)) = session.working_path()
         {
             self.choice.on_carried(path, is_wide);
             self.ways.follow(&self.choice);
         }
-        current.inspect(|slot| slot.connection.report_to(now, &mut self.ways));
+        leader.inspect(|slot| slot.connection.report_to(now, &mut self.ways));
         self.tend_bridges(now);
-    }
-
-    /// Dials a second session when the current one goes silent, and stops if it is heard again.
-    fn mind_silence(&mut self, now: Time) {
-        self.is_doubt_heeded &= self.is_for_silence;
-        let Some(current) = self.current().and_then(|number| self.session(number)) else {
-            return;
-        };
-        match (current.is_silent(), self.goal) {
-            // A doubt shows that the network works, so earlier silences and failures say nothing.
-            (true, Goal::Satisfied | Goal::DialAt(_))
-                if current.is_doubted() && !self.is_doubt_heeded =>
-            {
-                self.is_doubt_heeded = true;
-                self.backoff.forgive();
-                (self.goal, self.is_for_silence) = (Goal::DialAt(now), true);
-            }
-            (true, Goal::Satisfied) => {
-                let is_ample = self.ways.budget.is_ample() && !current.is_patient();
-                // Searches that find nothing are no cause to wait, since a dead balancer brings those too.
-                let has_cause = self.ways.is_wary(now) || self.is_crowded(now);
-                let is_wary = has_cause && !(is_ample || current.awaits_a_port());
-                self.backoff.forgive();
-                let due = now + FALSE_ALARM_DELAY * u32::from(is_wary);
-                (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);
-            }
-            (false, _) if self.is_for_silence => {
-                let is_by_udp = current.active_port().is_some_and(|it| {
-                    Kind::of(it.1) == Kind::Udp
-                        && self.networks_without_udp().all(|id| id != it.0.network)
-                });
-                if is_by_udp && !self.is_doubt_heeded {
-                    self.ways.be_wary(now);
-                    self.ways.budget.spend(FALSE_ALARM);
-                }
-                self.stop_dialing(now);
-            }
-            _ => {}
-        }
-    }
-
-    fn keep_vigils(&mut self, now: Time) {
-        let current = self.slots.iter().position(|it| it.role == Role::Current);
-        for index in 0..self.slots.len() {
-            let slot = &mut self.slots[index];
-            let is_former = slot.role == Role::Former;
-            if !slot.connection.is_silent() {
-                slot.vigil = None;
-                continue;
-            }
-            if is_former {
-                slot.connection.supersede(now);
-                slot.vigil.get_or_insert(Vigil::new(now));
-            }
-            if slot.vigil.is_none_or(|vigil| vigil.due > now) {
-                continue;
-            }
-            let (older, newer) = self.slots.split_at_mut(index + 1);
-            let witness =
-                current.and_then(|current| newer.get_mut(current.checked_sub(index + 1)?));
-            let witness = witness.map(|slot| &mut *slot.connection);
-            let slot = &mut older[index];
-            if let Some(vigil) = &mut slot.vigil {
-                let witness = witness.filter(|witness| witness.is_established());
-                vigil.check(now, &mut slot.connection, witness, &mut self.ways);
-            }
-        }
     }
 
     fn pass_on_choice(&mut self, now: Time, lost: Option<u32>) {

@@ -113,9 +113,8 @@ impl Dialer {
         if !std::mem::replace(&mut race.answered, true) {
             self.end_race(now, Some(number));
             // This port reaches the fleet, so it may reach the silent session's backend too.
-            let current = self.current().and_then(|number| self.session_mut(number));
-            if let Some(session) = current.filter(|it| it.is_silent()) {
-                session.check_by(now, port);
+            if let Some(place) = self.unaided() {
+                self.slots[place].connection.check_by(now, port);
             }
         }
     }
@@ -129,7 +128,10 @@ impl Dialer {
         self.backoff.forgive();
         (self.ways.budget, self.dial_began) = (Budget::default(), Time::NEVER);
         let claim = match self.silent_session().filter(|it| !it.awaits_a_port()) {
-            Some(session) if session.is_patient() && !self.is_doubt_heeded => FALSE_ALARM_DELAY,
+            Some(session) if session.is_patient() && !self.is_doubt_heeded => {
+                self.put_off_until = self.put_off_until.min(now + FALSE_ALARM_DELAY);
+                (self.put_off_until - now).max(FIRST_CLAIM)
+            }
             Some(_) => FIRST_CLAIM,
             None => Duration::ZERO,
         };
@@ -164,6 +166,7 @@ impl Dialer {
 
     pub(super) fn end_dial(&mut self) {
         (self.goal, self.is_for_silence, self.dial_began) = (Goal::Satisfied, false, Time::NEVER);
+        self.put_off_until = Time::NEVER;
     }
 
     /// A full fleet is slow to answer every handshake, and another would only join the queue.
@@ -298,9 +301,10 @@ impl Dialer {
         }
     }
 
-    /// The current session, if its silence is why another is wanted.
+    /// The session whose silence is why another is wanted.
     fn silent_session(&self) -> Option<&Connection> {
-        self.session(self.current().filter(|_| self.is_for_silence)?)
+        let place = self.unaided().filter(|_| self.is_for_silence)?;
+        Some(&self.slots[place].connection)
     }
 
     fn promote(&mut self, now: Time, rtt: Duration) {
@@ -339,6 +343,7 @@ impl Dialer {
         // Handshakes beside a silent session are not repeated, so its races may come more often.
         let pause = self.backoff.pause_after_failure(timed_out);
         self.goal = Goal::DialAt(now + pause / (1 + u32::from(self.is_for_silence)));
+        self.put_off_until = Time::NEVER;
         self.failure = Some(Box::new(reason));
     }
 }

@@ -71,10 +71,16 @@ impl Dialer {
     /// Tells the list how the sessions and the dial are faring.
     pub(super) fn tend_bridges(&mut self, now: Time) {
         let mut standings = SmallVec::<[Standing; 8]>::new();
+        let current = self.current().and_then(|number| self.session(number));
         for slot in self.slots.iter().filter(|it| it.role != Role::Released) {
-            // An older session's silence is its backend's, and a handshake's counts as the dial's.
-            let counts = |it: &Standing| {
-                slot.role == Role::Current || (slot.is_racing() && Kind::of(it.port) == Kind::Tcp)
+            // An older session's silence is its backend's while a newer one is heard, and a
+            // handshake's counts as the dial's.
+            let counts = |it: &Standing| match (slot.role, Kind::of(it.port)) {
+                (Role::Current, _) => true,
+                (Role::Former, kind) => {
+                    current.is_none_or(|it| it.is_silent() && kind == Kind::Udp)
+                }
+                (_, kind) => kind == Kind::Tcp,
             };
             standings.extend(slot.connection.standings().map(|it| Standing {
                 since: if counts(&it) { it.since } else { Time::NEVER },
@@ -101,9 +107,9 @@ impl Dialer {
             standings.iter_mut().for_each(|it| it.since = Time::NEVER);
         }
         if self.ways.tend_bridges(now, &standings)
-            && let Some(session) = self.current().and_then(|number| self.session_mut(number))
+            && let Some(leader) = self.leader()
         {
-            session.ping();
+            self.slots[leader].connection.ping();
         }
     }
 }

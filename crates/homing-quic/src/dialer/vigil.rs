@@ -3,12 +3,13 @@
 //! Silence alone cannot tell a dead backend from lost coverage. It can while the fleet is heard, in
 //! balancers' doubts or in a newer session's answers on the same port, once it has outlasted any
 //! pause that a backend may take (P3). The fault may also be one balancer's, so every check goes
-//! by other ports too. See `journal/doubts.md`.
+//! by other ports too. The wait is counted in rounds in which the fleet was heard, and not by the
+//! clock. See `journal/doubts.md` and `journal/liveness.md`.
 
 use std::time::Duration;
 
 use crate::ways::Ways;
-use crate::{Connection, Time};
+use crate::{CloseReason, Connection, Time};
 
 /// The gap between challenges. A backend that is awake for a second is sure to get one.
 const CHECK_EVERY: Duration = Duration::from_millis(900);
@@ -16,65 +17,121 @@ const CHECK_EVERY: Duration = Duration::from_millis(900);
 const LONGEST_PAUSE: Duration = Duration::from_millis(8300);
 /// After that, the fleet must be heard this many times while the session's backend is not.
 const STRIKES: u8 = 3;
-/// With a longer gap between two doubts, a whole round of checks has drawn none.
-const MISSED_ROUND: Duration = Duration::from_millis(1200);
+/// A move waits this long for the old path to bring it an ID.
+const ID_PATIENCE: Duration = Duration::from_secs(10);
+/// A check that is later than this may have missed a backend's waking.
+const LATE_CHECK: Duration = Duration::from_millis(300);
+/// An answer that takes two round trips and this was probably drawn by a repeat.
+const ACK_MARGIN: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy)]
 pub(super) struct Vigil {
     pub due: Time,
-    /// Since when the network is known to have worked.
-    since: Time,
-    /// When the latest check that may draw a strike was sent, and whether the witness was asked too.
-    asked: Option<(Time, bool)>,
-    last_doubt: Option<Time>,
+    round: Option<Round>,
+    /// The rounds of the present count.
+    rounds: u32,
+    /// The last so many of them have had a move waiting for an ID.
+    rounds_without_id: u32,
+    /// One of them may have missed a waking.
     has_missed_a_round: bool,
     strikes: u8,
+    last_doubt: Option<Time>,
+}
+
+/// The time from one check to the next.
+#[derive(Clone, Copy)]
+struct Round {
+    began: Time,
+    /// The witness was asked on a port that the silent session used too.
+    is_paired: bool,
+    /// Once the witness has answered: whether it did so with no loss.
+    was_prompt: Option<bool>,
 }
 
 impl Vigil {
     pub fn new(now: Time) -> Self {
         Self {
             due: now + CHECK_EVERY,
-            since: now,
-            asked: None,
-            last_doubt: None,
+            round: None,
+            rounds: 0,
+            rounds_without_id: 0,
             has_missed_a_round: false,
             strikes: 0,
+            last_doubt: None,
         }
     }
 
-    /// One round with no doubt may be the balancer's doing. More show a path that could as well
-    /// have lost the answers of a backend that woke between two silences, so the wait begins again.
     pub fn on_doubt(&mut self, now: Time) {
-        let is_late = (self.last_doubt.replace(now)).is_some_and(|at| now > at + MISSED_ROUND);
-        if is_late && std::mem::replace(&mut self.has_missed_a_round, true) {
-            (self.since, self.strikes, self.asked) = (now, 0, None);
-        }
+        self.last_doubt = Some(now);
     }
 
-    /// Challenges `silent` again or closes it. `witness` is the newer session, if that is open.
-    pub fn check(
+    /// Notes what has been heard, and makes the check if it is due. `witness` is the newer session, if that is open.
+    pub fn keep(
         &mut self,
         now: Time,
         silent: &mut Connection,
         witness: Option<&mut Connection>,
         ways: &mut Ways,
     ) {
-        self.due = now + CHECK_EVERY;
-        let answer = witness.as_ref().map(|witness| witness.last_answer());
-        let is_strike = self.asked.take().is_some_and(|(at, is_paired)| {
-            self.last_doubt > Some(at) || (is_paired && answer > Some(at))
-        });
-        // A lost packet proves nothing either way. A fleet that is not heard at all may mean lost
-        // coverage, during which the backend may have woken and paused again.
-        let is_doubted = self.last_doubt.is_some_and(|at| now < at + 2 * CHECK_EVERY);
-        if !is_doubted && witness.as_ref().is_none_or(|witness| witness.is_silent()) {
-            (self.since, self.strikes) = (now, 0);
+        if let Some((round, witness)) = self.round.as_mut().zip(witness.as_deref())
+            && round.was_prompt.is_none()
+            && witness.last_answer() > round.began
+        {
+            let took = witness.last_answer() - round.began;
+            round.was_prompt = Some(took < 2 * witness.stats().rtt + ACK_MARGIN);
         }
+        if self.due <= now {
+            self.check(now, silent, witness, ways);
+        }
+    }
+
+    /// Counts the round that has ended, and says whether it is a strike.
+    ///
+    /// A round in which the fleet was not heard, or the process stood still, may hide a backend's
+    /// waking between two silences. A count forgives one, since a balancer may have caused it.
+    fn count_round(&mut self, now: Time) -> bool {
+        let round = self.round.take();
+        let is_doubted = round.is_some_and(|it| self.last_doubt > Some(it.began));
+        // Where doubts have stopped and the witness needs repeats, the path is losing packets.
+        let is_witnessed =
+            |it: Round| (it.was_prompt).is_some_and(|prompt| prompt || self.last_doubt.is_none());
+        let is_heard = is_doubted || round.is_none_or(is_witnessed);
+        let is_missed = !is_heard || now > self.due + LATE_CHECK;
+        let is_forgiven = self.rounds > 0 && !self.has_missed_a_round;
+        if (is_missed && !is_forgiven) || now > self.due + CHECK_EVERY {
+            (self.rounds, self.strikes, self.has_missed_a_round) = (0, 0, false);
+            return false;
+        }
+        let is_strike = CHECK_EVERY * self.rounds >= LONGEST_PAUSE
+            && is_heard
+            && (is_doubted || round.is_some_and(|it| it.is_paired));
+        self.has_missed_a_round |= is_missed;
+        self.rounds += 1;
         self.strikes += u8::from(is_strike);
+        is_strike
+    }
+
+    /// Challenges `silent` again or closes it.
+    fn check(
+        &mut self,
+        now: Time,
+        silent: &mut Connection,
+        witness: Option<&mut Connection>,
+        ways: &mut Ways,
+    ) {
+        let is_strike = self.count_round(now);
+        self.due = now + CHECK_EVERY;
         if self.strikes == STRIKES {
-            return silent.close_as_superseded(now);
+            return silent.give_up(now, CloseReason::Superseded);
         }
+        self.rounds_without_id = match silent.is_out_of_ids() {
+            true => self.rounds.min(self.rounds_without_id + 1),
+            false => 0,
+        };
+        if CHECK_EVERY * self.rounds_without_id >= ID_PATIENCE {
+            return silent.give_up(now, CloseReason::OutOfIds);
+        }
+        let is_doubted = self.last_doubt.is_some_and(|at| now < at + 2 * CHECK_EVERY);
         // A full fleet sheds padded challenges and passes the witness's pings, so none may be padded.
         if let Some(witness) = &witness {
             silent.learn_load(now, witness);
@@ -91,12 +148,14 @@ impl Vigil {
             let last_rounds = is_strike.then_some(STRIKES - self.strikes);
             silent.check_ports(now, (path, last_rounds), ways);
         }
-        if now >= self.since + LONGEST_PAUSE {
-            let is_paired = shared.is_some() || is_spent;
-            self.asked = Some((now, is_paired));
-            if let Some(witness) = witness.filter(|_| is_paired) {
-                witness.ping();
-            }
+        self.round = Some(Round {
+            began: now,
+            is_paired: shared.is_some() || is_spent,
+            was_prompt: None,
+        });
+        // One that is silent itself has timers of its own, which back off.
+        if let Some(witness) = witness.filter(|it| !it.is_silent()) {
+            witness.ping();
         }
     }
 }

@@ -16,6 +16,7 @@ mod hostile_ids;
 mod hostile_peer;
 mod id_pools;
 mod ledger;
+mod liveness;
 mod lobby;
 mod moves;
 mod overload;

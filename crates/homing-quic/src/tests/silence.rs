@@ -596,7 +596,6 @@ fn a_phone_repeats_nothing_until_it_has_had_time_to_cross_the_queue_that_it_was_
 }
 
 #[test]
-#[should_panic = "P2"]
 fn a_phone_that_was_turned_away_still_follows_a_message_up_in_time_for_a_reset() {
     let mut fleet = Fleet::connect();
     let (id, route) = (fleet.first().first_id(), fleet.first().route());

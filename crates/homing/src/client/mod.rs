@@ -42,7 +42,8 @@ use crate::hub::Hub;
 /// Keeps a session to one fleet open, over whichever networks the application tells it of. On each
 /// it finds the fleet's address, and changes port or address, or goes by TCP, when no answer comes.
 ///
-/// Clones share it. It dials no more once the last is dropped, but its sessions live on.
+/// Clones share it. Its sessions live on once the last is dropped, and it then dials only to learn
+/// whether a silent one is dead.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 

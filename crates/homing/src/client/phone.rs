@@ -135,9 +135,16 @@ fn hold(state: &mut State<Phone>, now: Time, key: Option<u32>) {
 pub(super) fn abandon(state: &mut State<Phone>, now: Time) {
     state.core.abandoned = true;
     state.core.dialer.stop_dialing(now);
-    hold(state, now, None);
+    dismiss_witness(state, now);
     while let Some(key) = state.core.unclaimed.pop_front() {
         let_go(state, now, key);
+    }
+}
+
+/// With no `Client` left, the newest session is held only while an older one's fate depends on it.
+fn dismiss_witness(state: &mut State<Phone>, now: Time) {
+    if state.core.abandoned && !state.core.dialer.needs_witness() {
+        hold(state, now, None);
     }
 }
 
@@ -166,7 +173,7 @@ pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Wake
         let phone = &mut state.core;
         let id = || phone.connection(key).first_id();
         match event {
-            Event::Connected if phone.abandoned || phone.unclaimed.len() >= MOST_UNCLAIMED => {
+            Event::Connected if phone.unclaimed.len() >= MOST_UNCLAIMED => {
                 phone.release(now, key);
             }
             Event::Connected => {
@@ -185,4 +192,5 @@ pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Wake
             hold(state, now, None);
         }
     }
+    dismiss_witness(state, now);
 }

@@ -35,8 +35,6 @@ const LATER_COPY_DELAY: Duration = Duration::from_millis(100);
 const RETRIED_REFRESH: Duration = Duration::from_millis(600);
 /// Challenges closer together than two round trips and this belong to one change of address.
 const SAME_MOVE: Duration = Duration::from_millis(200);
-/// How long a move waits for an ID over a silent old path. A backend may pause for 8 s.
-const ID_PATIENCE: Duration = Duration::from_secs(10);
 /// How long the chosen path is left alone after the standby path has taken over from it.
 const RETURN_AFTER: Duration = Duration::from_secs(1);
 /// After this long with no answer by any path, new IDs matter more than which path brings them.
@@ -74,7 +72,6 @@ pub(crate) struct ClientPaths {
     is_lossy: bool,
     /// It is silent while a newer session works. Its dialer then decides what it sends.
     superseded: bool,
-    superseded_at: Time,
     copies_left: u8,
     waiting_for_id: bool,
     /// A move gets one of the last IDs only when a handshake has found it a port.
@@ -125,7 +122,6 @@ impl ClientPaths {
             silent: false,
             is_lossy: false,
             superseded: false,
-            superseded_at: now,
             copies_left: 0,
             waiting_for_id: false,
             awaits_port: false,
@@ -270,11 +266,13 @@ impl ClientPaths {
     }
 
     /// Stops searching and resending until the server answers.
-    pub fn supersede(&mut self, now: Time) {
-        if !self.superseded {
-            self.superseded_at = now;
-        }
-        self.superseded = self.silent;
+    pub fn set_superseded(&mut self, is_superseded: bool) {
+        self.superseded = is_superseded && self.silent;
+    }
+
+    /// Whether a move waits for an ID.
+    pub fn lacks_id(&self) -> bool {
+        self.next.as_ref().is_some_and(|next| next.id.is_none())
     }
 
     /// The active path is silent. Only a challenge brings IDs back with the first answer, which
@@ -441,8 +439,7 @@ impl ClientPaths {
             return self.switch(leg, context);
         }
         Change {
-            stranded: (alone && self.next.is_some() && !keeps_ids)
-                || self.id_deadline() <= context.now,
+            stranded: alone && self.next.is_some() && !keeps_ids,
             ..Change::default()
         }
     }
@@ -523,8 +520,7 @@ impl ClientPaths {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        let others = self.id_deadline().min(self.search_deadline());
-        let others = others.min(self.standby_deadline());
+        let others = self.search_deadline().min(self.standby_deadline());
         self.legs().map(Leg::deadline).fold(others, Time::min)
     }
 
@@ -725,16 +721,6 @@ impl ClientPaths {
         }
     }
 
-    /// When a move that has no ID ends the session. The old path may yet bring one, so its silence
-    /// counts only from when a newer session has shown that the fleet can be reached.
-    fn id_deadline(&self) -> Time {
-        let is_waiting = |next: &&Leg| next.id.is_none() && self.superseded && !self.awaits_port;
-        let waiting = self.next.as_ref().filter(is_waiting);
-        waiting.map_or(Time::NEVER, |it| {
-            it.since.max(self.superseded_at) + ID_PATIENCE
-        })
-    }
-
     fn outlet(&self, leg: &Leg) -> Option<Outlet> {
         Some(self.outlet_of(leg.local, leg.id?))
     }
@@ -788,7 +774,7 @@ impl ClientPaths {
                 leg.owed = owed;
             }
         }
-        let lacks_id = self.next.as_ref().is_some_and(|next| next.id.is_none());
+        let lacks_id = self.lacks_id();
         self.awaits_port = lacks_id && keeps_ids;
         if self.awaits_port {
             self.fall_silent(context);

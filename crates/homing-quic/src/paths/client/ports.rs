@@ -287,9 +287,10 @@ impl ClientPaths {
     /// Tries each port that the list would rather have than one of the session's own.
     fn take_offers(&mut self, ways: &mut Ways, context: &mut Context<'_>) {
         let named = self.legs().count() - self.trials.len();
-        for place in 0..named * usize::from(!self.superseded) {
+        for place in 0..named {
             let standing = self.standings().nth(place).expect("named legs come first");
-            if let Some(port) = ways.offer(context.now, standing)
+            if !(self.superseded && Kind::of(standing.port) == Kind::Tcp)
+                && let Some(port) = ways.offer(context.now, standing)
                 && self.legs().all(|leg| leg.local != port)
                 && (Kind::of(port) == Kind::Tcp || has_spare_ids(context))
                 && self.check_by(standing.path, port, context)

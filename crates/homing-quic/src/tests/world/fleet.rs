@@ -21,6 +21,8 @@ pub struct Fleet {
     /// The backend that new sessions are placed on.
     pub placed_on: usize,
     pub cut_off: [bool; 2],
+    /// The phone's process stands still, and what comes for it is lost.
+    pub is_frozen: bool,
     /// It sends, and receives nothing.
     pub deaf: [bool; 2],
     /// Says whether the balancer that this port leads to cannot reach backend 0.
@@ -81,6 +83,7 @@ impl Fleet {
             backends: [2, 3].map(backend),
             placed_on: 0,
             cut_off: [false; 2],
+            is_frozen: false,
             deaf: [false; 2],
             misses_first: Box::new(|_, _| false),
             doubts: false,
@@ -199,15 +202,17 @@ impl Fleet {
                 } else if !is_unreached && !self.deaf[owner] {
                     self.backends[owner].receive(now, route, Ecn::NotEct, &mut bytes);
                 }
-            } else if self.dialer.uses_path(port) {
+            } else if self.dialer.uses_path(port) && !self.is_frozen {
                 _ = self.dialer.receive(now, route, Ecn::NotEct, &mut bytes);
             }
         }
-        if self.dialer.next_timeout().is_some_and(|at| at <= now) {
+        if !self.is_frozen && self.dialer.next_timeout().is_some_and(|at| at <= now) {
             self.dialer.handle_timeout(now);
         }
         (self.events).extend(std::iter::from_fn(|| self.dialer.poll_event()));
-        while let Some((number, sent)) = self.dialer.poll_transmit(now, &mut buffer) {
+        while !self.is_frozen
+            && let Some((number, sent)) = self.dialer.poll_transmit(now, &mut buffer)
+        {
             let (port, datagram) = (sent.route.local, &buffer[..sent.len]);
             self.sent += 1;
             if datagram[0] & 0x80 == 0 {

@@ -3,6 +3,7 @@
 mod application;
 mod bridged;
 mod handshakes;
+mod liveness;
 mod moves;
 mod paths;
 
@@ -31,6 +32,8 @@ pub(super) struct Phone {
     dialer: Dialer,
     /// The time of the one `ClientTimer` task that counts; others are stale.
     timer: Time,
+    /// Since when it has had a path and a silent session, and has sent nothing.
+    resting_since: Time,
 
     paths: SmallVec<[Path; 2]>,
     paths_made: u32,
@@ -63,6 +66,7 @@ impl Phone {
             group: group as u32,
             dialer: Dialer::new(stage.client.clone(), seed),
             timer: Time::NEVER,
+            resting_since: Time::NEVER,
             paths: SmallVec::new(),
             paths_made: 0,
             bridged: Vec::new(),
@@ -170,10 +174,12 @@ impl Phone {
         if self.timer < stage.now && self.is_newcomer() {
             self.timer = Time::NEVER;
         }
+        self.judge_rest(stage);
         self.run_application(stage);
         let mut buffer = std::mem::take(&mut stage.outgoing);
         loop {
             while let Some((number, transmit)) = self.dialer.poll_transmit(stage.now, &mut buffer) {
+                self.resting_since = Time::NEVER;
                 self.notice_connection(number);
                 self.send(number, transmit.route.local, &buffer[..transmit.len], stage);
             }
@@ -183,6 +189,7 @@ impl Phone {
             }
         }
         stage.outgoing = buffer;
+        self.note_rest(stage.now);
         self.end_lost_handshakes(stage);
         self.close_unused_ports(stage);
         self.update_totals(stage);

@@ -1,0 +1,173 @@
+//! A dead session always closes, and a living one never does, though its application only waits on
+//! it: it neither dials nor says that it has woken.
+//!
+//! `HOMING_LIVENESS_SEEDS=FIRST..END` plays other seeds.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use super::world::fleet::{CELL, Fleet, WIFI, path};
+use crate::dialer::SessionNumber;
+use crate::*;
+
+/// No silent session's phone sends nothing for longer: see `dialer/liveness.rs`.
+const LONGEST_REST: Duration = Duration::from_millis(8100);
+
+fn seeds() -> Range<u64> {
+    let text = std::env::var("HOMING_LIVENESS_SEEDS").unwrap_or("0..60".into());
+    let (first, end) = text.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+struct Story {
+    fleet: Fleet,
+    rng: StdRng,
+    seed: u64,
+    path: u32,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let (mut fleet, mut rng) = (Fleet::connect(), StdRng::seed_from_u64(seed));
+        fleet.one_way = Duration::from_millis(*[20, 50, 150].choose(&mut rng).unwrap());
+        fleet.doubts = rng.random();
+        Self {
+            fleet,
+            rng,
+            seed,
+            path: WIFI,
+        }
+    }
+
+    /// Runs until the first session closes, and checks the rule at every step.
+    fn run(&mut self, ms: u64) {
+        let fleet = &mut self.fleet;
+        let (mut sent, mut since) = (fleet.sent, fleet.now);
+        for _ in 0..ms {
+            if fleet.first().close_reason().is_some() {
+                return;
+            }
+            fleet.run(1);
+            if fleet.sent != sent || fleet.is_frozen || !fleet.first().is_silent() {
+                (sent, since) = (fleet.sent, fleet.now);
+            }
+            assert!(fleet.now - since < LONGEST_REST, "seed {} hangs", self.seed);
+        }
+    }
+
+    fn run_for(&mut self, ms: Range<u64>) {
+        let ms = self.rng.random_range(ms);
+        self.run(ms);
+    }
+
+    fn lose_second_session(&mut self) {
+        let Fleet { dialer, now, .. } = &mut self.fleet;
+        if let Some(second @ SessionNumber(1..)) = dialer.current() {
+            dialer.release(*now, second);
+        }
+    }
+
+    fn make_move(&mut self) {
+        let Fleet { dialer, now, .. } = &mut self.fleet;
+        if self.rng.random() {
+            dialer.path_lost(*now, self.path);
+        }
+        self.path += 1;
+        let network = self.path * u32::from(self.rng.random::<bool>());
+        dialer.migrate(
+            *now,
+            Path {
+                network,
+                ..path(self.path)
+            },
+        );
+    }
+
+    fn set_absent(&mut self, is_absent: bool) {
+        let is_uncovered = is_absent && self.rng.random();
+        self.fleet.is_frozen = is_absent && !is_uncovered;
+        self.fleet.loses = Box::new(move |_, _| is_uncovered);
+    }
+}
+
+#[test]
+fn a_dead_session_closes_whatever_befalls_its_phone_and_its_successors() {
+    for seed in seeds() {
+        let mut story = Story::new(seed);
+        story.fleet.cut_off[0] = true;
+        story.fleet.write(200);
+        for _ in 0..story.rng.random_range(1..12) {
+            story.run_for(0..3000);
+            match story.rng.random_range(0..5) {
+                0 | 1 => story.lose_second_session(),
+                2 | 3 => story.make_move(),
+                _ => {
+                    story.set_absent(true);
+                    story.run_for(0..6000);
+                    story.set_absent(false);
+                }
+            }
+        }
+        // A dial may first have to sit out its pause.
+        story.run(25_000);
+        assert!(story.fleet.first().close_reason().is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_living_session_outlasts_short_cuts_whose_gaps_its_phone_has_missed() {
+    for seed in seeds() {
+        let mut story = Story::new(seed);
+        story.fleet.cut_off[0] = true;
+        let finished = story.fleet.write(200);
+        for _ in 0..story.rng.random_range(1..4) {
+            story.run_for(300..7000);
+            if story.rng.random_bool(0.3) {
+                story.lose_second_session();
+            }
+            story.set_absent(true);
+            story.run(200);
+            story.fleet.cut_off[0] = false;
+            story.run_for(2500..10_000);
+            story.fleet.cut_off[0] = true;
+            story.run_for(200..800);
+            story.set_absent(false);
+        }
+        story.run_for(3000..7200);
+        story.fleet.cut_off[0] = false;
+        let has_arrived = story.fleet.await_event(5000, finished).is_some();
+        assert!(
+            has_arrived,
+            "seed {seed}: {:?}",
+            story.fleet.first().close_reason()
+        );
+    }
+}
+
+#[test]
+fn a_healthy_second_session_makes_up_for_doubts_that_come_and_go() {
+    let mut fleet = Fleet::connect();
+    fleet.cut_off[0] = true;
+    fleet.write(200);
+    for turn in 0..10 {
+        fleet.doubts = turn % 2 == 0;
+        fleet.run(1500);
+    }
+    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
+}
+
+#[test]
+fn moves_do_not_put_a_patient_phones_dial_off_again_and_again() {
+    let mut fleet = Fleet::connect();
+    (fleet.cut_off[0], fleet.deaf[1]) = (true, true);
+    fleet.write(200);
+    for name in CELL..CELL + 4 {
+        fleet.run(3000);
+        fleet.deaf[1] = false;
+        fleet.dialer.path_lost(fleet.now, name - 1);
+        (fleet.dialer).migrate(fleet.now, Path { name, ..path(WIFI) });
+    }
+    assert!(fleet.dialer.current() > Some(SessionNumber(0)));
+}
