@@ -19,7 +19,7 @@ A WebSocket's bytes pass unread only after a 101. Clients upgrade on reused conn
 
 A service may keep a connection without reading a `POST`'s body. Python's `http.server` does, and believed a name that was forged in one. Node, gunicorn, hypercorn and uvicorn did not. Behind HTTP/3, the next client even got the smuggled request's response.
 `Connection: close` on every body would cost each `POST` a connection, and a service that closes without saying so fails a client's next request. So bodies are searched instead.
-One with a header of identity is refused, and HTTP/3 does not reuse a connection after one that could hold a request line.
+One with a header of identity is refused, and HTTP/3 does not reuse a connection after one that could hold a request line. [That was not enough](no-request-follows-a-body.md).
 
 The crates that do only HPACK were passed over as less well kept. `h2` shows its codec only under a feature that may change, so its version is pinned.
 

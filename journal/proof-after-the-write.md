@@ -43,4 +43,5 @@ Marks are numbered, so they also show a ledger that has gone back: to a running 
 ## Cost
 
 A receipt takes one more read of the ledger and three more of the store, of which all but one are shared. They are three round trips in a row.
+On a local MinIO, one phone's median receipt went from 13 to 19 ms. That is one run of 60 photos on a busy machine, and the later build was the less optimized.
 The whole fleet writes about four marks a second while photos come, and one in 15 s otherwise. A look reads the ledger and the store once more each.

@@ -4,7 +4,7 @@
 //! none after a body, but a proxy in front of the service may. This search cannot know every parser, so it
 //! only stands in for a [signature](crate::signature), and a service that has a key gets every body.
 
-use memchr::{memchr2_iter, memmem};
+use memchr::{memchr, memchr2_iter, memmem};
 
 use crate::caller::{is_vouched, spell};
 use crate::http1::NotHttp;
@@ -59,11 +59,7 @@ impl Forgeries {
             }
             self.has_common |= COMMON.iter().any(begins);
         }
-        // Until a word is found, only the last bytes can begin one.
-        let skipped = part.len().saturating_sub(PROTOCOL.len());
-        let (skipped, rest) = part.split_at(skipped * usize::from(!self.words.is_found));
-        self.head.skip(skipped);
-        rest.iter().for_each(|&byte| self.head.read(byte));
+        self.head.read_part(part);
         Ok(())
     }
 
@@ -124,10 +120,16 @@ enum Line {
 }
 
 impl Head {
-    fn skip(&mut self, part: &[u8]) {
-        if !part.is_empty() {
-            self.has_target |= part.contains(&b'/');
-            self.line = Line::Protocol(0);
+    /// Takes bytes of one line, and skips to wherever a protocol may begin.
+    fn read_part(&mut self, mut part: &[u8]) {
+        while let Some((&byte, rest)) = part.split_first() {
+            self.read(byte);
+            part = rest;
+            if self.line == Line::Protocol(0) {
+                let skipped = memchr(PROTOCOL[0], rest).unwrap_or(rest.len());
+                self.has_target = self.has_target || rest[..skipped].contains(&b'/');
+                part = &rest[skipped..];
+            }
         }
     }
 
