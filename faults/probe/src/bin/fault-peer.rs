@@ -21,6 +21,20 @@ impl Network for Source {
     }
 }
 
+/// A network whose resolver takes so long to give these addresses for any name.
+struct Named(IpAddr, Duration, Vec<IpAddr>);
+
+impl Network for Named {
+    fn socket(&self, _: SocketAddr) -> io::Result<UdpSocket> {
+        UdpSocket::bind((self.0, 0))
+    }
+
+    fn resolve(&self, _: &str) -> io::Result<Vec<IpAddr>> {
+        std::thread::sleep(self.1);
+        Ok(self.2.clone())
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     client: Option<Client>,
@@ -53,6 +67,14 @@ impl Peer {
                 paths.insert(source.into(), path);
                 held(client).switch_to(path);
             }
+            ["network", source, ms, ref answer @ ..] => {
+                let answer: Result<_, _> = answer.iter().map(|it| it.parse()).collect();
+                let network = Named(source.parse()?, Duration::from_millis(ms.parse()?), answer?);
+                paths.insert(source.into(), held(client).add_network(network));
+            }
+            ["use", source] => assert!(held(client).switch_to(paths[source])),
+            ["stand_by", source] => assert!(held(client).stand_by(paths[source])),
+            ["warm", is] => held(client).set_standby_warm(is.parse()?),
             ["rebind"] => _ = held(client).rebind()?,
             ["path_lost", source] => held(client).path_lost(paths[source]),
             ["session"] => {
@@ -103,7 +125,8 @@ async fn main() -> Outcome<()> {
     match Vec::from_iter(words.iter().map(String::as_str))[..] {
         ["client", address, ca, ref bridge @ ..] => {
             let roots = CertificateDer::pem_file_iter(ca)?.flatten();
-            let mut destination = Destination::new(address, roots, b"echo")?;
+            let protocol = std::env::var("ALPN").unwrap_or("echo".into());
+            let mut destination = Destination::new(address, roots, protocol.as_bytes())?;
             bridge
                 .iter()
                 .try_for_each(|it| destination.set_bridge(it))?;
@@ -119,6 +142,30 @@ async fn main() -> Outcome<()> {
                 std::future::ready(())
             };
             peer.server = Some((Server::bind(address.parse()?, config, handler)?, sessions));
+        }
+        ["reader", address, chain, key, ms] => {
+            let chain = CertificateDer::pem_file_iter(chain)?.flatten().collect();
+            let config =
+                homing::tls::server_config(chain, PrivateKeyDer::from_pem_file(key)?, b"echo")?;
+            let ms: u64 = ms.parse()?;
+            let handler = move |session: Session| async move {
+                let mut text = String::new();
+                session
+                    .accept_uni()
+                    .await
+                    .unwrap()
+                    .read_to_string(&mut text)
+                    .await
+                    .unwrap();
+                println!("ok {text}");
+                if ms > 0 {
+                    tokio::time::sleep(Duration::from_millis(ms)).await;
+                }
+            };
+            peer.server = Some((
+                Server::bind(address.parse()?, config, handler)?,
+                mpsc::unbounded_channel().1,
+            ));
         }
         _ => panic!("see the top of main.rs"),
     }

@@ -1,0 +1,59 @@
+"""Step 6 of the upgrade: the old backends drain, and a stock client dials the balancer that is still old."""
+
+import signal
+import time
+
+from rig import config, stock
+from rig.case import case, expect, need, say, until
+from rig.fleet import Fleet, wait_ready
+from rig.process import EXAMPLES, HOMING, Process, release
+
+
+@case()
+def last_old_balancer_turns_new_phones_away(control: bool) -> None:
+    """In the control, the router's hash gives it a new balancer."""
+    released = release("c18dcb62")
+    fleet = Fleet(seeds=3, program=released)
+    for _ in range(3):
+        fleet.balancer()
+    old = fleet.backend(program=released)
+    for node in fleet.nodes:
+        node.argv[0] = released
+        node.start()
+    wait_ready(*fleet.nodes)
+    # One phone that is out of coverage makes a drain take its whole time.
+    app = Process(
+        "app",
+        EXAMPLES / "listen",
+        "127.0.9.3:4433",
+        "localhost",
+        fleet.ca,
+        fleet.token(),
+    )
+    need(until(lambda: old.metric("homing_sessions "), 30), "the app has no session")
+    app.pause()
+
+    for settings in fleet.config, *(it.config for it in fleet.nodes):
+        config.put(settings, "fleet.quorum", 2)
+    fleet.program = HOMING
+    fleet.homing("photos", "create")
+    new = fleet.backend().start()
+    *others, last = fleet.balancers
+    for balancer in others:
+        balancer.stop()
+        balancer.argv[0] = HOMING
+        wait_ready(balancer.start())
+    wait_ready(new)
+    old.signal(signal.SIGTERM)
+    time.sleep(1)
+
+    [phone] = stock.dial(fleet, 1 if control else 3, 1)
+    is_served = until(lambda: phone.echoes, 20)
+    say(
+        [it for it in last.get("/metrics")[1].splitlines() if "no_backend" in it],
+        phone.ended,
+    )
+    expect(
+        is_served or not last.is_ready(),
+        f"no session in 20 s at a balancer that says {last.grade()}",
+    )
