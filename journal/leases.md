@@ -42,6 +42,8 @@ Reading the whole roll after each failed renewal would have been simpler, but an
 
 ## A backend without a lease
 
+The first paragraph here was the rule until [a later design](knowing-who-is-revoked.md) replaced it.
+
 Fencing itself would make `revoked` absolute, and would let a database outage stop every route update. So it serves on, and `revoked` names it. One thing is cheap to keep:
 a backend serves for 8 s from the start of its last *finished* renewal, whether that worked or not. In an outage, renewals keep finishing. After a pause none has, so the backend asks before it serves.
 

@@ -163,7 +163,11 @@ def revocations(r: Record) -> None:
             refusals = [
                 f"{s['node']} after {s['end'] - t:.2f} s"
                 for s in r.of_phone[int(driver[1:])]
-                if t < s["t"] and s["end"] < end and "code: 3" in s["why"]
+                if t < s["t"]
+                and s["end"] < end
+                and "code: 3" in s["why"]
+                # A refusal that its backend made before the answer may reach the phone after it.
+                and not (s["id"] in r.ended and r.logged(r.ended[s["id"]]) < t)
             ]
             rule = "D6 a lifted revocation lets the driver in"
             r.holds(rule, not refusals, t, f"{driver} was refused by {refusals}")
@@ -172,8 +176,6 @@ def revocations(r: Record) -> None:
             (at, act["e"])
             for act in acts[driver]
             if t + 0.02 < (at := r.clock(act.get("ms") or act["time_ms"])) < end
-            # One that the answer names may announce the session again just before it closes it.
-            and not (act.get("again") and act["backend"] in it.get("lapsed", []))
         ]
         later += [
             (act["t"], "shown")

@@ -11,6 +11,8 @@ use homing::Server;
 use homing::fleet::Takers;
 use homing_store::{Condition, Outlook, REVIEW_EVERY};
 
+use crate::Courier;
+
 /// The period is ten seconds. A session must outlive a cut of eight (P3).
 const PERIOD: u32 = (10_000 / REVIEW_EVERY.as_millis()) as u32;
 
@@ -21,6 +23,7 @@ type IsLeftOut = Box<dyn Fn() -> bool + Send + Sync>;
 pub struct Standing {
     server: Weak<Server>,
     lacks_dispatch: Arc<OnceLock<IsLeftOut>>,
+    courier: Arc<OnceLock<Courier>>,
 }
 
 impl Standing {
@@ -28,12 +31,19 @@ impl Standing {
         Self {
             server: Arc::downgrade(server),
             lacks_dispatch: Arc::default(),
+            courier: Arc::default(),
         }
     }
 
     /// Has the server also send its phones away while it lacks a dispatch that the others have.
     pub fn follow_dispatch(&self, is_left_out: impl Fn() -> bool + Send + Sync + 'static) {
         self.lacks_dispatch.get_or_init(|| Box::new(is_left_out));
+    }
+
+    /// Has the server also be impaired while it cannot read the revocations. Not knowing them counts
+    /// as a store that fails.
+    pub fn follow_revocations(&self, courier: Courier) {
+        self.courier.get_or_init(|| courier);
     }
 
     /// Whether the balancers answer, and hear no other backend that is not impaired.
@@ -46,13 +56,19 @@ impl Standing {
         let (mut comparison, mut switches) = (Comparison::default(), (false, false));
         move |store| {
             let server = self.server.upgrade()?;
-            let others = server.others();
+            let (others, courier) = (server.others(), self.courier.get());
+            let store = match courier.is_none_or(Courier::is_serving) {
+                true => store,
+                false => Condition::Failing,
+            };
             let left_out_of = match comparison.look(store, others) {
                 true => Some("the photo store"),
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
             };
             let is_emptying = left_out_of.is_some();
-            let is_impaired = is_emptying || comparison.is_impaired(store);
+            let is_impaired = is_emptying
+                || comparison.is_impaired(store)
+                || !courier.is_none_or(Courier::is_in_touch);
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }

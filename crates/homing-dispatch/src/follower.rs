@@ -1,6 +1,7 @@
 //! The lease of a backend that has no NATS, and so only the ledger to learn revocations from.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use homing_courier::Courier;
 use parking_lot::Mutex;
@@ -10,7 +11,10 @@ use tokio::time::{Instant, sleep_until};
 use crate::lease::{Lease, Outcome};
 use crate::queries::{Membership, Queries, enforce};
 
-/// What sessions wait for when a backend starts.
+/// The longest time between looks at what the balancers say.
+const LOOK: Duration = Duration::from_millis(100);
+
+/// What sessions wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
     /// The ledger's revocations.
@@ -32,14 +36,14 @@ struct Gate {
     courier: Courier,
     hold: Hold,
     once_read: Instant,
+    in_touch_until: Instant,
 }
 
 impl Gate {
     fn apply(&self) {
-        self.courier.serve_until(match self.hold {
-            Hold::UntilRead => Some(self.once_read),
-            Hold::Never => None,
-        });
+        let limit = |until| (self.hold == Hold::UntilRead).then_some(until);
+        self.courier.serve_until(limit(self.once_read));
+        self.courier.set_in_touch_until(limit(self.in_touch_until));
     }
 }
 
@@ -63,6 +67,7 @@ impl Follower {
             courier: courier.clone(),
             hold,
             once_read: started,
+            in_touch_until: started,
         };
         gate.apply();
         let gate = Arc::new(Mutex::new(gate));
@@ -72,21 +77,23 @@ impl Follower {
                 while let Some(query) = lease.poll(started.elapsed()) {
                     queries.begin(query);
                 }
-                let due = lease.deadline();
+                let look_at = started.elapsed() + LOOK;
+                let due = lease.deadline().map_or(look_at, |it| it.min(look_at));
                 let outcome = tokio::select! {
-                    Some(outcome) = queries.next() => outcome,
-                    () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => continue,
-                    else => return,
+                    outcome @ Some(_) = queries.next() => outcome,
+                    () = sleep_until(started + due) => None,
                 };
                 let now = started.elapsed();
+                lease.hear_balancers(now, courier.is_another_well());
                 let news = match outcome {
-                    Outcome::Renewed(renewed) => lease.renewed(now, renewed).to_enforce,
-                    Outcome::Mended(revoked) => Vec::from_iter(lease.mended(now, revoked)),
+                    Some(Outcome::Renewed(renewed)) => lease.renewed(now, renewed).to_enforce,
+                    Some(Outcome::Mended(revoked)) => Vec::from_iter(lease.mended(now, revoked)),
                     _ => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
                 let mut gate = moved.lock();
                 gate.once_read = started + lease.serves_until();
+                gate.in_touch_until = started + lease.in_touch_until();
                 gate.apply();
             }
         });

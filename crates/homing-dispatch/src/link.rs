@@ -81,6 +81,10 @@ impl Host for Link {
         self.shared.client.is_connected()
     }
 
+    fn is_another_well(&self) -> Option<bool> {
+        self.courier.is_another_well()
+    }
+
     fn send(&mut self, to: Option<BackendId>, message: &Message) {
         let (own, prefix) = (self.shared.events.backend, &self.shared.events.prefix);
         let payload = message.encode(own);

@@ -94,7 +94,7 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// A digest of the sender's revocations.
     pub revocations: u64,
-    /// It has had the whole list, so a newcomer may copy it.
+    /// It knows who is revoked, so another may copy its list.
     pub caught_up: bool,
     /// The ledger answers it, so it can say `offline`.
     pub has_roll: bool,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use homing_courier::Courier;
-use homing_ledger::{ClearExpired, Error, Goodbye, Lapse, Ledger, Revocation};
+use homing_ledger::{ClearExpired, Error, Goodbye, Lapse, Ledger, Revocation, Vanished};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -103,9 +103,19 @@ async fn run(ledger: Ledger, query: Query) -> (Outcome, Option<Error>) {
             let renewed = within(RENEWAL_LIMIT, ledger.run(&renew)).await;
             Outcome::Renewed(renewed.map_err(note).ok())
         }
-        Query::Revoke(revoke, reply) => {
-            Outcome::Revoked(ledger.revoke(&revoke).await.map_err(note).ok(), reply)
+        Query::Revoke(first, revoke, reply) => {
+            let revoked = async {
+                if let Some(first) = first {
+                    ledger.revoke(&first.into()).await?;
+                }
+                ledger.revoke(&revoke).await
+            };
+            Outcome::Revoked(revoked.await.map_err(note).ok(), reply)
         }
+        Query::Vanished(backend) => match ledger.run(&Vanished { backend: backend.0 }).await {
+            Ok(true) => Outcome::SaidGoodbye(backend),
+            _ => Outcome::Changed,
+        },
         Query::Mend(revocation) => Outcome::Mended(ledger.revoke(&revocation.into()).await.ok()),
         Query::Keep(keep, push) => {
             let limit = KEEP_LIMIT.saturating_sub(push.journey.waited);

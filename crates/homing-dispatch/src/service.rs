@@ -82,6 +82,7 @@ impl Dispatch {
         });
 
         courier.serve_until(Some(Instant::now()));
+        courier.set_in_touch_until(Some(Instant::now()));
         let (moved, moves) = mpsc::channel(MAX_MOVES);
         let observed = Arc::clone(&shared);
         courier.set_observer(move |activity| {
@@ -147,8 +148,7 @@ impl Dispatch {
         self.is_caught_up() && self.0.figures.lock().has_joined
     }
 
-    /// Whether the revocations are known, from the ledger or from another backend. After a long
-    /// pause it is false until the ledger has been tried again.
+    /// Whether the revocations are known, from the ledger or from another backend.
     pub fn is_caught_up(&self) -> bool {
         *self.0.serves_until.borrow() > Instant::now()
     }

@@ -80,6 +80,8 @@ impl Switchboard {
             if due != timer.deadline() {
                 timer.as_mut().reset(due);
             }
+            let in_touch_until = self.started + self.agent.in_touch_until();
+            (self.agent.host.courier).set_in_touch_until(Some(in_touch_until));
             let until = self.started + self.agent.serves_until();
             if until != *shared.serves_until.borrow() {
                 self.agent.host.courier.serve_until(Some(until));

@@ -12,7 +12,7 @@
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`Supplant`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
-//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`] |
+//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Vanished`], [`Announced`] |
 //! | Kept updates | [`Keep`], [`Collect`], [`ClearExpired`] |
 //! | Revocations | [`Revoke`], [`ReadRevocations`] |
 //!
@@ -61,7 +61,7 @@ pub use rules::events::{
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
-pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
+pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
 pub use rules::marks::{ReadHolders, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};
 pub use rules::photos::{

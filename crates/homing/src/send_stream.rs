@@ -20,6 +20,9 @@ pub struct SendStream {
     session: Session,
     id: StreamId,
     phase: Phase,
+    /// Set while a write waits for the session's valve.
+    #[cfg(feature = "server")]
+    held: Option<Pin<Box<tokio::time::Sleep>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,26 @@ impl SendStream {
             session,
             id,
             phase: Phase::Open,
+            #[cfg(feature = "server")]
+            held: None,
         }
+    }
+
+    /// A peer whose bytes are not taken is given none either. A valve tells nobody when it opens.
+    #[cfg(feature = "server")]
+    fn poll_valve(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        const LOOK: std::time::Duration = std::time::Duration::from_millis(100);
+        while self
+            .session
+            .inspect(|it| it.is_shut() && it.close_reason().is_none())
+        {
+            let pause = self
+                .held
+                .get_or_insert_with(|| Box::pin(tokio::time::sleep(LOOK)));
+            std::task::ready!(pause.as_mut().poll(cx));
+            self.held = None;
+        }
+        Poll::Ready(())
     }
 
     pub fn id(&self) -> StreamId {
@@ -91,7 +113,9 @@ impl SendStream {
     }
 
     pub fn poll_stopped(&mut self, cx: &mut Context<'_>) -> Poll<Result<Option<u64>, StreamError>> {
-        let Self { session, id, phase } = self;
+        let Self {
+            session, id, phase, ..
+        } = self;
         session.poll(cx, Topic::Write(*id), &mut Ticket::POLL.into(), |state| {
             let mut finishing = state.entry(session.key).finishing.iter();
             let answer = finishing.find(|stream| stream.id == *id);
@@ -116,7 +140,11 @@ impl SendStream {
         cx: &mut Context<'_>,
         parts: &[IoSlice<'_>],
     ) -> Poll<Result<usize, StreamError>> {
-        let Self { session, id, phase } = self;
+        #[cfg(feature = "server")]
+        std::task::ready!(self.poll_valve(cx));
+        let Self {
+            session, id, phase, ..
+        } = self;
         session.poll(cx, Topic::Write(*id), &mut Ticket::POLL.into(), |state| {
             let connection = state.core.connection_mut(session.key);
             let mut total = 0;

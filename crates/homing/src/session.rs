@@ -254,7 +254,7 @@ impl Session {
         self.hub.state.lock()
     }
 
-    fn inspect<R>(&self, look: impl FnOnce(&Connection) -> R) -> R {
+    pub(crate) fn inspect<R>(&self, look: impl FnOnce(&Connection) -> R) -> R {
         look(self.lock().core.connection(self.key))
     }
 

@@ -56,7 +56,7 @@ impl CourierSlot {
         }
         let is_needed = warden.is_some();
         if let Some(old) = self.warden.swap(warden).filter(|_| !is_needed) {
-            tokio::spawn(async move { old.retire().await });
+            old.retire();
         }
         Ok(served)
     }
@@ -127,6 +127,13 @@ impl CourierSlot {
     /// so each one calls this again.
     pub fn attach(&self, config: &Config, server: &Arc<Server>) {
         let standing = self.photos.watch(config, server);
+        if let Some(service) = self.service.get() {
+            service.courier.attach(server);
+            standing
+                .iter()
+                .for_each(|it| it.follow_revocations(service.courier.clone()));
+        }
+        self.warden.load().iter().for_each(|it| it.attach(server));
         if let (Some(standing), Some(dispatch)) = (standing, self.dispatch().cloned()) {
             standing.follow_dispatch(move || dispatch.is_left_out());
         }

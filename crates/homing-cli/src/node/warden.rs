@@ -1,9 +1,12 @@
 //! The revocations of a backend that accepts certificates and serves no courier.
 
+use std::sync::{Arc, Mutex, Weak};
+
 use anyhow::{Result, ensure};
+use homing::Server;
 use homing_courier::{Courier, protocol};
-use homing_dispatch::{BackendId, Follower, Membership};
-use homing_store::{Ledger, Location};
+use homing_dispatch::{BackendId, Follower, Hold, Membership};
+use homing_store::{Ledger, Location, REVIEW_EVERY};
 
 use super::Role;
 use crate::config::Config;
@@ -13,6 +16,8 @@ use crate::{host, photos};
 pub struct Warden {
     pub courier: Courier,
     follower: Follower,
+    /// It is impaired while the ledger cannot be read.
+    server: Mutex<Weak<Server>>,
 }
 
 /// The ledger that such a backend follows. Its settings name none, so on one machine it is that of
@@ -41,7 +46,30 @@ impl Warden {
             name: config.tunnel(Role::Backend)?.to_string(),
         };
         let follower = Follower::of_gateway(courier.clone(), membership);
-        Ok(Self { courier, follower })
+        Ok(Self {
+            courier,
+            follower,
+            server: Mutex::default(),
+        })
+    }
+
+    pub fn attach(self: &Arc<Self>, server: &Arc<Server>) {
+        if std::mem::replace(&mut *self.server(), Arc::downgrade(server)).strong_count() == 0 {
+            tokio::spawn(self.clone().impair());
+        }
+    }
+
+    async fn impair(self: Arc<Self>) -> Option<()> {
+        loop {
+            self.server()
+                .upgrade()?
+                .set_impaired(!self.courier.is_in_touch());
+            tokio::time::sleep(REVIEW_EVERY).await;
+        }
+    }
+
+    fn server(&self) -> std::sync::MutexGuard<'_, Weak<Server>> {
+        self.server.lock().expect("its holders do not panic")
     }
 
     /// Gives up the lease.
@@ -49,9 +77,13 @@ impl Warden {
         self.follower.stop().await;
     }
 
-    /// Lets go of its sessions, which by then have another warden or need none.
-    pub async fn retire(&self) {
-        self.stop().await;
-        self.follower.set_hold(homing_dispatch::Hold::Never);
+    /// Lets go of the server, and then of the sessions, which by then have another warden or need none.
+    pub fn retire(self: Arc<Self>) {
+        let server = std::mem::take(&mut *self.server()).upgrade();
+        server.inspect(|it| it.set_impaired(false));
+        tokio::spawn(async move {
+            self.stop().await;
+            self.follower.set_hold(Hold::Never);
+        });
     }
 }

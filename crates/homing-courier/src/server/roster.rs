@@ -53,9 +53,14 @@ impl Roster {
         self.present.values().flatten().map(|(_, line)| line)
     }
 
+    /// A revoked session stays listed until its task has run, and must not be announced meanwhile.
     pub fn visits(&self) -> impl Iterator<Item = (&Name, Visit)> {
         let drivers = self.present.iter();
-        drivers.flat_map(|(driver, all)| all.iter().map(move |(visit, _)| (driver, *visit)))
+        drivers.flat_map(|(driver, all)| {
+            all.iter()
+                .filter(|(_, line)| !line.is_revoked())
+                .map(move |(visit, _)| (driver, *visit))
+        })
     }
 
     /// Only a lift ends a revocation. A clock that says that its tokens have expired may be wrong.

@@ -1,39 +1,69 @@
 //! Whether the backend knows who is revoked. While it does not, it acts for no driver.
 
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
+use homing::Server;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use super::Courier;
 
 pub(super) type Wait<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 pub(super) struct Vetting {
-    born: Instant,
-    /// Until when sessions are served, in microseconds since `born`.
-    until_us: AtomicU64,
+    serves: Limit,
+    in_touch: Limit,
     renewed: Notify,
+    server: OnceLock<Weak<Server>>,
+}
+
+/// A time until which something holds, or none.
+struct Limit {
+    born: Instant,
+    /// In microseconds since `born`.
+    until_us: AtomicU64,
+}
+
+impl Limit {
+    fn none() -> Self {
+        Self {
+            born: Instant::now(),
+            until_us: AtomicU64::new(u64::MAX),
+        }
+    }
+
+    fn set(&self, until: Option<Instant>) {
+        let until_us = until.map_or(u64::MAX, |it| (it - self.born).as_micros() as u64);
+        self.until_us.store(until_us, Ordering::Release);
+    }
+
+    fn holds(&self) -> bool {
+        let until_us = self.until_us.load(Ordering::Acquire);
+        until_us == u64::MAX || (self.born.elapsed().as_micros() as u64) < until_us
+    }
 }
 
 impl Vetting {
     pub fn new() -> Self {
         Self {
-            born: Instant::now(),
-            until_us: AtomicU64::new(u64::MAX),
+            serves: Limit::none(),
+            in_touch: Limit::none(),
             renewed: Notify::new(),
+            server: OnceLock::new(),
         }
     }
 
     pub fn serve_until(&self, until: Option<Instant>) {
-        let until_us = until.map_or(u64::MAX, |it| (it - self.born).as_micros() as u64);
-        self.until_us.store(until_us, Ordering::Release);
-        self.renewed.notify_waiters();
+        self.serves.set(until);
+        if self.is_serving() {
+            self.renewed.notify_waiters();
+        }
     }
 
     pub fn is_serving(&self) -> bool {
-        let until_us = self.until_us.load(Ordering::Acquire);
-        until_us == u64::MAX || (self.born.elapsed().as_micros() as u64) < until_us
+        self.serves.holds()
     }
 
     pub async fn serving(self: Arc<Self>) {
@@ -44,5 +74,29 @@ impl Vetting {
             }
             renewed.await;
         }
+    }
+}
+
+/// By these, whoever follows the ledger tells its outage from a cut of this backend alone.
+impl Courier {
+    /// Names the server whose sessions it serves.
+    pub fn attach(&self, server: &Arc<Server>) {
+        self.0.vetting.server.get_or_init(|| Arc::downgrade(server));
+    }
+
+    /// Whether the balancers hear another backend that is not impaired. `None` if they do not answer.
+    pub fn is_another_well(&self) -> Option<bool> {
+        let others = self.0.vetting.server.get()?.upgrade()?.others()?;
+        Some(others.workers > others.impaired)
+    }
+
+    /// Says until when this backend counts as reading the ledger. `None`, as at the start, sets no limit.
+    pub fn set_in_touch_until(&self, until: Option<Instant>) {
+        self.0.vetting.in_touch.set(until);
+    }
+
+    /// While this is false its server must be impaired, or the others would hold their sessions in an outage.
+    pub fn is_in_touch(&self) -> bool {
+        self.0.vetting.in_touch.holds()
     }
 }

@@ -8,6 +8,7 @@ mod calls;
 mod former;
 mod hints;
 mod keeping;
+mod leaseless;
 mod mailboxes;
 mod pauses;
 mod ranks;
@@ -24,6 +25,7 @@ use self::calls::{Call, Calls};
 use self::former::Former;
 use self::hints::Hints;
 use self::keeping::Keeping;
+use self::leaseless::Leaseless;
 use self::pauses::Pauses;
 use self::ranks::Outranked;
 use self::revoking::Revoking;
@@ -58,6 +60,8 @@ pub trait Host {
     fn ledger_parts(&self) -> usize;
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
+    /// Whether the balancers hear another backend that is not impaired, if they answer.
+    fn is_another_well(&self) -> Option<bool>;
     /// Sends to one other backend, or to all, this one included. The message may be lost.
     fn send(&mut self, to: Option<BackendId>, message: &Message);
     fn answer(&mut self, reply: Option<&str>, answer: Answer);
@@ -81,6 +85,7 @@ pub struct Agent<H> {
     id: BackendId,
     lease: Lease,
     roster: Roster,
+    leaseless: Leaseless,
     hints: Hints,
     calls: Calls,
     revoking: Revoking,
@@ -90,8 +95,9 @@ pub struct Agent<H> {
     pauses: Pauses,
     /// It counts the sequences that were picked, on from the time of the start.
     picked: u64,
-    /// NATS has brought back a heartbeat, so it has all of this backend's subscriptions.
-    has_heard_itself: bool,
+    /// When the latest heartbeat was sent that NATS has brought back. NATS then has all of this
+    /// backend's subscriptions, and whatever it brings next is no older.
+    echo_at: Option<Duration>,
     leaving: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
     told: [Option<BackendId>; SHARDS],
@@ -130,13 +136,14 @@ impl<H: Host> Agent<H> {
             id,
             lease: Lease::new(id, name, true),
             roster: Roster::new(id),
+            leaseless: Leaseless::default(),
             hints: Hints::default(),
             calls: Calls::default(),
             revoking: Revoking::default(),
             former: Former::default(),
             outranked: Outranked::default(),
             pauses: Pauses::default(),
-            has_heard_itself: false,
+            echo_at: None,
             leaving: false,
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
@@ -213,6 +220,11 @@ impl<H: Host> Agent<H> {
         self.lease.serves_until()
     }
 
+    /// Until when the backend counts as reading the ledger's revocations.
+    pub fn in_touch_until(&self) -> Duration {
+        self.lease.in_touch_until()
+    }
+
     /// The backends whose `via` subjects this one should answer.
     pub fn gone(&mut self) -> Vec<BackendId> {
         let staying = BTreeSet::from_iter(self.roster.staying().chain([self.id]));
@@ -230,7 +242,7 @@ impl<H: Host> Agent<H> {
             roll_calls: self.calls.made(),
             reach: self.lease.reach(),
             is_left_out: self.lease.is_left_out(now),
-            has_joined: self.has_heard_itself
+            has_joined: self.echo_at.is_some()
                 || now >= FIRST_DIAL && self.lease.others_reach(now).all(|it| it == Reach::Nothing),
         }
     }
@@ -316,16 +328,21 @@ impl<H: Host> Agent<H> {
     /// The backends that may be serving drivers without a lease, and have not answered.
     fn beyond(&self, roll: &Roll, has_answered: impl Fn(&BackendId) -> bool) -> Vec<BackendId> {
         let lapsed = roll.lapsed.keys().copied().map(BackendId);
-        let mut beyond = BTreeSet::from_iter(lapsed.chain(self.roster.staying()));
+        let mut beyond = BTreeSet::from_iter(
+            lapsed
+                .chain(self.roster.staying())
+                .chain(self.leaseless.all()),
+        );
         beyond.retain(|it| !roll.members.contains_key(&it.0) && !has_answered(it));
         beyond.into_iter().collect()
     }
 
     fn hear_heartbeat(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
         if from == self.id {
-            self.has_heard_itself = true;
+            self.echo_at = Some(heartbeat.sent_at);
             return self.pauses.hear_echo(now, heartbeat.sent_at);
         }
+        (self.leaseless).hear(now, from, heartbeat, self.lease.last_roll());
         if self.roster.hear(now, from, heartbeat) {
             self.send(from, Message::Heartbeat(self.heartbeat(now)));
             let gone = self.gone();
@@ -336,8 +353,8 @@ impl<H: Host> Agent<H> {
             self.tell_new_keepers();
         }
         if heartbeat.revocations == self.lease.revocations.digest() {
-            if heartbeat.caught_up {
-                self.lease.catch_up();
+            if let Some(at) = self.echo_at.filter(|_| heartbeat.caught_up) {
+                self.lease.matched(at, heartbeat.has_roll);
             }
         } else if (heartbeat.caught_up || heartbeat.revocations != 0) && now >= self.may_ask_at {
             self.may_ask_at = now + HEARTBEAT;
@@ -361,8 +378,8 @@ impl<H: Host> Agent<H> {
             every_ms: self.heartbeat_interval().as_millis() as u32,
             leaving: self.leaving,
             revocations: self.lease.revocations.digest(),
-            caught_up: self.lease.is_caught_up(),
-            has_roll: self.lease.recent_roll(now).is_some(),
+            caught_up: now < self.lease.serves_until(),
+            has_roll: self.lease.recent_roll(now).is_some() && now < self.in_touch_until(),
         }
     }
 
@@ -384,6 +401,7 @@ impl<H: Host> Agent<H> {
 
     fn review(&mut self, now: Duration) {
         self.review_at = now + REVIEW;
+        self.lease.hear_balancers(now, self.host.is_another_well());
         self.expire_revocations(now);
         self.roster.expire(now);
         self.review_news(now);

@@ -39,11 +39,14 @@ impl<H: Host> Agent<H> {
         if self.revoking.committing + self.revoking.committed.len() >= MAX_OPEN {
             return (self.host).answer(reply.as_deref(), Verdict::BackedUp.into());
         }
-        // One that refuses more takes effect at once, even while the ledger is away, and some backend
-        // commits it later. Without a sequence it ties with the one that stands, and wins by its limit.
+        // It takes effect at once, even while the ledger is away, and some backend commits it later.
+        // Without a sequence it ties with the one that stands, and wins only by its limit.
         let standing = self.lease.revocations.get(&revoke.driver);
         let (sequence, until_s) = standing.map_or((0, 0), |it| (it.sequence, it.until_s));
-        if revoke.until_s > until_s {
+        // The ledger gives such a request the highest sequence, so it must first have all that is known.
+        let unsaved = self.lease.revocations.begin_commit(&revoke.driver);
+        let first = unsaved.filter(|_| revoke.sequence.is_none());
+        if (revoke.sequence.unwrap_or(sequence), revoke.until_s) > (sequence, until_s) {
             let revocations = vec![Revocation {
                 driver: revoke.driver.clone(),
                 sequence: revoke.sequence.unwrap_or(sequence),
@@ -53,7 +56,7 @@ impl<H: Host> Agent<H> {
             self.host.send(None, &Message::Revocations(revocations));
         }
         self.revoking.committing += 1;
-        self.host.query(Query::Revoke(revoke, reply));
+        self.host.query(Query::Revoke(first, revoke, reply));
     }
 
     /// Takes what came of a [`Host::query`].
@@ -61,6 +64,7 @@ impl<H: Host> Agent<H> {
         match outcome {
             Outcome::Renewed(renewed) => self.renewed(now, renewed),
             Outcome::Changed => self.lease.renew_soon(),
+            Outcome::SaidGoodbye(backend) => self.leaseless.forget(backend),
             Outcome::Mended(revoked) => {
                 let news = self.lease.mended(now, revoked);
                 news.iter().for_each(|it| self.host.enforce(it));
@@ -113,6 +117,9 @@ impl<H: Host> Agent<H> {
         (news.to_announce.iter()).for_each(|it| self.host.announce_end(it));
         self.conclude_calls(now);
         if let Some(roll) = self.lease.recent_roll(now) {
+            for backend in self.leaseless.take_lost(now, roll) {
+                self.host.query(Query::Vanished(backend));
+            }
             let (lapsed, applied) = (self.beyond(roll, |_| false), self.lease.least_applied());
             let read = self.revoking.committed.iter().map(|it| it.at);
             let read_by = read
@@ -131,7 +138,7 @@ impl<H: Host> Agent<H> {
             return self.host.answer(reply.as_deref(), Verdict::Unknown.into());
         };
         let standing = revoked.standing;
-        if self.lease.revocations.merge_saved(now, &standing) {
+        if self.lease.revocations.merge_committed(now, &standing) {
             self.host.enforce(&standing);
         }
         if revoked.superseded {

@@ -8,6 +8,7 @@ mod ends;
 mod reach;
 mod revocations;
 mod watch;
+mod word;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub use self::reach::Reach;
 use self::reach::ReachHistory;
 pub use self::revocations::Revocations;
 use self::watch::Watch;
+use self::word::Word;
 use crate::message::{BackendId, Push};
 
 /// A lease lapses once another backend has watched it go unrenewed for this long.
@@ -53,11 +55,14 @@ pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
 pub enum Query {
     Renew(Renew),
     Lapse(Quiet),
+    /// A backend that served with no lease has fallen silent.
+    Vanished(BackendId),
     Announced(Announced),
     /// A revocation that the ledger was found to lack.
     Mend(Revocation),
-    /// A dispatcher's request, and the subject that awaits its answer.
-    Revoke(Revoke, Option<String>),
+    /// A dispatcher's request, and the subject that awaits its answer. Before them comes any
+    /// revocation of the driver's that must be committed first.
+    Revoke(Option<Revocation>, Revoke, Option<String>),
     Keep(Keep, Push),
     Check(IsReplaced, Push),
     Retire(Retire, Push),
@@ -72,6 +77,8 @@ pub enum Outcome {
     Renewed(Option<Renewed>),
     /// A query that gives nothing has ended.
     Changed,
+    /// One that seemed to have vanished has said goodbye.
+    SaidGoodbye(BackendId),
     Mended(Option<Revoked>),
     Revoked(Option<Revoked>, Option<String>),
     Kept(Option<Kept>, Push),
@@ -106,14 +113,13 @@ pub struct Lease {
     ends: Ends,
     watch: Watch,
     reach: ReachHistory,
-    /// When the latest renewal began, and when the latest did that has ended.
+    /// When the latest renewal began.
     began_at: Option<Duration>,
-    tried_at: Option<Duration>,
     is_renewing: bool,
     is_urgent: bool,
     /// Since when every renewal has been answered.
     in_touch_since: Option<Duration>,
-    is_caught_up: bool,
+    word: Word,
     mending: usize,
     clear_at: Duration,
     due: Vec<Query>,
@@ -171,10 +177,10 @@ impl Lease {
     pub fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) -> News {
         let began_at = self.began_at.expect("a renewal was asked for");
         let is_prompt = |since: Duration| now <= since + RENEWAL_LIMIT;
-        if renewed.is_none() || !self.tried_at.is_some_and(is_prompt) {
+        if renewed.is_none() || !self.word.tried_at.is_some_and(is_prompt) {
             (self.in_touch_since, self.watch) = (None, Watch::default());
         }
-        (self.tried_at, self.is_renewing) = (Some(began_at), false);
+        (self.word.tried_at, self.is_renewing) = (Some(began_at), false);
         let Some(renewed) = renewed else {
             return News::default();
         };
@@ -191,7 +197,7 @@ impl Lease {
             to_enforce: page.revocations,
             granted: renewed
                 .joined
-                .filter(|&it| self.joined.replace(it) != Some(it)),
+                .filter(|&it| !page.more && self.joined.replace(it) != Some(it)),
             lapsed: lapsed.map(|it| BackendId(it.backend)).collect(),
             to_announce: Vec::new(),
         };
@@ -213,7 +219,9 @@ impl Lease {
         }
         self.is_urgent |= page.more || page.revision != self.renew.revision;
         (self.renew.epoch, self.renew.revision) = (page.epoch, page.revision);
-        self.is_caught_up |= !page.more && renewed.state == State::Open;
+        if !page.more && renewed.state == State::Open {
+            self.word.read(began_at);
+        }
         // Until a migration has ended, backends may run that hold no lease.
         if has_roll && renewed.state != State::Importing {
             (self.roll_asked_at, self.least_applied) = (Some(began_at), renewed.roll.least_applied);
@@ -237,23 +245,27 @@ impl Lease {
         self.mending -= 1;
         let standing = revoked?.standing;
         self.is_urgent |= self.is_leader;
-        (self.revocations.merge_saved(now, &standing)).then_some(standing)
+        (self.revocations.merge_committed(now, &standing)).then_some(standing)
     }
 
-    /// Another backend that is caught up has no revocation that this one lacks.
-    pub fn catch_up(&mut self) {
-        self.is_caught_up = true;
+    /// Another backend that serves has had the same revocations, at some time since `at`.
+    pub fn matched(&mut self, at: Duration, is_in_touch: bool) {
+        self.word.matched(at, is_in_touch);
     }
 
-    /// Whether it has had the whole list of revocations, from the ledger or from another backend.
-    pub fn is_caught_up(&self) -> bool {
-        self.is_caught_up
+    /// Takes what the balancers say of the other backends, if they answer. Call it several times a second.
+    pub fn hear_balancers(&mut self, now: Duration, is_another_well: Option<bool>) {
+        is_another_well.inspect(|&it| self.word.hear_balancers(now, it));
     }
 
-    /// Until when drivers may be served. A renewal that fails counts too, so an outage of the ledger
-    /// stops nothing, but a backend that wakes from a long pause first asks what it has missed.
+    /// Until when drivers may be served.
     pub fn serves_until(&self) -> Duration {
-        self.tried_at.map_or(Duration::ZERO, |at| at + TERM) * u32::from(self.is_caught_up)
+        self.word.serves_until()
+    }
+
+    /// Until when the others may take this backend for one that reads the ledger's revocations.
+    pub fn in_touch_until(&self) -> Duration {
+        self.word.in_touch_until()
     }
 
     /// The roll, if the ledger has read it since `time`.
@@ -326,7 +338,7 @@ impl Lease {
         let Some(learnt_by) = read_at.checked_sub(RENEW_EVERY) else {
             return;
         };
-        for revocation in self.revocations.unsaved(learnt_by).take(count) {
+        for revocation in self.revocations.take_turns(learnt_by, count) {
             self.due.push(Query::Mend(revocation));
             self.mending += 1;
         }

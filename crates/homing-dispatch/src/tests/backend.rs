@@ -68,6 +68,7 @@ pub struct SimulatedHost {
     pub sessions: BTreeMap<String, Session>,
     pub revoked: BTreeMap<String, u64>,
     pub is_connected: bool,
+    pub is_another_well: Option<bool>,
     pub unix_micros: u64,
     pub outputs: Vec<Output>,
     /// The ends of leases that wait for NATS.
@@ -85,6 +86,11 @@ impl Backend {
 
     pub fn is_serving(&self, now: Duration) -> bool {
         self.pause.is_none() && self.clock(now) < self.agent.serves_until()
+    }
+
+    /// What the balancers would say of it.
+    pub fn is_well(&self, now: Duration) -> bool {
+        self.pause.is_none() && self.clock(now) < self.agent.in_touch_until()
     }
 
     pub fn take(&mut self, now: Duration, input: Input) {
@@ -150,6 +156,10 @@ impl Host for SimulatedHost {
 
     fn is_connected(&self) -> bool {
         self.is_connected
+    }
+
+    fn is_another_well(&self) -> Option<bool> {
+        self.is_another_well
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

@@ -73,6 +73,10 @@ pub struct Checker {
     renewed: BTreeMap<BackendId, Duration>,
     /// Since when each backend that has served drivers has run without a pause.
     running: BTreeMap<BackendId, Duration>,
+    /// When each was last paused.
+    paused: BTreeMap<BackendId, Duration>,
+    /// When NATS last failed to join each backend to one that the ledger answers.
+    alone: BTreeMap<BackendId, Duration>,
 }
 
 struct Confirmed {
@@ -254,7 +258,7 @@ impl Checker {
         self.require(is_due, Rule::LeaseLastsATerm, now, backend);
     }
 
-    pub fn look(&mut self, now: Duration, is_ledger_up: bool, backends: &Backends) {
+    pub fn look(&mut self, now: Duration, is_ledger_up: bool, is_lossy: bool, backends: &Backends) {
         if is_ledger_up {
             let gap = now - std::mem::replace(&mut self.up_at, now);
             self.uptime += if gap < SLOW_ANSWER {
@@ -264,7 +268,22 @@ impl Checker {
             };
         }
         for backend in backends.values() {
+            let heard_at =
+                |it: &Backend| self.heard_ledger.get(&it.id).copied().unwrap_or_default();
+            let part = |it: &Backend| {
+                (it.agent.host.is_connected && it.pause.is_none()).then_some(it.nats_part)
+            };
+            let tells = |it: &Backend| {
+                it.id != backend.id
+                    && part(it) == part(backend)
+                    && now < heard_at(it) + SLOW_ANSWER / 2
+            };
+            if is_lossy || part(backend).is_none() || !backends.values().any(tells) {
+                self.alone.insert(backend.id, now);
+            }
+            let missed_at = heard_at(backend) + SLOW_ANSWER / 2;
             if backend.pause.is_some() {
+                self.paused.insert(backend.id, now);
                 self.running
                     .entry(backend.id)
                     .and_modify(|since| *since = now);
@@ -276,7 +295,20 @@ impl Checker {
                     .running
                     .get(&backend.id)
                     .is_none_or(|&since| now < since + TERM);
-                self.require(is_waking, Rule::ServesThroughAnOutage, now, backend.id);
+                // One that was away while the ledger may have changed waits for word of it.
+                let was_away =
+                    missed_at < self.up_at || Some(&missed_at) < self.paused.get(&backend.id);
+                let is_cut_off = was_away
+                    && self
+                        .alone
+                        .get(&backend.id)
+                        .is_some_and(|&at| now < at + SLOW_ANSWER);
+                self.require(
+                    is_waking || is_cut_off,
+                    Rule::ServesThroughAnOutage,
+                    now,
+                    backend.id,
+                );
             }
         }
         self.check_sessions(now, backends);

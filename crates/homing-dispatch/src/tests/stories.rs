@@ -154,6 +154,89 @@ fn a_backend_that_has_lost_only_the_ledger_still_gets_updates_and_revocations() 
 }
 
 #[test]
+fn a_backend_that_is_cut_off_holds_its_drivers_until_it_has_caught_up() {
+    let mut world = World::new(3, 3, None);
+    let [cut, fellow, _] = world.ids()[..] else {
+        unreachable!()
+    };
+    // These two hear each other, which is no word from the ledger.
+    for id in [cut, fellow] {
+        (world.backend(id).nats_part, world.backend(id).has_ledger) = (1, false);
+    }
+    world.run(6);
+    assert!(world.connect("bob", 0, cut));
+    world.run(7);
+    assert!(!world.connect("cy", 0, cut));
+    assert_eq!(
+        world.ask_to_revoke("ann", u64::MAX, None),
+        Some(Verdict::Revoked)
+    );
+    world.run(3);
+    world.is_ledger_up = false;
+    for _ in 0..3000 {
+        world.step();
+        assert!(!world.connect("ann", 0, cut));
+    }
+    world.backend(cut).nats_part = 0;
+    world.run(3);
+    assert!(world.connect("cy", 0, cut) && !world.connect("ann", 0, cut));
+}
+
+#[test]
+fn an_outage_of_both_the_ledger_and_nats_holds_no_driver() {
+    let mut world = World::new(3, 3, None);
+    world.is_ledger_up = false;
+    for id in world.ids() {
+        world.backend(id).agent.host.is_connected = false;
+    }
+    for _ in 0..6000 {
+        world.step();
+        assert!(world.backends.values().all(|it| it.is_serving(world.now)));
+    }
+}
+
+#[test]
+fn a_backend_that_never_had_a_lease_is_named_and_then_announced() {
+    let mut world = World::new(3, 2, None);
+    world.is_ledger_up = false;
+    let new = world.start();
+    world.run(5);
+    assert!(world.connect("ann", 0, new));
+    (world.backend(new).nats_part, world.backend(new).has_ledger) = (1, false);
+    world.is_ledger_up = true;
+    for sequence in 1..15 {
+        world.run(1);
+        assert_eq!(
+            world.ask_to_revoke("ann", u64::MAX, Some(sequence)),
+            Some(Verdict::Revoked)
+        );
+        assert_eq!(world.named(), [new]);
+    }
+    assert_eq!(world.checker.announced_lapses, [new].into());
+    assert!(!world.connect("bob", 0, new));
+}
+
+#[test]
+fn requests_in_an_outage_end_as_they_would_have_with_the_ledger() {
+    for seed in 0..20 {
+        let outcomes = [true, false].map(|is_up| {
+            let (mut world, mut dice) = (World::new(seed, 2, None), fastrand::Rng::with_seed(seed));
+            for step in 0..6 {
+                world.is_ledger_up = is_up || step == 0;
+                let until_s = dice.choice([0, 5000, u64::MAX]).unwrap();
+                world.ask_to_revoke("ann", until_s, Some(dice.u64(1..9)));
+                world.run(1);
+            }
+            world.is_ledger_up = true;
+            let verdict = dice.bool().then(|| world.ask_to_revoke("ann", 4000, None));
+            world.run(5);
+            (verdict, standing(&mut world.ledger)["ann"].until_s)
+        });
+        assert_eq!(outcomes[0], outcomes[1], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_backend_without_nats_confirms_revocations_and_makes_offline_unknown() {
     let mut world = World::new(4, 4, None);
     let cut = world.ids()[0];

@@ -238,7 +238,7 @@ impl World {
             self.run_backend(id);
         }
         self.checker
-            .look(self.now, self.is_ledger_up, &self.backends);
+            .look(self.now, self.is_ledger_up, self.loss > 0.0, &self.backends);
     }
 
     fn request(&mut self, record: Request, input: Input, via: Option<BackendId>) -> usize {
@@ -250,7 +250,12 @@ impl World {
 
     fn run_backend(&mut self, id: BackendId) {
         let now = self.now;
+        let is_another_well = self
+            .backends
+            .values()
+            .any(|it| it.id != id && it.is_well(now));
         let backend = self.backends.get_mut(&id).expect("it runs");
+        backend.agent.host.is_another_well = Some(is_another_well);
         backend.agent.host.unix_micros += STEP.as_micros() as u64;
         if backend
             .stalled_at
@@ -506,6 +511,13 @@ impl World {
                 }
                 Outcome::Changed
             }
+            Query::Vanished(id) => match self
+                .ledger
+                .run(now_us, &homing_ledger::Vanished { backend: id.0 })
+            {
+                true => Outcome::SaidGoodbye(id),
+                false => Outcome::Changed,
+            },
             Query::Announced(end) => {
                 self.ledger.run(now_us, &end);
                 Outcome::Changed
@@ -532,7 +544,10 @@ impl World {
             Query::Mend(revocation) => {
                 Outcome::Mended(Some(self.ledger.run(now_us, &Revoke::from(revocation))))
             }
-            Query::Revoke(revoke, reply) => {
+            Query::Revoke(first, revoke, reply) => {
+                if let Some(first) = first {
+                    self.run_query(Query::Mend(first));
+                }
                 let revoked = match self.planted {
                     Some(Planted::RevocationIsNotKept) => self.ledger.clone().run(now_us, &revoke),
                     _ => self.ledger.run(now_us, &revoke),
@@ -606,12 +621,14 @@ impl World {
 fn failure(query: Query) -> Outcome {
     match query {
         Query::Renew(_) => Outcome::Renewed(None),
-        Query::Lapse(_) | Query::Announced(_) | Query::ClearExpired => Outcome::Changed,
+        Query::Lapse(_) | Query::Vanished(_) | Query::Announced(_) | Query::ClearExpired => {
+            Outcome::Changed
+        }
         Query::Keep(_, push) => Outcome::Kept(None, push),
         Query::Check(_, push) => Outcome::Checked(None, push),
         Query::Retire(_, push) => Outcome::Retired(None, push),
         Query::Collect(part, _) => Outcome::Collected(part, None),
         Query::Mend(_) => Outcome::Mended(None),
-        Query::Revoke(_, reply) => Outcome::Revoked(None, reply),
+        Query::Revoke(.., reply) => Outcome::Revoked(None, reply),
     }
 }

@@ -80,7 +80,7 @@ impl Operation for Renew {
              SELECT :backend, :name, 0, :note, :owes, :now, 0, :now, CASE epoch WHEN :epoch THEN :revision ELSE 0 END
              FROM head WHERE true
              ON CONFLICT (backend) DO UPDATE SET state = 0, renewals = leases.renewals + 1, at_us = excluded.at_us,
-                 applied = excluded.applied, note = :note, owes_events = :owes,
+                 applied = excluded.applied, name = excluded.name, note = :note, owes_events = :owes,
                  joined = CASE leases.state WHEN 0 THEN leases.joined ELSE 0 END,
                  changed = CASE WHEN leases.state = 0 AND leases.note = :note THEN leases.changed ELSE 0 END
              WHERE leases.state <> 2",
@@ -225,6 +225,40 @@ impl Operation for Lapse {
     }
 
     fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_some()
+    }
+}
+
+/// Records a lapse for a backend that served with no lease, unless the ledger knows of it. Gives
+/// `true` if it turns out to have said goodbye.
+#[derive(Clone, Copy, Debug)]
+pub struct Vanished {
+    pub backend: u64,
+}
+
+impl Operation for Vanished {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT :queue",
+            "INSERT INTO leases (backend, name, state, renewals, joined, at_us, owes_events)
+             VALUES (:backend, :none, 1, :now, 0, :now, 1) ON CONFLICT (backend) DO NOTHING",
+            queue = QUEUE,
+            backend = wide(self.backend),
+            none = &b""[..],
+        );
+        number_change(script, self.backend);
+        sql!(
+            script,
+            "SELECT 1 FROM leases WHERE backend = :backend AND state = 2",
+            backend = wide(self.backend),
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        let _queue = results.optional();
         results.optional().is_some()
     }
 }

@@ -22,8 +22,9 @@ impl Connection {
         self.valve = Some(valve);
     }
 
+    /// Whether it has a valve, and that is shut.
     #[inline]
-    pub(crate) fn is_shut(&self) -> bool {
+    pub fn is_shut(&self) -> bool {
         self.valve.as_ref().is_some_and(|valve| !valve.0())
     }
 

@@ -1,0 +1,62 @@
+//! Whether a backend knows who is revoked, and so may serve.
+//!
+//! It does for a term after each *word*: the ledger's whole list, read there or matched with that of
+//! a backend that has just read it. Without word it goes on only while its balancers keep saying that
+//! no other backend is well, since nobody can then commit a revocation. `journal/knowing-who-is-revoked.md`
+//! gives the reasons.
+
+use std::time::Duration;
+
+use super::{QUIET, RENEW_EVERY, RENEWAL_LIMIT, TERM};
+
+/// A lease cannot lapse sooner, so no revocation is confirmed without its holder in this time.
+const UNMISSED: Duration = TERM.saturating_add(QUIET);
+/// One renewal may be slow, but an outage must show well within the others' term.
+const IN_TOUCH: Duration = RENEWAL_LIMIT.saturating_add(QUIET);
+/// When an outage ends, a backend has time to give up one renewal and make the next.
+const RETURN: Duration = RENEWAL_LIMIT.saturating_add(RENEW_EVERY);
+
+#[derive(Default)]
+pub struct Word {
+    /// When the latest renewal began that has ended, and the latest that brought the whole list.
+    pub tried_at: Option<Duration>,
+    read_at: Option<Duration>,
+    word_at: Option<Duration>,
+    /// Up to then it has missed nothing.
+    sure_at: Option<Duration>,
+    /// When the balancers last said that no other backend is well, while it was sure.
+    outage_at: Option<Duration>,
+}
+
+impl Word {
+    pub fn read(&mut self, at: Duration) {
+        self.read_at = Some(at);
+        self.matched(at, true);
+    }
+
+    /// A backend that serves has had the same list since `at`.
+    pub fn matched(&mut self, at: Duration, is_in_touch: bool) {
+        self.sure_at = self.sure_at.max(Some(at));
+        self.word_at = self.word_at.max(is_in_touch.then_some(at));
+    }
+
+    pub fn hear_balancers(&mut self, now: Duration, is_another_well: bool) {
+        if !is_another_well && now < after(self.sure_at, UNMISSED) {
+            (self.sure_at, self.outage_at) = (Some(now), Some(now));
+        }
+    }
+
+    /// A backend that wakes from a pause first tries the ledger, whatever the balancers say.
+    pub fn serves_until(&self) -> Duration {
+        let in_outage = after(self.outage_at, RETURN).min(after(self.tried_at, TERM));
+        after(self.word_at, TERM).max(in_outage)
+    }
+
+    pub fn in_touch_until(&self) -> Duration {
+        after(self.read_at, IN_TOUCH)
+    }
+}
+
+fn after(time: Option<Duration>, span: Duration) -> Duration {
+    time.map_or(Duration::ZERO, |it| it + span)
+}
