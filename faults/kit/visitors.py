@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.serialization import (
     PrivateFormat,
 )
 
-from faults.kit.gateways import connect, dial
+from faults.kit.gateways import connect
 from rig import gateway
 from rig.case import need
 from rig.fleet import PUBLIC, Fleet
@@ -63,14 +63,16 @@ def secret(name: str, contents: bytes) -> Path:
 
 
 class Visitor:
-    """One session by the way `courier`, `service`, `forward` or `http3`."""
+    """One session by the way `service`, `forward` or `http3`, or a phone's that will `ping` or `upload`."""
 
     def __init__(
         self, fleet: Fleet, way: str, token: str, credential: Credential | None
     ) -> None:
-        self.port, self.link = next(PORTS), None
+        self.way, self.port, self.link = way, next(PORTS), None
         self.app = (
-            Probe("bare-courier", PUBLIC, fleet.ca, token) if way == "courier" else None
+            Probe("bare-courier", PUBLIC, fleet.ca, token)
+            if way in ("ping", "upload")
+            else None
         )
         if self.app:
             return
@@ -97,19 +99,21 @@ class Visitor:
         self.link = self.ask()
 
     def ask(self) -> socket.socket:
-        link = dial(self.port)
+        link = socket.socket()
         with contextlib.suppress(ConnectionError):
+            link.connect(("127.0.0.1", self.port))
             link.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
         return link
 
     def opens_a_stream(self, seconds: float) -> bool:
         if self.app:
-            return self.app.does("ping", seconds)
+            command = "ping" if self.way == "ping" else f"upload {time.time_ns()}"
+            return self.app.does(command, seconds)
         with self.ask() as link:
             return hears(link, seconds)
 
     def keeps_its_stream(self, seconds: float) -> bool:
-        """A courier's one lasting stream is that of its pings."""
+        """A phone has no stream to a service, so it repeats its one act."""
         if not self.link:
             return self.opens_a_stream(seconds)
         while hears(self.link, 0):

@@ -1,8 +1,8 @@
 """Every way in, with every proof that it takes, loses that proof in every way.
 
 Forwarding and HTTP/3 take no token. The probe shows no certificate, so a courier session with one is
-that of the way `service`. No revocation reaches a backend without the ledger or NATS, so that
-step is left out there.
+that of the way `service`. Nobody's ping is confirmed without NATS, and nobody's upload without the
+ledger, so those cells are left out there. Without either, no revocation can reach the backend.
 """
 
 import time
@@ -21,7 +21,11 @@ from rig.postgres import Ledger
 from rig.process import HOMING
 
 CELLS = [
-    *((way, proof) for way in ("courier", "service") for proof in ("token", "jwt")),
+    *(
+        (way, proof)
+        for way in ("ping", "upload", "service")
+        for proof in ("token", "jwt")
+    ),
     *((way, "certificate") for way in ("service", "forward", "http3")),
 ]
 HOUR_S, SHORT_S = 3600, 45
@@ -30,7 +34,8 @@ HOUR_S, SHORT_S = 3600, 45
 class Party:
     """A visitor for each cell, under keys and an issuer of the party's own."""
 
-    def __init__(self, fleet: Fleet, name: str) -> None:
+    def __init__(self, fleet: Fleet, name: str, cells: list[tuple[str, str]]) -> None:
+        self.cells = cells
         self.fleet, self.name, self.key = fleet, name, Key(name)
         self.token_key = name.encode().hex().ljust(64, "0")
         self.root = Credential(f"{name}-root", time.time() + HOUR_S)
@@ -59,19 +64,23 @@ class Party:
         )
 
     def visit(self) -> list[Visitor]:
-        return [Visitor(self.fleet, way, *self.proofs[proof]) for way, proof in CELLS]
+        return [
+            Visitor(self.fleet, way, *self.proofs[proof]) for way, proof in self.cells
+        ]
 
     def expect_service(self, is_due: bool, when: str) -> None:
         time.sleep(2)
-        seconds = [30 if is_due else 2] * len(CELLS)
+        seconds = [30 if is_due else 2] * len(self.cells)
         checks: list[tuple[str, Callable[[Visitor, float], bool], list[Visitor]]] = [
             ("open streams", Visitor.keeps_its_stream, self.visitors),
             ("new streams", Visitor.opens_a_stream, self.visitors),
             ("new sessions", Visitor.opens_a_stream, self.visit()),
         ]
         for what, check, visitors in checks:
-            with ThreadPoolExecutor(len(CELLS)) as threads:
-                served = zip(CELLS, threads.map(check, visitors, seconds), strict=True)
+            with ThreadPoolExecutor(len(self.cells)) as threads:
+                served = zip(
+                    self.cells, threads.map(check, visitors, seconds), strict=True
+                )
                 wrong = [cell for cell, is_served in served if is_served != is_due]
             expect(
                 not wrong,
@@ -81,10 +90,12 @@ class Party:
 
 def play(control: bool, has_ledger: bool, has_nats: bool) -> None:
     """In the control nobody loses a proof."""
+    works = {"ping": has_nats, "upload": has_ledger}
+    cells = [it for it in CELLS if works.get(it[0], True)]
     Nats().start()
     fleet = Fleet(ledger=(ledger := Ledger()))
     expired, revoked, withdrawn, last = (
-        Party(fleet, it) for it in ("ann", "bob", "cy", "di")
+        Party(fleet, it, cells) for it in ("ann", "bob", "cy", "di")
     )
     issuer, service = Issuer(), gateway.serve(Ticker)
 
