@@ -6,7 +6,7 @@
 
 **Cause.** The next renewal read it from the first part, and marked it as saved.
 
-**Fix.** An entry that a backend has begun to commit stays unsaved until a commit to both parts succeeds. If that backend dies first, the retry that `unknown` asks for is still needed.
+**Fix.** An entry that a backend has begun to commit stays unsaved until a commit to both parts succeeds. [Another rule](half-done-lift-outlasts-its-backend.md) covers the death of that backend.
 
 **Test.** The fault case `lift-never-reaches-an-absent-part`.
 

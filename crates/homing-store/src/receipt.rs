@@ -129,6 +129,20 @@ impl Inner {
         Ok(claim)
     }
 
+    /// A driver who was admitted and is refused here may have a lift that only the first part has.
+    /// The least of all requests changes nothing there, and has whatever stands copied.
+    async fn copy_revocation(&self, driver: &str) {
+        let least = homing_ledger::Revoke {
+            driver: driver.into(),
+            sequence: Some(0),
+            until_s: 0,
+        };
+        if self.ledger.parts() > 1 {
+            // The phone's next try has this done again.
+            _ = self.ledger.revoke(&least).await;
+        }
+    }
+
     /// Acts on what [`Self::settle`] has decided.
     pub async fn conclude(
         &self,
@@ -150,7 +164,10 @@ impl Inner {
                 Ok(())
             }
             Answer::Conflict => Err(StoreError::Conflict),
-            Answer::Revoked => Err(StoreError::Revoked),
+            Answer::Revoked => {
+                self.copy_revocation(&claim.driver).await;
+                Err(StoreError::Revoked)
+            }
             Answer::OverQuota => Err(StoreError::OverQuota),
             Answer::WriteAgain => {
                 Err(io::Error::other("the photo was cleared as an orphan").into())

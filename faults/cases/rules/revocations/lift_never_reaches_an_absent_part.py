@@ -11,7 +11,7 @@ from rig.process import HOMING
 
 @case()
 def lift_never_reaches_an_absent_part(control: bool) -> None:
-    """The lift is sent once, while the second part is down. In the control it is up."""
+    """The lift is sent only while the second part is down. In the control it is up."""
     Nats().start()
     settings = "backend.drain=1s", f'dispatch.nats="{NATS}"'
     fleet = Fleet(ledger=(ledger := Ledger())).start(1, 1, PUBLIC, HOMING, settings)
@@ -21,7 +21,7 @@ def lift_never_reaches_an_absent_part(control: bool) -> None:
     before = ledger.sql(rows)
     if not control:
         second.stop()
-    dispatcher.settle(f"revoke.{driver_in(2)}", "0", seconds=0.1)
+    dispatcher.settle(f"revoke.{driver_in(2)}", "0", seconds=1)
     if not control:
         second.start()
     is_copied = until(lambda: second.sql(rows) == ledger.sql(rows) != before, 30, 0.5)
