@@ -6,5 +6,4 @@
 
 **Fix.** The old stream is kept while a later item waits for it there. A later one begins only when at most 16 KiB are unsent, so that costs little.
 
-**Open.** Of seeds 0 to 1599, 649 still fails, and 650 to 799 were not played. There no piece was saved. The earlier item was on two sessions, and its receipt came 5 s after the later one's.
-Perhaps one session refused it, which sends an item to the back. That has not been traced.
+**Later.** Seed 649 still failed, and I wrongly wrote that no piece was saved in it. It was [the same mistake in a second place](saved-piece-lets-a-later-item-pass.md).

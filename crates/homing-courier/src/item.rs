@@ -6,8 +6,8 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::Name;
 
-/// A named item of at most this size is *small*. It passes larger ones of its priority, is kept in
-/// the ledger, and comes to dispatch inside its event.
+/// A named item of at most this size is *small*. It passes larger ones of its priority unless that
+/// is `Low`, is kept in the ledger, and comes to dispatch inside its event.
 pub const SMALL_ITEM_BYTES: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,7 @@ impl ItemId {
 /// An item passes those of a lower priority, even if they have begun.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// These keep their order whatever their sizes, so a small marker can come last.
     Low,
     #[default]
     Normal,
@@ -69,10 +70,18 @@ pub enum Priority {
 }
 
 /// Items go highest rank first, and otherwise in the order in which they were queued.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Rank {
     pub priority: Priority,
     pub is_small: bool,
+}
+
+impl Rank {
+    /// Whether an item of this rank goes before an `earlier` one.
+    pub fn passes(self, earlier: Self) -> bool {
+        let height = |it: Self| (it.priority, it.is_small && it.priority > Priority::Low);
+        height(self) > height(earlier)
+    }
 }
 
 /// Names and values, which may be any text. A bucket serves an item with its `content-type`.

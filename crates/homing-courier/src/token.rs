@@ -98,12 +98,17 @@ pub(crate) fn prepare(token: &str, expected: Option<&Name>) -> Option<(Name, Str
     if let Some((driver, _)) = claim(token) {
         return Some((driver, token.into()));
     }
-    let [_, claims, _] = Vec::from_iter(token.split('.')).try_into().ok()?;
-    let claims: Value = serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()?;
+    let claims = claims_of(token)?;
     let mut names = claims.as_object()?.values().filter_map(name_in);
     let driver = (names.find(|it| Some(it) == expected)).or_else(|| name_in(&claims["sub"]))?;
     let carried = format!("jwt.{}.{token}", BASE64.encode(driver.as_bytes()));
     (token.len() <= MAX_JWT_BYTES).then_some((driver, carried))
+}
+
+/// A JWT's claims, whoever signed it.
+pub(crate) fn claims_of(jwt: &str) -> Option<Value> {
+    let [_, claims, _] = Vec::from_iter(jwt.split('.')).try_into().ok()?;
+    serde_json::from_slice(&BASE64.decode(claims).ok()?).ok()
 }
 
 /// Takes off the driver that [`prepare`] has put before a JWT, if it has.

@@ -56,7 +56,12 @@ pub struct Courier {
     client: Arc<CourierClient>,
     updates: Mutex<Updates>,
     progress: Mutex<watch::Receiver<Vec<Progress>>>,
+    last_photo: LastGiven,
+    last_item: LastGiven,
 }
+
+/// The outcome that one kind of call gave last.
+type LastGiven = parking_lot::Mutex<Option<ItemOutcome>>;
 
 #[uniffi::export]
 impl Courier {
@@ -98,6 +103,8 @@ impl Courier {
             progress: client.progress().into(),
             client,
             updates: updates.into(),
+            last_photo: LastGiven::default(),
+            last_item: LastGiven::default(),
         })
     }
 
@@ -167,18 +174,18 @@ impl Courier {
     /// Confirms the outcome that it gave last time, and gives the next. Kotlin has only
     /// `peek_photo_outcome`.
     pub async fn next_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
-        Ok(self.link.run(self.client.next_outcome()).await?.into())
+        Ok(self.give_photo(self.link.run(self.client.next_outcome()).await?.into()))
     }
 
     /// The next outcome of a queued photo, which this courier and later ones give again until
     /// `confirm_photo_outcome`.
     pub async fn peek_photo_outcome(&self) -> Result<PhotoOutcome, HomingError> {
-        Ok(self.link.run(self.client.peek_outcome()).await?.into())
+        Ok(self.give_photo(self.link.run(self.client.peek_outcome()).await?.into()))
     }
 
-    /// Takes the outcome that was last given out of the folder, with a refused photo.
+    /// Takes the outcome that `peek_photo_outcome` gave last out of the folder, with a refused photo.
     pub fn confirm_photo_outcome(&self) -> Result<(), HomingError> {
-        Ok(self.client.confirm_outcome()?)
+        self.confirm_last(&self.last_photo)
     }
 
     /// Like `queue_photo`, for any item.
@@ -226,12 +233,24 @@ impl Courier {
     pub async fn peek_item_outcome(&self) -> Result<ItemOutcome, HomingError> {
         let (id, outcome) = self.link.run(self.client.peek_item_outcome()).await?;
         let (id, refusal) = ((&id).into(), outcome.err().map(Into::into));
-        Ok(ItemOutcome { id, refusal })
+        Ok(self
+            .last_item
+            .lock()
+            .insert(ItemOutcome { id, refusal })
+            .clone())
     }
 
-    /// The same as `confirm_photo_outcome`.
+    /// Takes the outcome that `peek_item_outcome` gave last out of the folder, with a refused item.
     pub fn confirm_item_outcome(&self) -> Result<(), HomingError> {
-        self.confirm_photo_outcome()
+        self.confirm_last(&self.last_item)
+    }
+
+    /// Takes this outcome out of the folder, unless it has gone. Any number of readers may use it.
+    pub fn confirm_outcome(&self, outcome: ItemOutcome) -> Result<(), HomingError> {
+        Ok(match outcome.refusal {
+            None => self.client.confirm_receipt(outcome.id.parse()?),
+            Some(_) => self.client.confirm_refusal(outcome.id.parse()?),
+        }?)
     }
 
     /// A socket, not yet connected, to a service that the operator has named.
@@ -254,5 +273,26 @@ impl Courier {
     pub async fn shutdown(&self) {
         self.client.close();
         self.link.shutdown().await;
+    }
+}
+
+impl Courier {
+    fn give_photo(&self, outcome: PhotoOutcome) -> PhotoOutcome {
+        let PhotoOutcome { delivery, refusal } = outcome.clone();
+        let id = ItemId {
+            delivery,
+            name: None,
+        };
+        *self.last_photo.lock() = Some(ItemOutcome { id, refusal });
+        outcome
+    }
+
+    /// If that kind of call has given nothing, the application has one reader, which mixes the kinds.
+    fn confirm_last(&self, last: &LastGiven) -> Result<(), HomingError> {
+        let last = last.lock().clone();
+        match last {
+            Some(outcome) => self.confirm_outcome(outcome),
+            None => Ok(self.client.confirm_outcome()?),
+        }
     }
 }

@@ -125,7 +125,9 @@ impl From<Refusal> for PhotoRefusal {
             Refusal::TooLarge => Self::TooLarge,
             Refusal::Conflict => Self::Conflict,
             Refusal::Malformed | Refusal::WrongByte => Self::Malformed,
-            Refusal::DiskFull | Refusal::StoreFailed | Refusal::PiecesLost => Self::StoreFailed,
+            Refusal::DiskFull | Refusal::StoreFailed | Refusal::PiecesLost | Refusal::Deferred => {
+                Self::StoreFailed
+            }
         }
     }
 }

@@ -449,6 +449,39 @@ async fn a_call_that_is_polled_once_and_dropped_takes_nothing() {
     assert_eq!(stream.read().await, Ok(Some(b"hello".to_vec())));
 }
 
+#[tokio::test]
+async fn each_kind_of_peek_has_its_own_confirmation() {
+    let ((_server, settings), root) = (start_server(), tempfile::tempdir().unwrap());
+    let photos = root.path().join("v1/photos");
+    std::fs::create_dir_all(&photos).unwrap();
+    // The refusals of delivery 1's item `a`, and of its photo.
+    let files = ["0-31-00-3-YQ.18", "1-31-00.18"].map(|it| photos.join(it));
+    for is_photo_first in [false, true] {
+        files.iter().for_each(|it| std::fs::write(it, "").unwrap());
+        let (folder, tokens) = (
+            root.path().to_str().unwrap().into(),
+            Arc::<NoToken>::default(),
+        );
+        let courier = Courier::new(settings.clone(), folder, tokens, None, "ann".into()).unwrap();
+        let item = courier.peek_item_outcome().await.unwrap();
+        courier.peek_photo_outcome().await.unwrap();
+        match is_photo_first {
+            true => courier.confirm_photo_outcome().unwrap(),
+            false => courier.confirm_item_outcome().unwrap(),
+        }
+        assert_eq!(
+            files.each_ref().map(|it| it.exists()),
+            [is_photo_first, !is_photo_first]
+        );
+        courier.confirm_outcome(item).unwrap();
+        assert_eq!(
+            files.each_ref().map(|it| it.exists()),
+            [false, !is_photo_first]
+        );
+        courier.shutdown().await;
+    }
+}
+
 fn is_pending(call: Pin<&mut impl Future>) -> bool {
     call.poll(&mut Context::from_waker(Waker::noop()))
         .is_pending()

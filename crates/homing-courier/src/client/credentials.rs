@@ -7,14 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::ClientError;
-use super::folder::check_driver;
+use super::claims::{Bearer, Claims};
+use super::owner::not_for;
 use crate::{Fault, Name, token};
 
 /// A source that has not answered by then has failed.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long photos wait for a backend to say whose a token is, before the application is believed.
+const VERDICT_PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 type Fetch = Pin<Box<dyn Future<Output = Option<String>> + Send>>;
@@ -58,14 +61,33 @@ pub(super) struct Credentials {
     /// The one driver whom the client serves. It never changes once it is known.
     driver: Option<Name>,
     /// Another driver, if the source's last token was theirs. That is who is using the phone.
-    stranger: Option<Name>,
+    stranger: Option<String>,
+    claims: Claims,
+    /// It lasts until a backend accepts the present token, or one comes that is plainly the driver's.
+    doubt: Option<Doubt>,
     /// The source is about to say who is using the phone.
     awaits_source: bool,
 }
 
+/// What is thought of a token that is being tried, though it may not be the driver's.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    /// Photos wait until then.
+    Open(Instant),
+    /// Photos are refused.
+    Grave,
+}
+
+const SOMEONE_ELSE: &str = "the bearer of the last token";
+
 impl Credentials {
     /// `named` is the driver whom the application has named, by itself or with `token`.
-    pub fn new(named: Option<Name>, token: Option<String>, source: Option<TokenSource>) -> Self {
+    pub fn new(
+        named: Option<Name>,
+        token: Option<String>,
+        source: Option<TokenSource>,
+        claims: Claims,
+    ) -> Self {
         let mut credentials = Self {
             token: None,
             refusal: None,
@@ -77,6 +99,8 @@ impl Credentials {
             hurry: Arc::default(),
             driver: named,
             stranger: None,
+            claims,
+            doubt: None,
         };
         if token.is_none_or(|token| credentials.set(token).is_err()) {
             credentials.fetch_again();
@@ -104,20 +128,35 @@ impl Credentials {
 
     /// A photo is about to be queued, so the source is asked at once if another driver had the phone.
     pub fn inquire(&mut self) {
-        if self.stranger.is_some() {
+        if self.photographer().is_some() {
             self.awaits_source = true;
             self.hurry.notify_one();
             self.fetch_after(Duration::ZERO);
         }
     }
 
-    /// Whether a photo that is queued now is the driver's, or `None` while the source is about to say.
+    /// Whether a photo that is queued now is the driver's, or `None` while the source or a backend is about to say.
     pub fn check_photographer(&self) -> Option<Result<(), ClientError>> {
-        let checked = match (&self.driver, &self.stranger) {
-            (Some(driver), Some(stranger)) => check_driver(driver, stranger),
+        let checked = match (&self.driver, self.photographer()) {
+            (Some(driver), Some(stranger)) => Err(ClientError::queue(not_for(driver, stranger))),
             _ => Ok(()),
         };
-        (!self.awaits_source).then(|| checked.map_err(ClientError::queue))
+        let awaits_backend = self.verdict_due().is_some_and(|it| Instant::now() < it);
+        (!self.awaits_source && !awaits_backend).then_some(checked)
+    }
+
+    /// When [`Self::check_photographer`] stops waiting, if it waits only for a backend.
+    pub fn verdict_due(&self) -> Option<Instant> {
+        match self.doubt {
+            Some(Doubt::Open(until)) if !self.awaits_source => Some(until),
+            _ => None,
+        }
+    }
+
+    /// Who is using the phone, if that is not the driver.
+    fn photographer(&self) -> Option<&str> {
+        let suspect = (self.doubt == Some(Doubt::Grave)).then_some(SOMEONE_ELSE);
+        self.stranger.as_deref().or(suspect)
     }
 
     /// The first token that names a driver makes the client that driver's. A token that is not taken
@@ -130,18 +169,35 @@ impl Credentials {
         if *self.driver.get_or_insert_with(|| named.clone()) != named {
             return Err(Fault::InvalidToken.into());
         }
+        self.doubt = match self.claims.judge(&token) {
+            Bearer::Driver => None,
+            Bearer::Unknown => {
+                (self.doubt).or(Some(Doubt::Open(Instant::now() + VERDICT_PATIENCE)))
+            }
+            Bearer::Stranger if self.token.is_some() && self.doubt.is_none() => {
+                return Err(Fault::InvalidToken.into());
+            }
+            // The fleet's setting may have changed, and otherwise a backend refuses it.
+            Bearer::Stranger => Some(Doubt::Grave),
+        };
         (self.token, self.stranger, self.awaits_source) = (Some(token), None, false);
         Ok(())
     }
 
     pub fn refuse(&mut self, why: ClientError) {
+        if self.doubt.is_some() && why == Fault::InvalidToken.into() {
+            self.doubt = Some(Doubt::Grave);
+        }
         (self.token, self.refusal) = (None, Some(why));
         self.strikes = self.strikes.saturating_add(1);
         self.fetch_again();
     }
 
     /// A backend has accepted a token.
-    pub fn welcome(&mut self) {
+    pub fn welcome(&mut self, token: &str) {
+        self.claims.learn(token);
+        let present = self.token.as_deref().map(|it| self.claims.judge(it));
+        self.doubt.take_if(|_| present == Some(Bearer::Driver));
         (self.strikes, self.fetches) = (0, 0);
     }
 
@@ -168,7 +224,11 @@ impl Credentials {
             if self.set(token).is_ok() {
                 return true;
             }
-            self.stranger = named.or(self.stranger.take());
+            let describe = |it: Name| match Some(&it) == self.driver.as_ref() {
+                true => SOMEONE_ELSE.to_owned(),
+                false => it.to_string(),
+            };
+            self.stranger = named.map(describe).or(self.stranger.take());
         }
         match (&self.token, self.refusal.clone()) {
             (Some(_), _) => {}

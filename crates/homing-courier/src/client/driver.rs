@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::ClientError;
 use super::credentials::Credentials;
 use super::hello::Hello;
-use super::queue::{News, Tray};
+use super::queue::{Change, News, Tray};
 use super::updates::Hatch;
 use crate::protocol::{Contents, Event, Outgoing, Phone, PhoneEvent, Sessions};
 use crate::{Fault, Item, Name, PingOutcome, Progress};
@@ -36,10 +36,8 @@ type Dial = Pin<Box<dyn Future<Output = Result<Session, CloseReason>> + Send>>;
 #[derive(Debug)]
 pub(super) enum Command {
     Upload(Item, Reply),
-    /// An item from the folder, whose ticket is its number there.
-    Queued(Outgoing, Tray),
-    /// The item of this number has left the folder.
-    Cancel(u64),
+    /// What has happened to items in the folder, by their numbers there.
+    Folder(Vec<(u64, Change)>, Tray),
     Ping(Bytes, Reply),
     AwaitedPing(Bytes, Reply<PingOutcome>),
     Stream(Name, Reply<Opened>),
@@ -58,7 +56,9 @@ pub(super) struct Driver {
     /// It is `None` only while there is no token to greet a backend with.
     next_session: Option<Dial>,
     uploads: Uploads,
+    /// The numbers of the folder's items by their tickets, and their tickets by their numbers.
     queued: BTreeMap<u64, (u64, Tray)>,
+    tickets: BTreeMap<u64, u64>,
     next_ticket: u64,
     /// Those who wait for pings, with the pings' numbers.
     pings: VecDeque<(u64, Reply<PingOutcome>)>,
@@ -102,6 +102,7 @@ impl Driver {
             next_session: None,
             uploads: BTreeMap::new(),
             queued: BTreeMap::new(),
+            tickets: BTreeMap::new(),
             next_ticket: 0,
             pings: VecDeque::new(),
             inquiries: Vec::new(),
@@ -118,6 +119,8 @@ impl Driver {
             let deadlines = [self.phone.deadline_us(), self.stream_check_us()];
             let deadline = deadlines.into_iter().flatten().min();
             let deadline = deadline.map(|us| sleep_until(self.started + Duration::from_micros(us)));
+            let verdict_due =
+                (self.credentials.verdict_due()).filter(|_| !self.inquiries.is_empty());
             tokio::select! {
                 biased;
                 () = poll_fn(|cx| poll_abandoned(&mut self.uploads, cx)) => {}
@@ -126,6 +129,7 @@ impl Driver {
                 was_read = self.updates.emptied() => self.phone.finish_update(&mut self.links, was_read),
                 is_fresh = self.credentials.fetched() => if is_fresh { self.renew() },
                 () = when(deadline) => {}
+                () = when(verdict_due.map(sleep_until)) => {}
                 command = commands.recv() => match command {
                     Some(command) => self.obey(command),
                     None => return,
@@ -137,16 +141,14 @@ impl Driver {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Upload(item, reply) => {
-                let ticket = self.send_item(Outgoing::of_item(0, item));
-                self.uploads.insert(ticket, reply);
+                self.next_ticket += 1;
+                self.phone
+                    .send_item(Outgoing::of_item(self.next_ticket, item));
+                self.uploads.insert(self.next_ticket, reply);
             }
-            Command::Queued(item, tray) => {
-                let (number, ticket) = (item.ticket, self.send_item(item));
-                self.queued.insert(ticket, (number, tray));
-            }
-            Command::Cancel(number) => {
-                for (ticket, _) in self.queued.extract_if(.., |_, it| it.0 == number) {
-                    self.phone.cancel_item(&mut self.links, ticket);
+            Command::Folder(changes, tray) => {
+                for (number, change) in changes {
+                    self.follow_folder(number, change, &tray);
                 }
             }
             Command::Ping(_, reply) if self.has_malformed_token() => {
@@ -180,12 +182,33 @@ impl Driver {
         }
     }
 
-    /// Gives the item a ticket of this task's own.
-    fn send_item(&mut self, mut item: Outgoing) -> u64 {
-        self.next_ticket += 1;
-        item.ticket = self.next_ticket;
-        self.phone.send_item(item);
-        self.next_ticket
+    fn follow_folder(&mut self, number: u64, change: Change, tray: &Tray) {
+        match (change, self.tickets.get(&number)) {
+            (Change::Added(id, rank), _) => {
+                self.next_ticket += 1;
+                self.phone.queue_item(self.next_ticket, id, rank);
+                self.tickets.insert(number, self.next_ticket);
+                self.queued.insert(self.next_ticket, (number, tray.clone()));
+            }
+            (_, None) => {}
+            (Change::Loaded(item), Some(&ticket)) => {
+                self.phone.item_loaded(Outgoing { ticket, ..item })
+            }
+            (Change::Readable(is_readable), Some(&ticket)) => {
+                self.phone.set_item_readable(ticket, is_readable)
+            }
+            (Change::Removed, Some(&ticket)) => {
+                self.tickets.remove(&number);
+                self.queued.remove(&ticket);
+                self.phone.cancel_item(&mut self.links, ticket);
+            }
+        }
+    }
+
+    fn tell_folder(&self, ticket: u64, news: News) {
+        if let Some((number, tray)) = self.queued.get(&ticket) {
+            _ = tray.send((*number, news));
+        }
     }
 
     fn open_streams(&mut self) {
@@ -336,7 +359,9 @@ impl Driver {
 
     fn act_on(&mut self, event: PhoneEvent) {
         match event {
-            PhoneEvent::Session(_, Event::Welcomed(_)) => self.credentials.welcome(),
+            PhoneEvent::Session(number, Event::Welcomed(_)) => {
+                (self.links.get(number)).inspect(|link| self.credentials.welcome(&link.token));
+            }
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }
@@ -347,15 +372,11 @@ impl Driver {
             PhoneEvent::ItemDone(item, outcome) => {
                 if let Some(reply) = self.uploads.remove(&item.ticket) {
                     _ = reply.send(outcome.map_err(ClientError::from));
-                } else if let Some((number, tray)) = self.queued.remove(&item.ticket) {
-                    _ = tray.send((number, News::Outcome(outcome)));
                 }
+                self.tell_folder(item.ticket, News::Outcome(outcome));
             }
-            PhoneEvent::ItemSaved(ticket, saved) => {
-                if let Some((number, tray)) = self.queued.get(&ticket) {
-                    _ = tray.send((*number, News::Saved(saved)));
-                }
-            }
+            PhoneEvent::ItemWanted(ticket) => self.tell_folder(ticket, News::Wanted),
+            PhoneEvent::ItemSaved(ticket, saved) => self.tell_folder(ticket, News::Saved(saved)),
             PhoneEvent::Broken(number, fault) => {
                 if let Some(link) = self.links.get(number) {
                     link.session.close(fault.code(), &fault.to_string());

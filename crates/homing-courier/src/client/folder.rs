@@ -1,7 +1,7 @@
 //! The folder in which a client keeps what must survive the application.
 //!
-//! `v1/lock` is locked while a client has the folder. `v1/driver` names its owner, `v1/updates`
-//! lists the updates that were read, `v1/phone` tells that list from other phones',
+//! `v1/lock` is locked while a client has the folder. `v1/driver` names its [`owner`], `v1/claims`
+//! says how JWTs name them, `v1/updates` lists the updates that were read, `v1/phone` tells that list from other phones',
 //! `v1/networks` lists the networks where UDP has failed, and `v1/photos/` is the queue.
 
 use std::fs::{self, DirBuilder, File};
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::gate::Gate;
+use super::owner;
 use super::queue::Queue;
 use super::update_log::UpdateLog;
 use crate::Name;
@@ -27,8 +28,8 @@ pub(super) struct Folder {
     /// The top half of each run's [instance](crate::Origin::instance).
     pub phone: u32,
     driver: Name,
-    owner_file: PathBuf,
-    /// That file names the driver.
+    pub layout: PathBuf,
+    /// The disk names the driver.
     is_claimed: Mutex<bool>,
 }
 
@@ -44,14 +45,7 @@ impl Folder {
             let text = format!("cannot lock {}: {error}", root.display());
             io::Error::new(io::Error::from(error).kind(), text)
         })?;
-        let owner_file = layout.join("driver");
-        let owner = match fs::read(&owner_file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            read => Name::from_bytes(&read?).ok(),
-        };
-        if let Some(owner) = &owner {
-            check_driver(owner, driver)?;
-        }
+        let is_claimed = owner::check(&layout, driver)?;
         let (update_log, logged) = UpdateLog::open(&layout.join("updates"))?;
         for folder in [root, &layout] {
             File::open(folder)?.sync_all()?;
@@ -62,9 +56,9 @@ impl Folder {
             gate,
             update_log: update_log.into(),
             phone: phone_number(&layout.join("phone")),
-            owner_file,
+            layout,
             driver: driver.clone(),
-            is_claimed: owner.is_some().into(),
+            is_claimed: is_claimed.into(),
         };
         // A full disk must not keep the photos that fill it from being sent. None is added before
         // the claim has been made.
@@ -76,9 +70,7 @@ impl Folder {
     pub fn claim(&self) -> io::Result<()> {
         self.gate.pass_io(|| match &mut *self.is_claimed.lock() {
             true => Ok(()),
-            is_claimed => {
-                write_whole(&self.owner_file, self.driver.as_bytes()).map(|()| *is_claimed = true)
-            }
+            is_claimed => owner::claim(&self.layout, &self.driver).map(|()| *is_claimed = true),
         })
     }
 }
@@ -93,26 +85,15 @@ fn phone_number(path: &Path) -> u32 {
     })
 }
 
-pub(super) fn check_driver(owner: &Name, driver: &Name) -> io::Result<()> {
-    let mismatch = || {
-        let text = format!(
-            "this courier is for {owner}, and not for {driver}: give each driver a courier and a \
-             folder of their own"
-        );
-        io::Error::new(io::ErrorKind::PermissionDenied, text)
-    };
-    (owner == driver).then_some(()).ok_or_else(mismatch)
-}
-
-/// Makes a file durable under its name, whole or not at all.
-pub(super) fn write_whole(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Makes a durable file beside `path`, to be renamed, so that the file is there whole or not at all.
+pub(super) fn write_draft(path: &Path, bytes: &[u8]) -> io::Result<PathBuf> {
     let draft = path.with_extension("draft");
     let written = File::create(&draft).and_then(|mut file| {
         file.write_all(bytes)?;
-        file.sync_all()?;
-        rename_durably(&draft, path)
+        file.sync_all()
     });
-    written.inspect_err(|_| drop(fs::remove_file(&draft)))
+    written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    Ok(draft)
 }
 
 pub(super) fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {

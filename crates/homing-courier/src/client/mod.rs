@@ -1,11 +1,14 @@
 //! The phone: it stays connected, and sends each item until it has a receipt.
 
+mod claims;
 mod credentials;
 mod driver;
 mod entry;
 mod folder;
 mod gate;
 mod hello;
+mod outcomes;
+mod owner;
 mod queue;
 mod update_log;
 mod update_record;
@@ -21,11 +24,14 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 
+use self::claims::Claims;
 use self::credentials::Credentials;
 pub use self::credentials::TokenSource;
 use self::driver::{Command, Driver, Reply};
-use self::folder::{Folder, check_driver};
+use self::folder::Folder;
 use self::gate::Gate;
+use self::outcomes::{Outcomes, Reader};
+use self::owner::check_driver;
 pub use self::updates::Updates;
 use crate::protocol::{HandedOver, MAX_MESSAGE_BYTES, Phone};
 use crate::{Fault, Item, ItemId, Name, PingBacklog, PingOutcome, Progress, Refusal, token};
@@ -199,28 +205,41 @@ impl CourierClient {
     /// the latest 1,024 receipts. A photo whose file is damaged or gone is refused as `Malformed`.
     /// It is cancel-safe, and is for one reader.
     pub async fn next_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
-        let outcome = self.folder()?.queue.next_outcome(is_photo).await;
+        self.confirm(|it| it.confirm_for(Reader::NextPhoto))?;
+        let outcome = self.folder()?.queue.give_outcome(Reader::NextPhoto).await;
         let (id, outcome) = outcome.ok_or(ClientError::ShutDown)?;
         Ok((id.delivery, outcome))
     }
 
     /// Gives the oldest outcome of a photo that no run has confirmed, and confirms nothing.
     pub async fn peek_outcome(&self) -> Result<(Name, Result<(), Refusal>), ClientError> {
-        let outcome = self.folder()?.queue.peek_outcome(is_photo).await;
+        let outcome = self.folder()?.queue.give_outcome(Reader::Photos).await;
         let (id, outcome) = outcome.ok_or(ClientError::ShutDown)?;
         Ok((id.delivery, outcome))
     }
 
     /// Like [`Self::peek_outcome`], for all items, photos included.
     pub async fn peek_item_outcome(&self) -> Result<(ItemId, Result<(), Refusal>), ClientError> {
-        let outcome = self.folder()?.queue.peek_outcome(|_| true).await;
+        let outcome = self.folder()?.queue.give_outcome(Reader::Items).await;
         outcome.ok_or(ClientError::ShutDown)
     }
 
-    /// Takes the outcome that was last given, if any, out of the folder.
+    /// Takes this item's receipt out of the folder, if it has been given.
+    pub fn confirm_receipt(&self, id: impl Into<ItemId>) -> Result<(), ClientError> {
+        self.confirm(|it| it.confirm_named(&id.into(), true))
+    }
+
+    /// Takes this item's refusal out of the folder, with the item, if it has been given.
+    pub fn confirm_refusal(&self, id: impl Into<ItemId>) -> Result<(), ClientError> {
+        self.confirm(|it| it.confirm_named(&id.into(), false))
+    }
+
+    /// Takes the oldest outcome that has been given, if any, out of the folder. It is for one reader.
+    ///
+    /// # Errors
+    /// If that is a refusal, and this client has been asked for the outcomes both of photos and of items.
     pub fn confirm_outcome(&self) -> Result<(), ClientError> {
-        let confirmed = self.folder()?.queue.confirm_outcome();
-        confirmed.ok_or(ClientError::ShutDown)
+        (self.confirm(Outcomes::confirm_unnamed)?).map_err(|it| ClientError::Queue(it.to_string()))
     }
 
     /// Queues a ping in memory. It is sent on one session after another until a backend has passed
@@ -342,7 +361,7 @@ impl CourierClient {
         });
         let gate = (folder.as_ref()).map_or_else(|| Gate::new(None).into(), |it| it.gate.clone());
         let (updates, reader) = updates::channel(gate.clone(), folder.clone());
-        let credentials = Credentials::new(driver, token, source);
+        let credentials = Credentials::new(driver, token, source, Claims::new(folder.clone()));
         let hurry_source = credentials.hurry.clone();
         let task = Driver::new(client, (phone, instance), credentials, updates);
         let (rejection, progress) = (task.rejection.subscribe(), task.progress.subscribe());
@@ -362,6 +381,10 @@ impl CourierClient {
     fn folder(&self) -> Result<&Arc<Folder>, ClientError> {
         let missing = || ClientError::Queue("the client was given no folder".into());
         self.0.folder.as_ref().ok_or_else(missing)
+    }
+
+    fn confirm<T>(&self, confirm: impl FnOnce(&mut Outcomes) -> T) -> Result<T, ClientError> {
+        (self.folder()?.queue.confirm(confirm)).ok_or(ClientError::ShutDown)
     }
 
     async fn on_disk<T: Send + 'static>(

@@ -1,11 +1,11 @@
-//! The items that wait on the phone's disk for their receipts.
+//! The items that wait on the phone's disk for their receipts. The [`Phone`](crate::protocol::Phone)
+//! is told of them all, and decides their order.
 //!
 //! Every step is one rename, so the application may die at any point: at worst a stored item is sent
 //! again, and gets its receipt again. A file that ends in `.saved` says where its item can resume. It is
 //! never synced, since the backend checks the whole item's digest.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -18,37 +18,43 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use super::driver::Command;
 use super::entry::{Entry, Outcome, checksum};
-use super::folder::{rename_durably, write_whole};
+use super::folder::{rename_durably, write_draft};
 use super::gate::Gate;
+use super::outcomes::{Outcomes, Reader};
 use crate::item::Rank;
-use crate::protocol::{Outgoing, Persistence, Saved};
+use crate::protocol::{Outgoing, Saved};
 use crate::{Item, ItemId, Refusal};
 
-/// No item is read into memory while this much is there of its rank and higher ones.
-const MAX_LOADED_BYTES: u64 = 8_000_000;
-const MAX_LOADED_ITEMS: usize = 32;
-/// Older receipts that the application has not taken are forgotten.
-const MAX_RECEIPTS: usize = 1024;
 /// A locked phone may refuse to read a file for a while.
 const READ_PAUSE: Duration = Duration::from_secs(5);
 const SAVED: &str = "saved";
 
-/// Takes the news of the items that are in memory, by their numbers, in the order that it came.
+/// Takes the news of items, by their numbers, in the order that it came.
 pub(super) type Tray = mpsc::UnboundedSender<(u64, News)>;
 
 #[derive(Debug)]
 pub(super) enum News {
+    Wanted,
     Saved(Saved),
     Outcome(Outcome),
 }
 
-/// Chooses the items that a call is about.
-pub(super) type Filter = fn(&ItemId) -> bool;
+/// What the client's task is told of an item.
+#[derive(Debug)]
+pub(super) enum Change {
+    Added(ItemId, Rank),
+    Loaded(Outgoing),
+    Readable(bool),
+    Removed,
+}
 
 #[derive(Debug)]
 pub(super) struct Queue {
     folder: PathBuf,
     gate: Arc<Gate>,
+    /// The next item's number. It is locked while a waiting item's file comes or goes, so `state`
+    /// changes in the same order as the disk.
+    turn: Mutex<u64>,
     state: Mutex<State>,
     changed: Notify,
     settled: Notify,
@@ -56,22 +62,12 @@ pub(super) struct Queue {
 
 #[derive(Debug, Default)]
 struct State {
-    next_number: u64,
     /// The items that have no outcome, by number.
     waiting: BTreeMap<u64, Entry>,
-    /// Those of them that may be read into memory, in turn. Only the oldest with one ID is ever here
-    /// or in memory, because only their order ties their outcomes to them.
-    unloaded: BTreeMap<(Reverse<Rank>, Place), Entry>,
-    /// For each ID that has an item waiting, the items behind that one.
-    retakes: HashMap<ItemId, VecDeque<Entry>>,
-    put_back: u64,
-    outcomes: VecDeque<(Entry, Outcome)>,
-    /// The number of the item whose outcome was last given, and whether asking for another confirms it.
-    given: Option<(u64, bool)>,
+    /// What the client's task has yet to be told.
+    changes: Vec<(u64, Change)>,
+    outcomes: Outcomes,
 }
-
-/// An item's number, or for one that was put back, the last number and a count of such items.
-type Place = (u64, u64);
 
 impl Queue {
     pub fn open(folder: PathBuf, gate: Arc<Gate>) -> io::Result<Self> {
@@ -80,23 +76,24 @@ impl Queue {
             let path = file?.path();
             let ending = path.extension().unwrap_or_default();
             if ending == "draft" || ending == SAVED && !path.with_extension("").exists() {
-                fs::remove_file(path)?;
+                _ = fs::remove_file(path);
             } else {
                 found.extend(path.file_name().and_then(|it| Entry::parse(it.to_str()?)));
             }
         }
         found.sort_by_key(|(entry, _)| entry.number);
-        let mut state = State::default();
+        let (mut state, mut next_number) = (State::default(), 0);
         for (entry, outcome) in found {
-            state.next_number = entry.number.saturating_add(1);
+            next_number = entry.number.saturating_add(1);
             match outcome {
-                Some(outcome) => state.outcomes.push_back((entry, outcome)),
+                Some(outcome) => state.outcomes.push(entry, outcome),
                 None => state.add(seal(&folder, &entry).unwrap_or(entry)),
             }
         }
         Ok(Self {
             folder,
             gate,
+            turn: Mutex::new(next_number),
             state: Mutex::new(state),
             changed: Notify::new(),
             settled: Notify::new(),
@@ -105,13 +102,19 @@ impl Queue {
 
     /// Waits for the disk.
     pub fn push(&self, item: Item) -> io::Result<()> {
-        let number = {
-            let next = &mut self.state.lock().next_number;
-            std::mem::replace(next, next.saturating_add(1))
-        };
-        let (entry, contents) = Entry::of_item(number, item);
-        (self.gate).pass_io(|| write_whole(&self.path(&entry, None), &contents))?;
-        self.state.lock().add(entry);
+        let (mut entry, contents) = Entry::of_item(crate::random_number(), item);
+        self.gate.pass_io(|| {
+            let draft = write_draft(&self.folder.join(entry.number.to_string()), &contents)?;
+            let mut turn = self.turn.lock();
+            entry.number = *turn;
+            *turn = turn.saturating_add(1);
+            let path = self.path(&entry, None);
+            // No later run may send an item that was not called queued.
+            rename_durably(&draft, &path)
+                .inspect_err(|_| _ = [&draft, &path].map(fs::remove_file))?;
+            self.state.lock().add(entry);
+            Ok(())
+        })?;
         self.changed.notify_one();
         Ok(())
     }
@@ -119,23 +122,21 @@ impl Queue {
     /// Takes every waiting item with this ID off the disk, and says whether there was one.
     pub fn cancel(&self, id: &ItemId) -> io::Result<bool> {
         let cancelled = self.gate.pass_io(|| {
+            let _turn = self.turn.lock();
             let mut state = self.state.lock();
             let entries = Vec::from_iter(state.waiting.values().filter(|it| it.id == *id).cloned());
+            let folder = File::open(&self.folder)?;
             for entry in entries.iter().rev() {
                 let path = self.path(entry, None);
                 match fs::remove_file(&path) {
-                    // It has just got its outcome.
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                     removed => removed?,
                 }
                 _ = fs::remove_file(path.with_extension(SAVED));
-                state.remove(entry);
+                state.remove(entry.number);
             }
-            let is_cancelled = entries
-                .iter()
-                .any(|it| !state.waiting.contains_key(&it.number));
             drop(state);
-            File::open(&self.folder)?.sync_all().map(|()| is_cancelled)
+            folder.sync_all().map(|()| !entries.is_empty())
         });
         self.changed.notify_one();
         cancelled
@@ -150,42 +151,24 @@ impl Queue {
             .collect()
     }
 
-    /// It gives `None` once the gate is shut, as the next two do.
-    pub async fn next_outcome(&self, filter: Filter) -> Option<(ItemId, Outcome)> {
-        (self.gate).pass(|| self.forget_given_if(|by_asking| by_asking))?;
-        self.wait_for(|| self.give_outcome(filter, true)).await
+    /// It gives `None` once the gate is shut, as the next does.
+    pub async fn give_outcome(&self, reader: Reader) -> Option<(ItemId, Outcome)> {
+        self.wait_for(|| self.state.lock().outcomes.give(reader))
+            .await
     }
 
-    pub async fn peek_outcome(&self, filter: Filter) -> Option<(ItemId, Outcome)> {
-        self.wait_for(|| self.give_outcome(filter, false)).await
+    /// Has `confirm` confirm outcomes, and takes those out of the folder.
+    pub fn confirm<T>(&self, confirm: impl FnOnce(&mut Outcomes) -> T) -> Option<T> {
+        self.gate.pass(|| {
+            let answer = confirm(&mut self.state.lock().outcomes);
+            self.delete_spent();
+            answer
+        })
     }
 
-    pub fn confirm_outcome(&self) -> Option<()> {
-        self.gate.pass(|| self.forget_given_if(|_| true))
-    }
-
-    fn give_outcome(
-        &self,
-        filter: Filter,
-        is_confirmed_by_asking: bool,
-    ) -> Option<(ItemId, Outcome)> {
-        let mut state = self.state.lock();
-        let (entry, outcome) = state
-            .outcomes
-            .iter()
-            .find(|(it, _)| filter(&it.id))?
-            .clone();
-        state.given = Some((entry.number, is_confirmed_by_asking));
-        Some((entry.id, outcome))
-    }
-
-    fn forget_given_if(&self, is_due: fn(bool) -> bool) {
-        let mut state = self.state.lock();
-        let given = state.given.take_if(|(_, by_asking)| is_due(*by_asking));
-        let is_given = |(entry, _): &(Entry, _)| given.is_some_and(|it| it.0 == entry.number);
-        let index = state.outcomes.iter().position(is_given);
-        if let Some((entry, outcome)) = index.and_then(|it| state.outcomes.remove(it)) {
-            drop(state);
+    fn delete_spent(&self) {
+        let spent = self.state.lock().outcomes.take_spent();
+        for (entry, outcome) in spent {
             // If this fails, the next run of the application hears of the outcome again.
             _ = fs::remove_file(self.path(&entry, Some(outcome)));
         }
@@ -205,58 +188,49 @@ impl Queue {
         self.settled.notify_waiters();
     }
 
-    /// Hands the items to the client's task in turn, for as long as it takes them.
+    /// Tells the client's task of the items, and does what it asks, for as long as it runs.
     pub async fn send_all(self: Arc<Self>, commands: mpsc::Sender<Command>) {
         let (tray, mut news) = mpsc::unbounded_channel();
-        let (mut loaded, mut unreadable) = (HashMap::<u64, (Entry, u64)>::new(), JoinSet::new());
+        let mut unreadable = JoinSet::new();
         loop {
-            let cancelled: Vec<_> = loaded
-                .extract_if(|number, _| !self.state.lock().waiting.contains_key(number))
-                .collect();
-            for (number, _) in cancelled {
-                _ = commands.send(Command::Cancel(number)).await;
+            let changes = std::mem::take(&mut self.state.lock().changes);
+            if !changes.is_empty() {
+                _ = commands.send(Command::Folder(changes, tray.clone())).await;
             }
-            let has_room = |rank| {
-                let ahead = || loaded.values().filter(|(entry, _)| entry.rank() >= rank);
-                ahead().count() < MAX_LOADED_ITEMS
-                    && ahead().map(|(_, size)| size).sum::<u64>() < MAX_LOADED_BYTES
+            let note = |number, change| self.state.lock().changes.push((number, change));
+            let (number, news) = tokio::select! {
+                Some(news) = news.recv() => news,
+                () = self.changed.notified() => continue,
+                Some(Ok(number)) = unreadable.join_next() => {
+                    note(number, Change::Readable(true));
+                    continue;
+                }
             };
-            tokio::select! {
-                Some(entry) = async { self.state.lock().next_unloaded(has_room) } => match self.load(&entry).await {
-                    Ok(Some(item)) => {
-                        loaded.insert(entry.number, (entry, item.contents.size()));
-                        _ = commands.send(Command::Queued(item, tray.clone())).await;
-                    }
+            let Some(entry) = self.state.lock().waiting.get(&number).cloned() else {
+                continue;
+            };
+            match news {
+                News::Saved(saved) => self.note_saved(&entry, saved).await,
+                News::Outcome(outcome) => self.settle(entry, outcome).await,
+                News::Wanted => match self.load(&entry).await {
+                    Ok(Some(item)) => note(number, Change::Loaded(item)),
                     Ok(None) => self.settle(entry, Err(Refusal::Malformed)).await,
-                    Err(_) => _ = unreadable.spawn(async {
-                        tokio::time::sleep(READ_PAUSE).await;
-                        entry
-                    }),
-                },
-                () = self.changed.notified() => {}
-                Some(Ok(entry)) = unreadable.join_next() => self.state.lock().put_back(entry),
-                Some((number, news)) = news.recv() => match news {
-                    News::Saved(saved) => self.note_saved(number, saved).await,
-                    News::Outcome(outcome) => match (loaded.remove(&number), outcome) {
-                        // It gives up its place in memory, in case the fault is its own.
-                        (Some((entry, _)), Err(Refusal::StoreFailed | Refusal::DiskFull)) => {
-                            self.state.lock().put_back(entry)
-                        }
-                        (Some((entry, _)), _) => self.settle(entry, outcome).await,
-                        (None, _) => {}
-                    },
+                    Err(_) => {
+                        note(number, Change::Readable(false));
+                        unreadable.spawn(async move {
+                            tokio::time::sleep(READ_PAUSE).await;
+                            number
+                        });
+                    }
                 },
             }
         }
     }
 
-    async fn note_saved(self: &Arc<Self>, number: u64, saved: Saved) {
-        let Some(entry) = self.state.lock().waiting.get(&number).cloned() else {
-            return;
-        };
+    async fn note_saved(self: &Arc<Self>, entry: &Entry, saved: Saved) {
         let (gate, path) = (
             self.gate.clone(),
-            self.path(&entry, None).with_extension(SAVED),
+            self.path(entry, None).with_extension(SAVED),
         );
         // It is written in place, so a death at any instant leaves the old word or the new.
         let write = move || {
@@ -282,7 +256,6 @@ impl Queue {
             Ok(file) => {
                 let saved = fs::read(path.with_extension(SAVED)).unwrap_or_default();
                 Ok(entry.item(file.into()).map(|item| Outgoing {
-                    persistence: Persistence::Brief,
                     saved: Saved::decode(&mut &saved[..]),
                     ..Outgoing::of_item(entry.number, item)
                 }))
@@ -305,20 +278,32 @@ impl Queue {
         let queue = self.clone();
         let record = move || {
             queue.gate.pass(|| {
-                let settled = queue.path(&entry, Some(outcome));
-                // A loss of power must not leave an emptied file under the name of a waiting item.
-                if rename_durably(&queue.path(&entry, None), &settled).is_ok() && outcome.is_ok() {
-                    _ = File::create(settled);
+                let _turn = queue.turn.lock();
+                if queue.state.lock().waiting.contains_key(&entry.number) {
+                    _ = queue.record(&entry, outcome);
+                    _ = fs::remove_file(queue.path(&entry, None).with_extension(SAVED));
+                    let state = &mut *queue.state.lock();
+                    state.remove(entry.number);
+                    state.outcomes.push(entry, outcome);
                 }
-                _ = fs::remove_file(queue.path(&entry, None).with_extension(SAVED));
-                let forgotten = queue.state.lock().settle(entry, outcome);
-                if let Some(entry) = forgotten {
-                    _ = fs::remove_file(queue.path(&entry, Some(Ok(()))));
-                }
+                queue.delete_spent();
             });
             queue.wake_readers();
         };
         _ = spawn_blocking(record).await;
+    }
+
+    fn record(&self, entry: &Entry, outcome: Outcome) -> io::Result<()> {
+        let settled = self.path(entry, Some(outcome));
+        // A loss of power must not leave an emptied file under the name of a waiting item.
+        match rename_durably(&self.path(entry, None), &settled) {
+            Ok(()) if outcome.is_ok() => File::create(settled).map(drop),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                File::create(settled)?;
+                File::open(&self.folder)?.sync_all()
+            }
+            renamed => renamed,
+        }
     }
 
     fn path(&self, entry: &Entry, outcome: Option<Outcome>) -> PathBuf {
@@ -338,59 +323,13 @@ fn seal(folder: &Path, entry: &Entry) -> io::Result<Entry> {
 
 impl State {
     fn add(&mut self, entry: Entry) {
-        self.waiting.insert(entry.number, entry.clone());
-        match self.retakes.get_mut(&entry.id) {
-            Some(retakes) => retakes.push_back(entry),
-            None => {
-                self.retakes.insert(entry.id.clone(), VecDeque::new());
-                self.line_up((entry.number, 0), entry);
-            }
-        }
+        let added = Change::Added(entry.id.clone(), entry.rank());
+        self.changes.push((entry.number, added));
+        self.waiting.insert(entry.number, entry);
     }
 
-    fn line_up(&mut self, place: Place, entry: Entry) {
-        self.unloaded.insert((Reverse(entry.rank()), place), entry);
-    }
-
-    fn put_back(&mut self, entry: Entry) {
-        if self.waiting.contains_key(&entry.number) {
-            self.put_back += 1;
-            self.line_up((self.next_number - 1, self.put_back), entry);
-        }
-    }
-
-    fn next_unloaded(&mut self, has_room: impl Fn(Rank) -> bool) -> Option<Entry> {
-        let next = self.unloaded.first_entry()?;
-        has_room(next.get().rank()).then(|| next.remove())
-    }
-
-    /// Says whether it was waiting.
-    fn remove(&mut self, entry: &Entry) -> bool {
-        let (Some(_), Some(retakes)) = (
-            self.waiting.remove(&entry.number),
-            self.retakes.get_mut(&entry.id),
-        ) else {
-            return false;
-        };
-        if let Some(index) = retakes.iter().position(|it| it == entry) {
-            return retakes.remove(index).is_some();
-        }
-        self.unloaded.retain(|_, it| it.number != entry.number);
-        match retakes.pop_front() {
-            Some(next) => self.line_up((next.number, 0), next),
-            None => _ = self.retakes.remove(&entry.id),
-        }
-        true
-    }
-
-    /// Returns a receipt that must make room.
-    fn settle(&mut self, entry: Entry, outcome: Outcome) -> Option<Entry> {
-        self.remove(&entry).then_some(())?;
-        self.outcomes.push_back((entry, outcome));
-        let is_receipt = |(_, outcome): &(Entry, Outcome)| outcome.is_ok();
-        let receipts = self.outcomes.iter().filter(|it| is_receipt(it)).count();
-        let oldest = self.outcomes.iter().position(is_receipt);
-        let (entry, _) = (self.outcomes).remove(oldest.filter(|_| receipts > MAX_RECEIPTS)?)?;
-        Some(entry)
+    fn remove(&mut self, number: u64) {
+        self.waiting.remove(&number);
+        self.changes.push((number, Change::Removed));
     }
 }

@@ -13,6 +13,7 @@ use super::lease::Lease;
 use super::load::Schedule;
 use super::outbox::Outbox;
 use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
+use super::setbacks::Setbacks;
 use super::unanswered::Unanswered;
 use super::upload::{Sender, Upload};
 use super::wire::{
@@ -216,6 +217,7 @@ pub struct BackendSession {
     outbox: Outbox,
     probe: Probe,
     uploads: ThinVec<Upload>,
+    setbacks: Setbacks,
     test: Option<Box<Test>>,
 }
 
@@ -256,6 +258,7 @@ impl BackendSession {
             outbox: Outbox::default(),
             probe: Probe::default(),
             uploads: ThinVec::new(),
+            setbacks: Setbacks::default(),
             test: None,
         }
     }
@@ -550,6 +553,7 @@ impl BackendSession {
     pub fn item_stored(
         &mut self,
         session: &mut Connection,
+        desk: &mut impl Desk,
         stream: StreamId,
         outcome: Result<(), Refusal>,
     ) {
@@ -560,6 +564,7 @@ impl BackendSession {
             stored = upload.conclude(session, &driver, outcome)
         });
         (self.reports).extend(stored.map(|heading| Report::Item(heading.id, heading.size)));
+        self.keep_order(session, desk);
     }
 
     /// Streams are left with the transport until the hello, so a stranger's cost nothing here.
@@ -798,6 +803,18 @@ impl BackendSession {
         for upload in &mut self.uploads {
             if upload.stream == stream {
                 upload.receive(session, desk, &sender, now_us);
+            }
+        }
+        self.keep_order(session, desk);
+    }
+
+    /// Defers the items that are behind one which the phone will send again.
+    fn keep_order(&mut self, session: &mut Connection, desk: &mut impl Desk) {
+        let latest = self.uploads.last().map_or(CONTROL_STREAM, |it| it.stream);
+        for upload in &mut self.uploads {
+            upload.defer_if_behind(session, desk, &self.setbacks);
+            if let Some(cause) = upload.take_setback() {
+                self.setbacks.add(upload.stream, latest, cause);
             }
         }
         self.forget_finished_uploads();

@@ -22,6 +22,8 @@ pub struct Heading {
     /// Earlier streams, at most 255, whose outcomes this one need not wait for.
     pub passes: Vec<StreamId>,
     pub resumption: Option<Resumption>,
+    /// Earlier streams, at most 255, that it does not pass, and whose outcomes the phone had yet to take.
+    pub follows: Vec<StreamId>,
 }
 
 /// A backend's word that the start of an item is in the fleet's store.
@@ -65,6 +67,7 @@ impl Heading {
         self.id.name.is_none()
             && self.headers.as_map().is_empty()
             && self.passes.is_empty()
+            && self.follows.is_empty()
             && self.resumption.is_none()
     }
 
@@ -75,11 +78,13 @@ impl Heading {
         }
         put_name(&mut out, self.id.name.as_ref());
         self.headers.encode(&mut out);
-        out.put_u8(self.passes.len() as u8);
-        self.passes.iter().for_each(|stream| out.put_u64(stream.0));
+        put_streams(&mut out, &self.passes);
         out.put_u8(self.resumption.is_some().into());
         if let Some(Resumption { saved, digest }) = self.resumption {
             out.extend([&saved.encode(), &digest[..]].concat());
+        }
+        if !self.follows.is_empty() {
+            put_streams(&mut out, &self.follows);
         }
         let [high, low] = (out.len() as u16).to_be_bytes();
         [&[LONG, high, low], &out[..]].concat()
@@ -110,17 +115,18 @@ impl Heading {
             headers: Headers::default(),
             passes: Vec::new(),
             resumption: None,
+            follows: Vec::new(),
         };
         if is_long {
             heading.id.name = take_name(input)?;
             heading.headers = Headers::decode(input)?;
-            for _ in 0..input.try_get_u8().ok()? {
-                heading.passes.push(StreamId(input.try_get_u64().ok()?));
-            }
+            heading.passes = take_streams(input)?;
             if input.try_get_u8().ok()? != 0 {
                 let (saved, digest) = (Saved::decode(input)?, *input.first_chunk()?);
                 heading.resumption = Some(Resumption { saved, digest });
+                input.advance(digest.len());
             }
+            heading.follows = take_streams(input).unwrap_or_default();
         }
         (heading.offset() <= heading.size).then_some(heading)
     }
@@ -156,6 +162,18 @@ pub(super) fn may_name_service(start: &[u8]) -> bool {
     start.iter().zip(SERVICE).all(|(byte, mark)| *byte == mark)
 }
 
+fn put_streams(out: &mut Vec<u8>, streams: &[StreamId]) {
+    out.put_u8(streams.len() as u8);
+    streams.iter().for_each(|stream| out.put_u64(stream.0));
+}
+
+fn take_streams(input: &mut &[u8]) -> Option<Vec<StreamId>> {
+    let count = input.try_get_u8().ok()?;
+    (0..count)
+        .map(|_| input.try_get_u64().ok().map(StreamId))
+        .collect()
+}
+
 fn put_name(out: &mut Vec<u8>, name: Option<&Name>) {
     let bytes = name.map_or(&[][..], Name::as_bytes);
     out.put_u8(bytes.len() as u8);
@@ -166,5 +184,34 @@ fn take_name(input: &mut &[u8]) -> Option<Option<Name>> {
     match input.try_get_u8().ok()?.into() {
         0 => Some(None),
         length => Name::from_bytes(input.split_off(..length)?).ok().map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_heading_comes_back_and_no_damage_panics() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        for _ in 0..5000 {
+            let [passes, follows] = [(); 2].map(|()| (0..dice.u64(..3)).map(StreamId).collect());
+            let (saved, digest) = (Saved { draft: 1, bytes: 0 }, [dice.u8(..); 32]);
+            let heading = Heading {
+                id: Name::from(dice.u64(..)).into(),
+                size: dice.u64(..),
+                headers: Headers::default(),
+                passes,
+                resumption: dice.bool().then_some(Resumption { saved, digest }),
+                follows,
+            };
+            let mut bytes = heading.encode();
+            assert_eq!(Heading::length(&bytes), Some(bytes.len()));
+            assert_eq!(Heading::decode(&bytes), Some(heading));
+            let [changed, end] = [(); 2].map(|()| dice.usize(..bytes.len()));
+            bytes[changed] = dice.u8(..);
+            let damaged = Heading::decode(&bytes[..=end]);
+            assert!(damaged.is_none_or(|it| it.offset() <= it.size));
+        }
     }
 }

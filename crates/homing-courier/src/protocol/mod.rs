@@ -17,6 +17,7 @@ mod pattern;
 mod phone;
 mod phone_session;
 mod sending;
+mod setbacks;
 mod unanswered;
 mod upload;
 mod waits;
@@ -28,7 +29,7 @@ pub use load::{LoadPlan, PlannedUpdate, Schedule, UpdateFlow};
 pub use marks::{Mark, Origin, PingOutcome, UpdateId, UpdateLabel, UpdateOutcome};
 pub use pattern::{Flow, test_photo};
 pub use phone::{
-    End, HandedOver, Memory, Outgoing, Persistence, Phone, PhoneEvent, PingBacklog, Progress,
+    End, HandedOver, Memory, Outgoing, Phone, PhoneEvent, PingBacklog, Progress,
     REMEMBERED_SENDERS, REMEMBERED_UPDATES, ServiceOpening, Sessions,
 };
 pub use phone_session::{Contents, Event, PhoneSession};

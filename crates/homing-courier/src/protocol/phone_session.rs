@@ -25,6 +25,8 @@ pub enum Contents {
 }
 
 impl Contents {
+    pub(super) const NONE: Self = Self::Bytes(Bytes::new());
+
     pub fn size(&self) -> u64 {
         match self {
             Self::Bytes(bytes) => bytes.len() as u64,

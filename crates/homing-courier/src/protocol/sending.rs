@@ -10,6 +10,9 @@ use super::{Contents, Event, Outgoing, Refusal};
 use crate::item::Rank;
 use crate::{ItemId, Name};
 
+/// A session has no more streams than this, and a heading has room to name them.
+const MAX_NAMED: usize = 128;
+
 /// In the order in which they began. They share no bandwidth: one is sent only when those ahead of it
 /// have nothing to send.
 #[derive(Debug, Default)]
@@ -30,12 +33,16 @@ impl Sendings {
     pub fn push(&mut self, driver: &Name, item: &Outgoing) {
         let (rank, size) = (item.rank(), item.contents.size());
         let mut pattern = Pattern::of_photo(driver, &item.id.delivery);
-        let passed = self.0.iter().filter(|it| it.rank < rank);
+        let earlier = |is_passed| {
+            let items = self.0.iter().filter(|it| rank.passes(it.rank) == is_passed);
+            items.filter_map(|it| it.stream).take(MAX_NAMED).collect()
+        };
         let heading = Heading {
             id: item.id.clone(),
             size,
             headers: item.headers.clone(),
-            passes: passed.filter_map(|it| it.stream).take(255).collect(),
+            passes: earlier(true),
+            follows: earlier(false),
             resumption: item.saved.filter(|it| it.bytes <= size).map(|saved| {
                 let digest = item.contents.digest(pattern);
                 Resumption { saved, digest }
@@ -59,35 +66,42 @@ impl Sendings {
         });
     }
 
-    /// Stops sending an item. If it `is_cancelled`, the backend drops its pieces too.
-    pub fn abandon(&mut self, session: &mut Connection, id: &ItemId, is_cancelled: bool) {
-        let code = if is_cancelled {
-            CANCELLED
-        } else {
-            Refusal::Malformed.code()
-        };
-        let abandoned = self.0.extract_if(.., |it| it.heading.id == *id);
-        for stream in abandoned.filter_map(|it| it.stream) {
+    /// Stops sending an item for good, so the backend drops its pieces too.
+    pub fn cancel(&mut self, session: &mut Connection, id: &ItemId) {
+        self.stop(session, id, CANCELLED);
+    }
+
+    /// Leaves an item to another session, unless a later one waits for it here, and would be deferred.
+    pub fn abandon(&mut self, session: &mut Connection, id: &ItemId) {
+        let mut items = self.0.iter().skip_while(|it| it.heading.id != *id);
+        if (items.next()).is_some_and(|item| items.all(|later| later.rank.passes(item.rank))) {
+            self.stop(session, id, Refusal::Malformed.code());
+        }
+    }
+
+    fn stop(&mut self, session: &mut Connection, id: &ItemId, code: u64) {
+        let stopped = self.0.extract_if(.., |it| it.heading.id == *id);
+        for stream in stopped.filter_map(|it| it.stream) {
             session.reset(stream, code);
             session.stop(stream, code);
         }
         self.0.shrink_to_fit();
-    }
-
-    /// Whether a later item waits for this one. Its backend would store that as soon as this was abandoned.
-    pub fn holds_back_another(&self, id: &ItemId) -> bool {
-        let mut items = self.0.iter().skip_while(|it| it.heading.id != *id);
-        let item = items.next();
-        item.is_some_and(|item| items.any(|later| later.rank <= item.rank))
+        self.set_priorities(session);
     }
 
     /// An outcome that waits for no other.
     pub fn next_outcome(&mut self) -> Option<Event> {
         let (index, outcome) = self.0.iter().enumerate().find_map(|(index, item)| {
             let outcome = item.outcome?;
-            (self.0[..index].iter().all(|it| it.rank < item.rank)).then_some((index, outcome))
+            (self.0[..index].iter().all(|it| item.rank.passes(it.rank))).then_some((index, outcome))
         })?;
-        let id = self.0.remove(index).heading.id;
+        let item = self.0.remove(index);
+        // Those that were deferred for its sake have only to be sent again, in their turn.
+        let was_held = |later: &mut Sending| {
+            item.holds_back(later) && later.outcome == Some(Err(Refusal::Deferred))
+        };
+        self.0.extract_if(index.., was_held).for_each(drop);
+        let id = item.heading.id;
         self.0.shrink_to_fit();
         Some(match outcome {
             Ok(()) => Event::Confirmed(id),
@@ -98,7 +112,7 @@ impl Sendings {
     /// The bytes that have never left, of the items that one of this rank would follow. An event
     /// comes when some are acknowledged.
     pub fn unsent_bytes(&self, session: &mut Connection, rank: Rank) -> u64 {
-        let ahead = self.0.iter().filter(|it| it.rank >= rank);
+        let ahead = self.0.iter().filter(|it| !rank.passes(it.rank));
         ahead
             .map(|it| it.unsent.end() - it.outstanding(session).end)
             .sum()
@@ -111,6 +125,11 @@ impl Sendings {
         Some(item.heading.size.saturating_sub(missing))
     }
 
+    /// Whether an item waits for a stream, so that a later one could not name it.
+    pub fn lacks_stream(&self) -> bool {
+        self.0.iter().any(|it| it.stream.is_none())
+    }
+
     pub fn ids(&self) -> impl ExactSizeIterator<Item = &ItemId> {
         self.0.iter().map(|it| &it.heading.id)
     }
@@ -121,30 +140,36 @@ impl Sendings {
     }
 
     pub fn open_streams(&mut self, session: &mut Connection) {
-        for index in 0..self.0.len() {
-            let rank = self.0[index].rank;
-            let is_ahead = |(other, it): &(usize, &Sending)| (it.rank, index) > (rank, *other);
-            let ahead = self.0.iter().enumerate().filter(is_ahead).count();
-            let item = &mut self.0[index];
-            let is_new = item.stream.is_none();
-            item.stream = item.stream.or_else(|| session.open(Dir::Bidi));
-            let Some(stream) = item.stream else { break };
-            let bulk_priority = priority::PHOTO - i8::try_from(ahead).unwrap_or(i8::MAX);
-            session.set_priority(
-                stream,
-                if rank.is_small {
-                    priority::MESSAGE
-                } else {
-                    bulk_priority
-                },
-            );
-            if is_new {
-                if !rank.is_small {
-                    session.mark_upload(stream);
-                    session.expect_length(stream, item.unsent.end());
-                }
-                self.write(session, stream);
+        while let Some(item) =
+            (self.0.iter_mut()).find(|it| it.stream.is_none() && it.outcome.is_none())
+            && let Some(stream) = session.open(Dir::Bidi)
+        {
+            item.stream = Some(stream);
+            let (is_small, length) = (item.rank.is_small, item.unsent.end());
+            self.set_priorities(session);
+            if !is_small {
+                session.mark_upload(stream);
+                session.expect_length(stream, length);
             }
+            self.write(session, stream);
+        }
+    }
+
+    /// The first large item shares the link with streams to services, and each other waits for it.
+    fn set_priorities(&self, session: &mut Connection) {
+        let unanswered = || (self.0.iter().enumerate()).filter(|(_, it)| it.outcome.is_none());
+        for (index, item) in unanswered() {
+            let is_ahead = |(other, it): &(usize, &Sending)| match *other < index {
+                true => !item.rank.passes(it.rank),
+                false => it.rank.passes(item.rank),
+            };
+            let ahead = unanswered().filter(|it| !it.1.rank.is_small && is_ahead(it));
+            let priority = match item.rank.is_small {
+                true => priority::MESSAGE,
+                false => priority::PHOTO - i8::try_from(ahead.count()).unwrap_or(i8::MAX),
+            };
+            item.stream
+                .inspect(|&it| session.set_priority(it, priority));
         }
     }
 
@@ -166,19 +191,36 @@ impl Sendings {
         driver: &Name,
         emit: &mut impl FnMut(Event),
     ) {
-        let awaits = |it: &&mut Sending| it.stream == Some(stream) && it.outcome.is_none();
-        if let Some(item) = self.0.iter_mut().find(awaits) {
+        let awaits = |it: &Sending| it.stream == Some(stream) && it.outcome.is_none();
+        let mut items = self.0.iter_mut().skip_while(|it| !awaits(it));
+        if let Some(item) = items.next() {
             let report_wrong = |flow| emit(Event::WrongByte { flow, offset: 0 });
-            item.outcome = item.read_outcome(session, stream, driver, report_wrong);
-            if let Some(Err(refusal)) = item.outcome {
-                refusal.end_stream(session, stream);
+            match item.read_outcome(session, stream, driver, report_wrong) {
+                Some(Err(refusal)) => item.refuse(session, refusal),
+                outcome => item.outcome = outcome,
             }
+            for later in items.filter(|it| it.outcome.is_none() && item.holds_back(it)) {
+                later.refuse(session, Refusal::Deferred);
+            }
+            self.set_priorities(session);
         }
         std::iter::from_fn(|| self.next_outcome()).for_each(emit);
     }
 }
 
 impl Sending {
+    fn refuse(&mut self, session: &mut Connection, refusal: Refusal) {
+        self.outcome = Some(Err(refusal));
+        self.stream.inspect(|&it| refusal.end_stream(session, it));
+    }
+
+    /// Whether it has been refused, and `later` must go again after it.
+    fn holds_back(&self, later: &Self) -> bool {
+        let is_same_delivery = self.heading.id.delivery == later.heading.id.delivery;
+        !later.rank.passes(self.rank)
+            && matches!(self.outcome, Some(Err(it)) if it.holds_back(is_same_delivery))
+    }
+
     /// From the stream's first unacknowledged byte to its first unsent one.
     fn outstanding(&self, session: &mut Connection) -> std::ops::Range<u64> {
         let (Some(stream), end) = (self.stream, self.unsent.end()) else {

@@ -7,6 +7,7 @@ use super::heading::{self, Heading};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::pattern::Pattern;
+use super::setbacks::{Cause, Setbacks};
 use super::wire::{CANCELLED, Refusal, priority};
 use crate::Name;
 
@@ -22,6 +23,8 @@ enum Stage {
     Body(Box<Body>),
     Storing(Box<Heading>),
     Confirming(Outbox),
+    /// The item will come again, and those behind it have yet to be deferred.
+    SetBack(Box<Cause>),
     Done,
 }
 
@@ -32,6 +35,19 @@ struct Body {
     pace: Pace,
     expected: Option<Pattern>,
     kept: bool,
+}
+
+/// Why an item's stream cannot be read to its end.
+#[derive(PartialEq)]
+enum Failure {
+    Refused(Refusal),
+    CutOff(ReadError),
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
 }
 
 /// Whose items these are, and what to do with them.
@@ -92,16 +108,53 @@ impl Upload {
         sender: &Sender<'_>,
         now_us: u64,
     ) {
-        let is_cancelled = session.peek(self.stream) == Err(ReadError::Reset(CANCELLED));
-        if let Err(refusal) = self
-            .read_heading(session, desk, sender)
-            .and_then(|()| self.read_body(session, desk, sender, now_us))
-        {
-            if matches!(&self.stage, Stage::Body(body) if body.kept) {
-                desk.abandon_item(self.stream, is_cancelled);
-            }
-            self.conclude(session, sender.driver, Err(refusal));
+        let read = self.read_heading(session, desk, sender);
+        let Err(failure) = read.and_then(|()| self.read_body(session, desk, sender, now_us)) else {
+            return;
+        };
+        let is_cancelled = failure == Failure::CutOff(ReadError::Reset(CANCELLED));
+        if matches!(&self.stage, Stage::Body(body) if body.kept) {
+            desk.abandon_item(self.stream, is_cancelled);
         }
+        if let Failure::Refused(refusal) = failure {
+            self.conclude(session, sender.driver, Err(refusal));
+            return;
+        }
+        self.conclude(session, sender.driver, Err(Refusal::Malformed));
+        if !is_cancelled {
+            self.set_back(Refusal::Deferred, None);
+        }
+    }
+
+    pub fn take_setback(&mut self) -> Option<Cause> {
+        let Stage::SetBack(cause) = &self.stage else {
+            return None;
+        };
+        let cause = (**cause).clone();
+        self.stage = Stage::Done;
+        Some(cause)
+    }
+
+    pub fn defer_if_behind(
+        &mut self,
+        session: &mut Connection,
+        desk: &mut impl Desk,
+        setbacks: &Setbacks,
+    ) {
+        if let Some(cause) =
+            (self.progress()).and_then(|it| setbacks.ahead_of(it.stream, it.heading))
+        {
+            desk.abandon_item(self.stream, false);
+            Refusal::Deferred.end_stream(session, self.stream);
+            self.set_back(cause.refusal, cause.delivery);
+        }
+    }
+
+    fn set_back(&mut self, refusal: Refusal, delivery: Option<Name>) {
+        self.stage = match refusal.holds_back(true) {
+            true => Stage::SetBack(Cause { refusal, delivery }.into()),
+            false => Stage::Done,
+        };
     }
 
     /// Returns the heading of an item that gets its receipt.
@@ -123,7 +176,10 @@ impl Upload {
             (Ok(()), _) => {}
             (Err(refusal), _) => {
                 refusal.end_stream(session, self.stream);
-                self.stage = Stage::Done;
+                self.set_back(
+                    refusal,
+                    self.progress().map(|it| it.heading.id.delivery.clone()),
+                );
             }
         }
         None
@@ -143,7 +199,7 @@ impl Upload {
         session: &mut Connection,
         desk: &mut impl Desk,
         sender: &Sender<'_>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), Failure> {
         while let Stage::Heading(bytes) = &mut self.stage {
             let missing = Heading::length(bytes).ok_or(Refusal::Malformed)? - bytes.len();
             if !heading::may_name_service(bytes) {
@@ -164,7 +220,8 @@ impl Upload {
             match session.read(self.stream, &mut buffer[..missing.min(256)]) {
                 Ok(length @ 1..) => bytes.extend_from_slice(&buffer[..length]),
                 Err(ReadError::Blocked) => break,
-                Ok(0) | Err(_) => return Err(Refusal::Malformed),
+                Ok(0) => return Err(Refusal::Malformed.into()),
+                Err(error) => return Err(Failure::CutOff(error)),
             }
         }
         Ok(())
@@ -207,7 +264,7 @@ impl Upload {
         desk: &mut impl Desk,
         sender: &Sender<'_>,
         now_us: u64,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), Failure> {
         while let Stage::Body(body) = &mut self.stage {
             match session.peek(self.stream) {
                 Ok(mut bytes @ [_, ..]) => {
@@ -245,7 +302,8 @@ impl Upload {
                         self.conclude(session, sender.driver, Ok(()));
                     }
                 }
-                Ok([]) | Err(_) => return Err(Refusal::Malformed),
+                Ok([]) => return Err(Refusal::Malformed.into()),
+                Err(error) => return Err(Failure::CutOff(error)),
             }
         }
         Ok(())

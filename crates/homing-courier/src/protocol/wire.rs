@@ -122,11 +122,24 @@ pub enum Refusal {
     /// The phone then sends the item from its start, so no application sees this.
     #[error("the start of a resumed upload is lost")]
     PiecesLost = 0x16,
+    /// The fault is not the item's, so it keeps its place. No application sees this either.
+    #[error("the store is away, or an earlier item has yet to be stored")]
+    Deferred = 0x18,
 }
 
 impl Refusal {
     pub fn code(self) -> u64 {
         self as u64
+    }
+
+    /// Whether an item that is behind the refused one must now wait for that to be sent again. One
+    /// that may never be stored holds up only its own delivery.
+    pub(super) fn holds_back(self, is_same_delivery: bool) -> bool {
+        match self {
+            Self::Deferred | Self::PiecesLost => true,
+            Self::StoreFailed | Self::DiskFull => is_same_delivery,
+            Self::Malformed | Self::TooLarge | Self::Conflict | Self::WrongByte => false,
+        }
     }
 
     pub(super) fn end_stream(self, session: &mut Connection, stream: StreamId) {
@@ -137,7 +150,7 @@ impl Refusal {
     pub(crate) fn from_code(code: u64) -> Self {
         use Refusal::*;
         [
-            Malformed, TooLarge, Conflict, DiskFull, WrongByte, PiecesLost,
+            Malformed, TooLarge, Conflict, DiskFull, WrongByte, PiecesLost, Deferred,
         ]
         .into_iter()
         .find(|refusal| refusal.code() == code)

@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use homing::{ConnectionId, StreamId};
 use homing_store::drafts::Resumption;
-use homing_store::{Item, ItemId, Sender, StoreError, Upload};
+use homing_store::{Item, ItemId, Sender, StoreError, Trouble, Upload};
 use thin_vec::ThinVec;
 
 use super::Shared;
@@ -87,6 +87,11 @@ fn refuse(upload: &Upload, error: &StoreError) -> Refusal {
         StoreError::PiecesLost => Refusal::PiecesLost,
         StoreError::OverQuota => Refusal::DiskFull,
         _ if error.is_full() => Refusal::DiskFull,
+        // These would meet any of the driver's items.
+        StoreError::Revoked => Refusal::Deferred,
+        StoreError::Io(error) if error.get_ref().is_some_and(|it| it.is::<Trouble>()) => {
+            Refusal::Deferred
+        }
         _ => Refusal::StoreFailed,
     }
 }

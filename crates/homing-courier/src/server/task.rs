@@ -112,7 +112,7 @@ impl SessionTask {
                     Progress::Done(outcome) => {
                         (self.shared.records).on_outcome(&self.line, stream, outcome.is_ok());
                         let reports = self.line.act(|protocol, session, _| {
-                            protocol.item_stored(session, stream, outcome);
+                            protocol.item_stored(session, &mut self.clerk, stream, outcome);
                             protocol.take_reports()
                         });
                         self.pass_on(reports);

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use homing_courier::protocol::{Contents, Outgoing, Persistence, PhoneEvent};
+use homing::quic::StreamId;
+use homing_courier::protocol::{Contents, Outgoing, PhoneEvent, Sessions};
 use homing_courier::{Headers, ItemId, Name, Priority, SMALL_ITEM_BYTES};
 
 use crate::connected;
@@ -22,7 +23,7 @@ fn a_small_item_gets_its_receipt_within_a_round_trip_and_50_ms_while_photos_go()
     for after_ms in (0..6000).step_by(130) {
         let mut world = connected(after_ms);
         world.uplink_bits_per_s = 2_000_000;
-        (0..3).for_each(|it| world.send_photo(it, 500_000, Persistence::UntilStored));
+        (0..3).for_each(|it| world.send_photo(it, 500_000));
         world.run(after_ms);
         let began = world.now;
         world.phone.send_item(item(3, 300, true));
@@ -132,13 +133,14 @@ fn a_backend_that_wakes_shares_a_slow_upload_only_until_its_first_piece() {
 
 #[test]
 fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its_order() {
-    let (seeds, mut resumed) = (
-        std::env::var("SEEDS").map_or(30, |it| it.parse().unwrap()),
-        0,
-    );
-    // Seed 304 stored two items out of order while a resumed item's old stream was always given up.
-    for seed in (0..seeds).chain([304]) {
-        println!("seed {seed}");
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first, seeds, mut resumed) = (number("FIRST_SEED", 0), number("SEEDS", 30), 0);
+    // Seeds 304 and 649 give up an item on one session while a later one waits for it there.
+    let plain = (first..first + seeds)
+        .chain([304, 649])
+        .map(|it| (it, false));
+    for (seed, has_outages) in plain.chain((first..first + seeds).map(|it| (it, true))) {
+        println!("seed {seed}, with outages: {has_outages}");
         let (mut world, mut folder, mut all) = (World::new(seed), Folder::new(), Folder::new());
         world.uplink_bits_per_s = 200_000 + world.dice.below(400_000);
         let loses_pieces = seed % 3 == 0;
@@ -166,12 +168,13 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
                     all.insert(ticket, item.clone());
                     folder.insert(ticket, item);
                 }
+                kind @ 12..16 if has_outages => world.seen.shelf.is_away = kind == 12,
                 _ => {}
             }
             let millis = world.dice.below(700);
             run(&mut world, &mut folder, millis);
         }
-        world.loss_percent = 0;
+        (world.loss_percent, world.seen.shelf.is_away) = (0, false);
         while !folder.is_empty() {
             run(&mut world, &mut folder, 1000);
             assert!(world.now.as_micros() < 600_000_000, "{:?}", folder.keys());
@@ -186,7 +189,9 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
         let rank = |it: &Outgoing| {
             (
                 it.priority,
-                it.id.name.is_some() && it.contents.size() <= SMALL_ITEM_BYTES,
+                it.priority > Priority::Low
+                    && it.id.name.is_some()
+                    && it.contents.size() <= SMALL_ITEM_BYTES,
             )
         };
         for (ticket, item) in &all {
@@ -195,7 +200,7 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
                 .filter(|(_, it)| rank(it) >= rank(item))
             {
                 assert!(
-                    place(earlier) <= place(item) || loses_pieces,
+                    place(earlier) <= place(item),
                     "{ticket} passed {}",
                     earlier.ticket
                 );
@@ -205,4 +210,64 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
             world.count(|it| matches!(it, PhoneEvent::ItemBegan { part, .. } if part.start > 0));
     }
     assert!(resumed as u64 > seeds);
+}
+
+#[test]
+fn a_marker_follows_its_delivery_however_often_the_store_fails() {
+    for seed in 0..60 {
+        let mut world = connected(seed);
+        let id = |delivery: u64, name: u64| ItemId::from((delivery.into(), name.into()));
+        for delivery in 0..6 {
+            for name in 0..4 {
+                let size = [10, 40_000][usize::from(name < 3) * world.dice.below(2) as usize];
+                let is_low = name == 3 || world.dice.below(2) == 0;
+                world.phone.send_item(Outgoing {
+                    id: id(delivery, name),
+                    priority: if is_low {
+                        Priority::Low
+                    } else {
+                        Priority::Normal
+                    },
+                    ..item(delivery * 4 + name, size, true)
+                });
+            }
+        }
+        while world.phone.awaits_answer() {
+            world.backends[0].store_fails = world.dice.below(3) == 0;
+            let millis = 1 + world.dice.below(30);
+            world.run(millis);
+            assert!(world.now.as_micros() < 600_000_000, "seed {seed}");
+        }
+        for delivery in 0..6 {
+            let place = |name| {
+                (world.seen.shelf.order.iter())
+                    .position(|it| *it == id(delivery, name))
+                    .unwrap()
+            };
+            assert!((0..3).all(|name| place(name) < place(3)), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_backend_defers_the_item_behind_one_that_is_abandoned_but_not_behind_one_that_is_cancelled() {
+    for (code, starts) in [(0x10, 3), (0x17, 2)] {
+        let mut world = connected(1);
+        world.uplink_bits_per_s = 100_000;
+        for (ticket, size) in [(0, 16_000), (1, 10)] {
+            let priority = Priority::Low;
+            world.phone.send_item(Outgoing {
+                priority,
+                ..item(ticket, size, ticket == 1)
+            });
+        }
+        world.run(30);
+        world.dialer.with(0, |it| it.reset(StreamId(8), code));
+        world.run(10_000);
+        assert_eq!(
+            world.count(|it| matches!(it, PhoneEvent::ItemBegan { .. })),
+            starts
+        );
+        assert_eq!(world.seen.shelf.commits, [1.into()]);
+    }
 }

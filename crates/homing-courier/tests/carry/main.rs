@@ -9,10 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use homing::quic::Time;
-use homing_courier::protocol::{Contents, End, Event, Persistence, PhoneEvent, REMEMBERED_UPDATES};
-use homing_courier::{
-    Fault, PingBacklog, PingOutcome, Refusal, UpdateError, UpdateId, UpdateOutcome,
-};
+use homing_courier::protocol::{Contents, End, Event, PhoneEvent, REMEMBERED_UPDATES};
+use homing_courier::{Fault, PingBacklog, PingOutcome, UpdateError, UpdateId, UpdateOutcome};
 
 use self::world::{BACKENDS, ONE_WAY, World, token};
 
@@ -79,7 +77,7 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
                 0 => disturb(&mut world),
                 1 => {
                     let size = world.dice.below(200_000) as usize;
-                    world.send_photo(photos, size, Persistence::UntilStored);
+                    world.send_photo(photos, size);
                     photos += 1;
                 }
                 2 => pings = world.phone.send_awaited_ping(ping(pings)).unwrap() + 1,
@@ -147,7 +145,7 @@ fn through_any_faults_nothing_is_lost_and_updates_are_read_once_and_in_order() {
 fn a_backlog_gets_its_receipts_one_by_one_as_fast_as_one_large_photo_would_go() {
     let finish = |count, size| {
         let mut world = connected(1);
-        (0..count).for_each(|delivery| world.send_photo(delivery, size, Persistence::Brief));
+        (0..count).for_each(|delivery| world.send_photo(delivery, size));
         let began = world.now;
         world.run(15_000);
         let outcomes = world.outcomes();
@@ -168,7 +166,7 @@ fn a_drain_on_a_slow_link_restarts_only_the_photo_that_it_cuts_off() {
     for (grace_s, starts) in [(1, 21), (10, 20)] {
         let mut world = connected(2);
         world.uplink_bits_per_s = 500_000;
-        (0..20).for_each(|delivery| world.send_photo(delivery, 250_000, Persistence::Brief));
+        (0..20).for_each(|delivery| world.send_photo(delivery, 250_000));
         world.run(10_000);
         world.drain(0, Duration::from_secs(grace_s));
         world.run(100_000);
@@ -183,7 +181,7 @@ fn work_goes_round_a_silent_backend_and_its_session_is_then_closed() {
     world.backends[0].paused_until = world.now + Duration::from_secs(6);
     world.phone.send_awaited_ping(ping(0)).unwrap();
     world.phone.send_probe(&mut world.dialer);
-    world.send_photo(0, 100_000, Persistence::Brief);
+    world.send_photo(0, 100_000);
     world.run(3000);
     assert_eq!(world.pings_settled, 1);
     assert!(!world.phone.awaits_answer());
@@ -198,7 +196,7 @@ fn work_goes_round_a_silent_backend_and_its_session_is_then_closed() {
 #[test]
 fn a_photo_on_a_silent_session_goes_on_when_its_backend_wakes() {
     let mut world = connected(4);
-    world.send_photo(0, 5_000_000, Persistence::Brief);
+    world.send_photo(0, 5_000_000);
     world.run(8000);
     world.backends[0].paused_until = world.now + Duration::from_secs(3);
     // A copy would need more than eight seconds.
@@ -211,7 +209,7 @@ fn a_photo_on_a_silent_session_goes_on_when_its_backend_wakes() {
 #[test]
 fn a_pause_of_under_two_seconds_restarts_no_photo() {
     let mut world = connected(17);
-    world.send_photo(0, 2_000_000, Persistence::Brief);
+    world.send_photo(0, 2_000_000);
     world.run(1000);
     world.backends[0].paused_until = world.now + Duration::from_millis(1900);
     world.run(15_000);
@@ -223,13 +221,13 @@ fn receipts_come_in_the_order_of_their_photos_through_loss_and_a_drain() {
     for seed in 0..10 {
         let mut world = connected(seed);
         world.loss_percent = 15;
-        (0..40).for_each(|delivery| world.send_photo(delivery, 20, Persistence::Brief));
+        (0..40).for_each(|delivery| world.send_photo(delivery, 20));
         world.run(seed * 100);
         world.backends[0].store_hangs = true;
         world.drain(0, Duration::from_secs(30));
         world.run(3000);
         world.backends[0].store_hangs = false;
-        world.send_photo(40, 20, Persistence::Brief);
+        world.send_photo(40, 20);
         world.run(60_000);
         let mut stored = BTreeSet::new();
         let commits = world
@@ -251,17 +249,17 @@ fn receipts_come_in_the_order_of_their_photos_through_loss_and_a_drain() {
 fn a_failing_store_is_tried_ever_more_rarely_and_another_backend_at_once() {
     let mut world = connected(5);
     world.backends[0].store_fails = true;
-    world.send_photo(0, 1000, Persistence::Brief);
+    world.send_photo(0, 1000);
     world.run(12_000);
-    assert_eq!(world.outcomes()[0].1, Err(Refusal::StoreFailed));
-    assert_eq!(world.count(is_start), 5);
+    assert_eq!((world.count(is_start), world.outcomes().len()), (5, 0));
+    world.phone.cancel_item(&mut world.dialer, 0);
 
-    world.send_photo(1, 1000, Persistence::UntilStored);
+    world.send_photo(1, 1000);
     world.run(150_000);
     assert!((9..=11).contains(&world.count(is_start)));
     world.drain(0, Duration::from_secs(10));
     world.run(1000);
-    assert_eq!(world.outcomes()[1].1, Ok(()));
+    assert_eq!(world.outcomes()[0].1, Ok(()));
 }
 
 #[test]
@@ -269,12 +267,10 @@ fn photos_that_the_store_never_takes_hold_up_no_other() {
     for stuck in [1, 20] {
         let mut world = connected(10);
         world.unstorable = (0..stuck).map(Into::into).collect();
-        (0..stuck)
-            .for_each(|delivery| world.send_photo(delivery, 50_000, Persistence::UntilStored));
+        (0..stuck).for_each(|delivery| world.send_photo(delivery, 50_000));
         // Many failures in a row look like an outage, until a receipt shows otherwise.
         world.run(if stuck == 1 { 200_000 } else { 1_100_000 });
-        (100..120)
-            .for_each(|delivery| world.send_photo(delivery, 50_000, Persistence::UntilStored));
+        (100..120).for_each(|delivery| world.send_photo(delivery, 50_000));
         world.run(if stuck == 1 { 3000 } else { 78_000 });
         assert!(world.outcomes().iter().map(|it| it.0).eq(100..120));
     }
@@ -284,7 +280,7 @@ fn photos_that_the_store_never_takes_hold_up_no_other() {
 fn a_backlog_is_tried_rarely_in_an_outage_and_then_goes_round_a_photo_that_still_fails() {
     let mut world = connected(11);
     (world.backends[0].store_fails, world.unstorable) = (true, vec![0.into()]);
-    (0..10).for_each(|delivery| world.send_photo(delivery, 100_000, Persistence::UntilStored));
+    (0..10).for_each(|delivery| world.send_photo(delivery, 100_000));
     world.run(300_000);
     let before = world.count(is_start);
     world.run(300_000);
@@ -298,10 +294,10 @@ fn a_backlog_is_tried_rarely_in_an_outage_and_then_goes_round_a_photo_that_still
 fn a_second_photo_for_a_delivery_never_passes_a_first_that_has_failed() {
     let mut world = connected(12);
     world.backends[0].store_fails = true;
-    world.send_photo(0, 1000, Persistence::UntilStored);
+    world.send_photo(0, 1000);
     world.run(10_000);
     world.backends[0].store_fails = false;
-    world.send_photo(0, 2000, Persistence::UntilStored);
+    world.send_photo(0, 2000);
     // The world checks each receipt against the stored bytes.
     world.run(20_000);
     assert_eq!(world.outcomes().len(), 2);
@@ -491,7 +487,7 @@ fn a_phone_that_only_awaits_a_receipt_soon_notices_its_backends_death() {
         let mut world = connected(0);
         let owner = world.owner().unwrap();
         world.backends[owner].store_hangs = true;
-        world.send_photo(0, 5000, Persistence::UntilStored);
+        world.send_photo(0, 5000);
         world.run(waited_ms);
         assert!(world.outcomes().is_empty() && world.count(is_start) == 1);
         world.kill(owner);

@@ -13,6 +13,10 @@ pub struct Shelf {
     pub commits: Vec<Name>,
     pub drafts: BTreeMap<u64, Vec<u8>>,
     pub pieces: u64,
+    /// The ledger is failing over.
+    pub is_away: bool,
+    /// What is stored, in its order.
+    pub order: Vec<ItemId>,
 }
 
 /// One session's items.
@@ -44,6 +48,7 @@ impl Arriving {
                 .is_none_or(|it| it.digest == digest(&SHA256, &body).as_ref())
         );
         shelf.commits.push(heading.id.delivery.clone());
+        shelf.order.push(heading.id.clone());
         shelf.stored.insert(heading.id, (heading.headers, body));
         Ok(())
     }
@@ -73,15 +78,16 @@ impl Tray {
             }
         }
         while let Some((stream, item)) = {
-            arriving
+            self.0
                 .extract_if(.., |stream, it| it.is_whole && protocol.may_commit(*stream))
                 .next()
         } {
             let outcome = match fails(&item.heading.id.delivery) {
                 true => Err(Refusal::StoreFailed),
+                false if shelf.is_away => Err(Refusal::Deferred),
                 false => item.commit(shelf),
             };
-            protocol.item_stored(connection, stream, outcome);
+            protocol.item_stored(connection, self, stream, outcome);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use homing_courier::protocol::{Contents, Persistence, Reason, Wait, WaitKind};
+use homing_courier::protocol::{Contents, Reason, Wait, WaitKind};
 
 use crate::world::World;
 use crate::{connected, ping};
@@ -21,7 +21,7 @@ fn shift(mut world: World) -> (World, Vec<u64>) {
             (world.phone.send_ping(Contents::Bytes(vec![7; 100].into()))).unwrap();
         }
         if millis % 240_000 == 100_500 && millis < 600_000 {
-            world.send_photo(millis, 2000, Persistence::UntilStored);
+            world.send_photo(millis, 2000);
         }
         world.run(1);
         times.resize(world.seen.datagrams as usize, millis);
@@ -65,7 +65,7 @@ fn an_outage_is_reported_with_its_length_once_it_ends() {
     let mut world = connected(2);
     world.loss_percent = 100;
     world.phone.send_ping(ping(0)).unwrap();
-    world.send_photo(1, 50_000, Persistence::UntilStored);
+    world.send_photo(1, 50_000);
     world.run(5000);
     world.loss_percent = 0;
     world.run(5000);

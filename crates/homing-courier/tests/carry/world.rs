@@ -12,7 +12,7 @@ use homing::quic::{
 };
 use homing::rustls::pki_types::PrivateKeyDer;
 use homing_courier::protocol::{
-    BackendSession, Contents, Outgoing, Persistence, Phone, PhoneEvent, Report, Wait, test_photo,
+    BackendSession, Contents, Outgoing, Phone, PhoneEvent, Report, Wait, test_photo,
 };
 use homing_courier::{
     ALPN, Config, Fault, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
@@ -158,16 +158,13 @@ impl World {
         (0..millis).for_each(|_| self.step());
     }
 
-    pub fn send_photo(&mut self, delivery: u64, size: usize, persistence: Persistence) {
+    pub fn send_photo(&mut self, delivery: u64, size: usize) {
         let item = Outgoing::new(
             delivery,
             Name::from(delivery),
             Contents::Bytes(photo(delivery, size).into()),
         );
-        self.phone.send_item(Outgoing {
-            persistence,
-            ..item
-        });
+        self.phone.send_item(item);
     }
 
     /// Ends the application without a word, and starts it again with nothing in its memory.

@@ -43,12 +43,14 @@ impl Tray {
                 session.piece_saved(connection, photo.stream, saved, now_us);
             }
         }
-        let stored = self.0.extract_if(.., |it| it.is_whole).filter(|photo| {
-            let outcome = pieces.complete(photo);
-            session.item_stored(connection, photo.stream, outcome);
-            outcome.is_ok()
-        });
-        stored.collect()
+        let mut stored = Vec::new();
+        while let Some(index) = self.0.iter().position(|it| it.is_whole) {
+            let photo = self.0.remove(index);
+            let outcome = pieces.complete(&photo);
+            session.item_stored(connection, self, photo.stream, outcome);
+            stored.extend(outcome.is_ok().then_some(photo));
+        }
+        stored
     }
 
     fn change(&mut self, stream: StreamId, change: impl FnOnce(&mut Photo)) {

@@ -1,9 +1,7 @@
 from faults.kit.app import TOKEN, App
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING, ROOT
-
-ADVICE = "give a marker that must come last the lowest priority of its delivery, and `Low` if it is small."
+from rig.process import HOMING
 
 
 @case()
@@ -21,8 +19,7 @@ def small_marker_passes_a_low_video(control: bool) -> None:
         order.append(app.do("peek-item-outcome"))
         app.do("confirm-outcome")
     need(sorted(order) == ["parcel:done Ok(())", "parcel:video Ok(())"], f"{order}")
-    is_advised = ADVICE in (ROOT / "docs/courier.md").read_text()
     expect(
-        "done" in order[1] or not is_advised,
+        "done" in order[1],
         f"with the manual's advice, the receipts came as {order}",
     )

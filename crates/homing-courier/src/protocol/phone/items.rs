@@ -1,135 +1,116 @@
-//! The items that have no receipt. They go one after another, by rank and then oldest first, so that
-//! each receipt comes as early as the link allows and a session's end cuts off only one.
-//! A backend stores one session's items in order, so none begins while one ahead of it is only on
-//! another session.
+//! The one order of the items that have no receipt, whether their bodies are in memory or on disk.
 //!
-//! A refusal does not say whether the store has failed, or cannot take that one item. So a refused
-//! item goes to the back, and its failures pause only the items that have failed too. The others
-//! pause only when their own first tries fail.
+//! They go one after another, by rank and then oldest first, so that each receipt comes as early as the
+//! link allows and a session's end cuts off only one. A backend stores one session's items in order, so
+//! none begins while one ahead of it is only on another session.
+//!
+//! An item *stands aside* only for a fault that may be its own, and may last: the store has failed it,
+//! or its file cannot be read. The later items of its delivery stand aside with it.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
 
+use smallvec::SmallVec;
+
 use super::link::Link;
-use super::{PhoneEvent, Sessions};
+use super::pauses::{Group, Pauses};
+use super::{Outgoing, PhoneEvent, Progress, Sessions};
+use crate::ItemId;
 use crate::item::Rank;
-use crate::protocol::pattern::mix;
 use crate::protocol::{Contents, Refusal, Saved};
-use crate::{Headers, Item, ItemId, Priority};
 
 /// The next item begins when no more than this is left to send, so that the link never idles.
 const LEAD_BYTES: u64 = 16 * 1024;
 /// How many items may wait for their receipts at once.
 const MAX_UNCONFIRMED: usize = 16;
+/// An item is read from the disk once less than this is ahead of it.
+const MAX_LOADED_BYTES: u64 = 8_000_000;
+const MAX_LOADED_ITEMS: usize = 32;
 
 /// An item is begun again elsewhere once its session has been silent for this long, or at once if it
 /// is no larger than `LEAD_BYTES`, and so costs no more than a ping.
 const PATIENCE_US: u64 = 2_000_000;
 
-/// The pause after a store's first failure. It doubles with each further one.
-const FIRST_PAUSE_US: u64 = 500_000;
-const LONGEST_PAUSE_US: u64 = 60_000_000;
-/// A [`Persistence::Brief`] item is given up at this many failures.
-const BRIEF_TRIES: u32 = 5;
-
-/// An item that a phone is to send.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Outgoing {
-    /// The caller's own name for this upload, since an item may be queued twice.
-    pub ticket: u64,
-    pub id: ItemId,
-    pub headers: Headers,
-    pub priority: Priority,
-    pub contents: Contents,
-    pub persistence: Persistence,
-    /// Where it can resume.
-    pub saved: Option<Saved>,
-}
-
-impl Outgoing {
-    pub fn new(ticket: u64, id: impl Into<ItemId>, contents: Contents) -> Self {
-        Self {
-            ticket,
-            id: id.into(),
-            headers: Headers::default(),
-            priority: Priority::Normal,
-            contents,
-            persistence: Persistence::UntilStored,
-            saved: None,
-        }
-    }
-
-    pub fn of_item(ticket: u64, item: Item) -> Self {
-        Self {
-            headers: item.headers,
-            priority: item.priority,
-            ..Self::new(ticket, item.id, Contents::Bytes(item.body))
-        }
-    }
-
-    pub(crate) fn rank(&self) -> Rank {
-        Rank {
-            priority: self.priority,
-            is_small: self.id.is_small(self.contents.size()),
-        }
-    }
-}
-
-/// How far an item has come that has no outcome yet.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Progress {
-    pub id: ItemId,
-    /// The bytes that the fleet has. If a session ends, this falls back to where the item resumes.
-    pub sent: u64,
-    pub size: u64,
-}
-
-/// How long an item is tried while the backend's store fails or is full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Persistence {
-    /// A few times, because others are waiting on disk for its place in memory.
-    Brief,
-    UntilStored,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Items {
-    /// Each has a count of the times that a store has failed it. An answer names only an ID,
-    /// so of two items with one ID, only the first is ever on a session.
-    waiting: VecDeque<(Outgoing, u32)>,
-    /// They are made when a store first fails, and [`pause_of`] says whose each is.
-    pauses: Option<Box<[Pause; 3]>>,
+    /// An answer names only an ID, so of two items with one ID, only the first is ever on a session.
+    waiting: VecDeque<Waiting>,
+    pauses: Pauses,
     /// When the item whose turn it is stops waiting for a silent session.
     copy_at_us: Option<NonZeroU64>,
+    /// Other items may now be due in memory.
+    has_changed: bool,
 }
 
-#[derive(Debug, Default)]
-struct Pause {
-    /// How many times it has begun since the last receipt.
-    count: u32,
-    until_us: Option<u64>,
+#[derive(Debug)]
+struct Waiting {
+    item: Outgoing,
+    rank: Rank,
+    /// It is 0 until the item has been in memory.
+    size: u64,
+    /// How often a store has failed it.
+    failures: u32,
+    body: Body,
 }
 
-const RETRIES: usize = 2;
+/// Where an item's body is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(not(feature = "client"), allow(dead_code))]
+enum Body {
+    OnlyInMemory,
+    OnDisk,
+    Wanted,
+    Loaded,
+    Unreadable,
+}
 
-/// Small items need no room in the store, so their first tries pause apart from others'.
-fn pause_of(item: &Outgoing, failures: u32) -> usize {
-    if failures > 0 {
-        RETRIES
-    } else {
-        item.rank().is_small.into()
+impl Waiting {
+    fn group(&self) -> Group {
+        match self.rank.is_small {
+            _ if self.failures > 0 => Group::Failed,
+            true => Group::Small,
+            false => Group::Large,
+        }
+    }
+
+    fn is_in_memory(&self) -> bool {
+        matches!(self.body, Body::OnlyInMemory | Body::Loaded)
     }
 }
 
-impl Pause {
-    /// Items that were sent together fail together, and begin only one pause.
-    fn begin(&mut self, earlier_failures: u32, now_us: u64, luck: u64) {
-        if self.until_us.is_none() {
-            let doublings = self.count.max(earlier_failures).min(16);
-            let pause_us = LONGEST_PAUSE_US.min(FIRST_PAUSE_US << doublings);
-            self.until_us = Some(now_us + pause_us * 3 / 4 + mix(luck) % (pause_us / 2));
-            self.count = doublings + 1;
+#[cfg(feature = "client")]
+impl Items {
+    pub fn push_on_disk(&mut self, ticket: u64, id: ItemId, rank: Rank) {
+        self.insert(Waiting {
+            item: Outgoing::new(ticket, id, Contents::NONE),
+            rank,
+            size: 0,
+            failures: 0,
+            body: Body::OnDisk,
+        });
+    }
+
+    pub fn loaded(&mut self, item: Outgoing) {
+        if let Some(waiting) = self.change(item.ticket) {
+            let saved = waiting.item.saved.or(item.saved);
+            (waiting.size, waiting.body) = (item.contents.size(), Body::Loaded);
+            waiting.item = Outgoing { saved, ..item };
         }
+    }
+
+    pub fn set_readable(&mut self, ticket: u64, is_readable: bool) {
+        if let Some(waiting) = self.change(ticket) {
+            waiting.body = if is_readable {
+                Body::OnDisk
+            } else {
+                Body::Unreadable
+            };
+        }
+    }
+
+    fn change(&mut self, ticket: u64) -> Option<&mut Waiting> {
+        self.has_changed = true;
+        self.waiting.iter_mut().find(|it| it.item.ticket == ticket)
     }
 }
 
@@ -139,13 +120,19 @@ impl Items {
     }
 
     pub fn push(&mut self, item: Outgoing) {
-        self.insert(item, 0);
+        self.insert(Waiting {
+            rank: item.rank(),
+            size: item.contents.size(),
+            item,
+            failures: 0,
+            body: Body::OnlyInMemory,
+        });
     }
 
     /// Returns the item's ticket, if this takes it further.
     pub fn note_saved(&mut self, id: &ItemId, saved: Saved) -> Option<u64> {
         let index = self.position(id)?;
-        let (item, _) = &mut self.waiting[index];
+        let item = &mut self.waiting[index].item;
         (item.saved.is_none_or(|it| it.bytes < saved.bytes)).then(|| {
             item.saved = Some(saved);
             item.ticket
@@ -153,42 +140,42 @@ impl Items {
     }
 
     pub fn progress(&self, sessions: &mut impl Sessions, links: &mut [Link]) -> Vec<Progress> {
-        let begun = self
+        let may_have_begun = |it: &Waiting| it.is_in_memory() || it.item.saved.is_some();
+        let waiting = self
             .waiting
             .iter()
             .enumerate()
-            .filter_map(|(index, (item, _))| {
-                let carriers = links.iter_mut().filter(|link| link.carries(&item.id));
-                let delivered = carriers.filter_map(|link| {
-                    link.act(sessions, |protocol, it| {
-                        protocol.items.delivered_bytes(it, &item.id)
-                    })
-                });
-                let sent = delivered.chain(item.saved.map(|it| it.bytes)).max()?;
-                let (id, size) = (item.id.clone(), item.contents.size());
-                (self.position(&id) == Some(index)).then_some(Progress {
-                    id,
-                    sent: sent.min(size),
-                    size,
+            .filter(|it| may_have_begun(it.1));
+        let begun = waiting.filter_map(|(index, &Waiting { ref item, size, .. })| {
+            let carriers = links.iter_mut().filter(|link| link.carries(&item.id));
+            let delivered = carriers.filter_map(|link| {
+                link.act(sessions, |protocol, it| {
+                    protocol.items.delivered_bytes(it, &item.id)
                 })
             });
+            let sent = delivered.chain(item.saved.map(|it| it.bytes)).max()?;
+            (self.position(&item.id) == Some(index)).then(|| Progress {
+                id: item.id.clone(),
+                sent: sent.min(size),
+                size,
+            })
+        });
         begun.collect()
     }
 
     pub fn deadline_us(&self) -> Option<u64> {
-        let pauses = self.pauses.as_deref().into_iter().flatten();
-        let ends = pauses.filter_map(|pause| pause.until_us);
+        let ends = self.pauses.deadline_us().into_iter();
         ends.chain(self.copy_at_us.map(u64::from)).min()
     }
 
     /// Ends the pauses, because a new session may have a backend whose store works.
     pub fn resume(&mut self) {
-        self.pauses_mut().for_each(|pause| pause.until_us = None);
+        self.has_changed |= self.pauses.end_by(u64::MAX);
     }
 
     pub fn is_carried(&self, links: &[Link], ticket: u64) -> bool {
         let mut waiting = self.waiting.iter().enumerate();
-        waiting.any(|(index, (item, _))| {
+        waiting.any(|(index, Waiting { item, .. })| {
             item.ticket == ticket
                 && self.position(&item.id) == Some(index)
                 && links.iter().any(|link| link.carries(&item.id))
@@ -203,8 +190,8 @@ impl Items {
         now_us: u64,
         events: &mut Vec<PhoneEvent>,
     ) {
-        for pause in self.pauses_mut() {
-            pause.until_us.take_if(|until_us| *until_us <= now_us);
+        if self.pauses.end_by(now_us) | std::mem::take(&mut self.has_changed) {
+            self.choose_loaded(links, events);
         }
         self.copy_at_us = None;
         let [older @ .., newest] = links else { return };
@@ -212,14 +199,17 @@ impl Items {
         if newest.is_draining || newest.is_silent() {
             return;
         }
-        let waiting = self.waiting.iter().enumerate();
-        let due = waiting.filter(|(_, (item, failures))| !self.is_paused(item, *failures));
-        for (index, (item, _)) in due.take(MAX_UNCONFIRMED) {
+        let due: SmallVec<[_; MAX_UNCONFIRMED]> = self.due().take(MAX_UNCONFIRMED).collect();
+        for index in due {
+            let waiting @ Waiting { item, .. } = &self.waiting[index];
             let id = &item.id;
-            if self.position(id) != Some(index) || newest.carries(id) {
+            if newest.carries(id) {
                 continue;
             }
-            let patience_us = PATIENCE_US * u64::from(item.contents.size() > LEAD_BYTES);
+            if !waiting.is_in_memory() || self.pauses.holds(waiting.group()) {
+                return;
+            }
+            let patience_us = PATIENCE_US * u64::from(waiting.size > LEAD_BYTES);
             let given_up_us = |link: &Link| link.silent_since_us.map(|it| it + patience_us);
             for carrier in older.iter().filter(|link| link.carries(id)) {
                 if given_up_us(carrier).is_none_or(|at_us| now_us < at_us) {
@@ -228,8 +218,9 @@ impl Items {
                 }
             }
             if newest.act(sessions, |protocol, it| {
-                protocol.items.unsent_bytes(it, item.rank())
+                protocol.items.unsent_bytes(it, waiting.rank)
             }) > LEAD_BYTES
+                || newest.protocol.items.lacks_stream()
             {
                 return;
             }
@@ -237,21 +228,16 @@ impl Items {
             events.push(PhoneEvent::ItemBegan {
                 id: id.clone(),
                 is_copy: older.iter().any(|link| link.carries(id)),
-                part: item.saved.map_or(0, |it| it.bytes)..item.contents.size(),
+                part: item.saved.map_or(0, |it| it.bytes)..waiting.size,
             });
             // If the silent session woke, the two would share a slow link to send the same bytes.
             for link in older.iter_mut().filter(|_| item.saved.is_some()) {
-                link.act(sessions, |protocol, it| {
-                    if !protocol.items.holds_back_another(id) {
-                        protocol.items.abandon(it, id, false);
-                    }
-                });
+                link.act(sessions, |protocol, it| protocol.items.abandon(it, id));
             }
         }
     }
 
     /// Takes a session's receipt or refusal. Returns the item, unless it will be tried again.
-    /// `luck` spreads the retries of phones whose store failed at the same moment.
     pub fn answer(
         &mut self,
         sessions: &mut impl Sessions,
@@ -262,58 +248,86 @@ impl Items {
         luck: u64,
     ) -> Option<Outgoing> {
         let index = self.position(id)?;
-        let (item, failures) = &mut self.waiting[index];
-        if outcome == Err(Refusal::PiecesLost) {
-            item.saved = None;
-            return None;
-        } else if let Err(Refusal::StoreFailed | Refusal::DiskFull) = outcome {
-            let pauses = self.pauses.get_or_insert_default();
-            pauses[RETRIES].begin(*failures, now_us, luck);
-            if *failures == 0 {
-                pauses[pause_of(item, 0)].begin(0, now_us, luck);
+        let waiting = &mut self.waiting[index];
+        self.has_changed = true;
+        match outcome {
+            Err(Refusal::PiecesLost) => waiting.item.saved = None,
+            Err(Refusal::Deferred) => self.pauses.begin(waiting.group(), 0, now_us, luck),
+            Err(Refusal::StoreFailed | Refusal::DiskFull) => {
+                for group in [Group::Failed, waiting.group()] {
+                    self.pauses.begin(group, waiting.failures, now_us, luck);
+                }
+                waiting.failures = waiting.failures.saturating_add(1);
+                // It goes to the back, so that those which have failed take turns.
+                let behind = self.waiting.split_off(index).into_iter();
+                let (delivery, others): (VecDeque<_>, _) =
+                    behind.partition(|it| it.item.id.delivery == id.delivery);
+                self.waiting.extend(others);
+                delivery.into_iter().for_each(|it| self.insert(it));
             }
-            *failures = failures.saturating_add(1);
-            if item.persistence == Persistence::UntilStored || *failures < BRIEF_TRIES {
-                let (failed, others) = self.waiting.drain(..).partition(|(it, _)| it.id == *id);
-                self.waiting = others;
-                failed
-                    .into_iter()
-                    .for_each(|(item, failures)| self.insert(item, failures));
-                return None;
+            Ok(()) => {
+                self.pauses.take_receipt();
+                return self.remove(sessions, links, index);
             }
-        } else if outcome.is_ok() {
-            self.pauses_mut().for_each(|pause| pause.count = 0);
-            self.pauses
-                .take_if(|pauses| pauses.iter().all(|it| it.until_us.is_none()));
+            Err(_) => return self.remove(sessions, links, index),
         }
-        self.remove(sessions, links, index)
+        None
     }
 
     pub fn cancel(&mut self, sessions: &mut impl Sessions, links: &mut [Link], ticket: u64) {
-        if let Some(index) = self.waiting.iter().position(|(it, _)| it.ticket == ticket) {
+        if let Some(index) = self.waiting.iter().position(|it| it.item.ticket == ticket) {
             self.remove(sessions, links, index);
         }
     }
 
-    fn insert(&mut self, item: Outgoing, failures: u32) {
-        let namesake = self.waiting.iter().rposition(|(it, _)| it.id == item.id);
+    /// The places of the items that do not stand aside. They end at one that waits for its namesake.
+    fn due(&self) -> impl Iterator<Item = usize> {
+        let mut aside = HashSet::new();
+        let due = (self.waiting.iter().enumerate()).filter(move |(_, it)| {
+            if it.body == Body::Unreadable || it.failures > 0 && self.pauses.holds(Group::Failed) {
+                aside.insert(&it.item.id.delivery);
+            }
+            !aside.contains(&it.item.id.delivery)
+        });
+        due.map_while(|(index, it)| self.position(&it.item.id).filter(|&first| first == index))
+    }
+
+    /// Asks for the next body that will soon be needed, and lets go of those that will not.
+    fn choose_loaded(&mut self, links: &[Link], events: &mut Vec<PhoneEvent>) {
+        let mut ahead_bytes = 0;
+        let needed = Vec::from_iter(self.due().take(MAX_LOADED_ITEMS).take_while(|&index| {
+            let has_room = ahead_bytes < MAX_LOADED_BYTES;
+            ahead_bytes += self.waiting[index].size;
+            has_room
+        }));
+        // They are read one at a time, since only that shows their sizes.
+        let mut is_reading = false;
+        for (index, waiting) in self.waiting.iter_mut().enumerate() {
+            let is_needed = needed.binary_search(&index).is_ok();
+            if waiting.body == Body::OnDisk && is_needed && !is_reading {
+                waiting.body = Body::Wanted;
+                events.push(PhoneEvent::ItemWanted(waiting.item.ticket));
+            } else if waiting.body == Body::Loaded
+                && !is_needed
+                && !links.iter().any(|link| link.carries(&waiting.item.id))
+            {
+                (waiting.item.contents, waiting.body) = (Contents::NONE, Body::OnDisk);
+            }
+            is_reading |= waiting.body == Body::Wanted;
+        }
+    }
+
+    fn insert(&mut self, new: Waiting) {
+        let namesake = (self.waiting.iter()).rposition(|it| it.item.id == new.item.id);
         let mut places = namesake.map_or(0, |it| it + 1)..self.waiting.len();
-        let place = places.find(|&place| self.waiting[place].0.rank() < item.rank());
-        let place = place.unwrap_or(self.waiting.len());
-        self.waiting.insert(place, (item, failures));
-    }
-
-    fn is_paused(&self, item: &Outgoing, failures: u32) -> bool {
-        let pauses = self.pauses.as_deref();
-        pauses.is_some_and(|pauses| pauses[pause_of(item, failures)].until_us.is_some())
-    }
-
-    fn pauses_mut(&mut self) -> impl Iterator<Item = &mut Pause> {
-        self.pauses.as_deref_mut().into_iter().flatten()
+        let place = places.find(|&place| new.rank.passes(self.waiting[place].rank));
+        self.waiting
+            .insert(place.unwrap_or(self.waiting.len()), new);
+        self.has_changed = true;
     }
 
     fn position(&self, id: &ItemId) -> Option<usize> {
-        (self.waiting.iter()).position(|(item, _)| item.id == *id)
+        self.waiting.iter().position(|it| it.item.id == *id)
     }
 
     fn remove(
@@ -322,16 +336,15 @@ impl Items {
         links: &mut [Link],
         index: usize,
     ) -> Option<Outgoing> {
-        let is_first = self.position(&self.waiting[index].0.id) == Some(index);
-        let (item, _) = self.waiting.remove(index)?;
+        let is_first = self.position(&self.waiting[index].item.id) == Some(index);
+        let item = self.waiting.remove(index)?.item;
         for link in links.iter_mut().filter(|_| is_first) {
-            link.act(sessions, |protocol, connection| {
-                protocol.items.abandon(connection, &item.id, true)
-            });
+            link.act(sessions, |protocol, it| protocol.items.cancel(it, &item.id));
         }
         if self.waiting.is_empty() {
             self.waiting = VecDeque::new();
         }
+        self.has_changed = true;
         Some(item)
     }
 }

@@ -5,6 +5,8 @@ mod inbox;
 mod items;
 mod link;
 mod memory;
+mod outgoing;
+mod pauses;
 mod pings;
 mod services;
 mod stopwatch;
@@ -14,9 +16,9 @@ use smallvec::SmallVec;
 
 use self::inbox::Inbox;
 use self::items::Items;
-pub use self::items::{Outgoing, Persistence, Progress};
 use self::link::Link;
 pub use self::memory::{HandedOver, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
+pub use self::outgoing::{Outgoing, Progress};
 pub use self::pings::PingBacklog;
 use self::pings::Pings;
 pub use self::services::ServiceOpening;
@@ -50,6 +52,8 @@ pub enum PhoneEvent {
     PingsSettled(u64, PingOutcome),
     /// The latest probe has had no echo, and was sent again under a new session and number.
     ProbeResent(u32, u32),
+    /// The item with this ticket is on disk, and its turn is near.
+    ItemWanted(u64),
     ItemBegan {
         id: ItemId,
         /// A silent session is still carrying it too.
@@ -102,6 +106,28 @@ pub struct Phone {
     inbox: Option<Box<Inbox>>,
     stopwatch: Option<Box<Stopwatch>>,
     events: Vec<PhoneEvent>,
+}
+
+/// Items whose bodies wait on disk.
+#[cfg(feature = "client")]
+impl Phone {
+    /// Like [`Self::send_item`]. Each [`PhoneEvent::ItemWanted`] needs one of the calls below, or a cancellation.
+    pub(crate) fn queue_item(&mut self, ticket: u64, id: ItemId, rank: crate::item::Rank) {
+        self.items.push_on_disk(ticket, id, rank);
+    }
+
+    pub(crate) fn item_loaded(&mut self, item: Outgoing) {
+        if let Some(stopwatch) = &mut self.stopwatch {
+            stopwatch.forget_item(item.ticket);
+            stopwatch.take_item(item.ticket);
+        }
+        self.items.loaded(item);
+    }
+
+    /// Other deliveries pass an item while it is not readable.
+    pub(crate) fn set_item_readable(&mut self, ticket: u64, is_readable: bool) {
+        self.items.set_readable(ticket, is_readable);
+    }
 }
 
 impl Phone {
@@ -352,9 +378,7 @@ impl Phone {
             Event::Saved(id, saved) => {
                 // Its link is slow and this session works, so a copy would only halve its rate.
                 for other in self.links.iter_mut().filter(|it| it.session != session) {
-                    other.act(sessions, |protocol, it| {
-                        protocol.items.abandon(it, &id, false)
-                    });
+                    other.act(sessions, |protocol, it| protocol.items.abandon(it, &id));
                 }
                 let ticket = self.items.note_saved(&id, saved);
                 return (self.events).extend(ticket.map(|it| PhoneEvent::ItemSaved(it, saved)));

@@ -279,7 +279,7 @@ impl Phone {
             }
             // The report counts it as unfinished.
             PhoneEvent::ItemDone(_, Err(_)) => {}
-            PhoneEvent::ItemSaved(..) => {}
+            PhoneEvent::ItemWanted(_) | PhoneEvent::ItemSaved(..) => {}
             PhoneEvent::Broken(serial, fault) => {
                 let detail = format!("unreadable message: {fault}");
                 stage.judge.wrong_data(at, id(serial), detail);
