@@ -110,12 +110,13 @@ impl Depot {
         self.switch.borrow().uploaded_bytes
     }
 
-    /// Makes the store fail for one delivery, until the future that this gives is awaited.
-    pub async fn obstruct(&self, delivery: u64) -> impl Future<Output = ()> {
+    /// Makes the store fail for one delivery's photos of this size, until the future that this gives is awaited.
+    pub async fn obstruct(&self, delivery: u64, bytes: u64) -> impl Future<Output = ()> {
         let photo = homing_ledger::Photo {
             driver: driver().as_str().into(),
             item: delivery.to_string().into(),
             key: "v1/photos/missing".into(),
+            bytes,
             ..Default::default()
         };
         let erase = homing_ledger::Erase {

@@ -94,7 +94,7 @@ async fn queued_photos_and_their_outcomes_survive_the_application() {
 #[tokio::test]
 async fn a_large_queued_photo_that_the_store_never_takes_holds_up_no_other() {
     let (depot, _server) = Depot::start(config()).await;
-    let clear_the_way = depot.obstruct(0).await;
+    let clear_the_way = depot.obstruct(0, 8_000_000).await;
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     courier.enqueue(0.into(), vec![7; 8_000_000]).await.unwrap();
@@ -141,7 +141,7 @@ async fn a_folder_is_never_sent_under_another_drivers_name() {
 #[tokio::test]
 async fn a_retake_never_overtakes_the_first_photo_while_the_store_fails() {
     let (depot, _server) = Depot::start(config()).await;
-    let clear_the_way = depot.obstruct(0).await;
+    let clear_the_way = depot.obstruct(0, 1).await;
     let folder = tempfile::tempdir().unwrap();
     let (courier, _) = open(&depot, folder.path(), &token(u64::MAX)).unwrap();
     for take in [1, 2] {
