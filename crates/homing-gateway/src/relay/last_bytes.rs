@@ -28,13 +28,17 @@ pub(super) enum Until {
     Stalled,
 }
 
-pub(super) async fn of_socket(socket: &Socket, until: Until) {
-    let look = || {
+/// Requests may have arrived whole although their stream has not, and are owed as a whole stream is.
+pub(super) async fn of_socket(socket: &Socket, has_requests: bool, until: Until) {
+    let look = |still| {
         let progress = socket.progress().unwrap_or_default();
         Look {
             progress,
             is_empty: progress.1 == 0,
-            patience: PATIENCE,
+            patience: match has_requests && socket.keeps_unanswered(still) {
+                true => STALL,
+                false => PATIENCE,
+            },
         }
     };
     Box::pin(wait(look, until)).await;
@@ -42,7 +46,7 @@ pub(super) async fn of_socket(socket: &Socket, until: Until) {
 
 /// Bytes in flight wait for the network and not for room, so a phone without coverage gets longer.
 pub(super) async fn of_stream(session: &Session, id: StreamId, until: Until) {
-    let look = || {
+    let look = |_| {
         let (in_flight, owed) =
             session.with_connection(|it| (it.watch_delivery(id), it.unacknowledged(id)));
         Look {
@@ -57,10 +61,10 @@ pub(super) async fn of_stream(session: &Session, id: StreamId, until: Until) {
     Box::pin(wait(look, until)).await;
 }
 
-async fn wait<T: PartialEq>(look: impl Fn() -> Look<T>, until: Until) {
+async fn wait<T: PartialEq>(look: impl Fn(Duration) -> Look<T>, until: Until) {
     let (mut last, mut since, mut pause) = (None, Instant::now(), FIRST_CHECK);
     loop {
-        let seen = look();
+        let seen = look(since.elapsed());
         if last.as_ref() != Some(&seen.progress) {
             (last, since) = (Some(seen.progress), Instant::now());
         }

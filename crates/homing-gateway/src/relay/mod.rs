@@ -145,7 +145,7 @@ impl Relay {
         // Each direction reports a failure when it comes to it. These two do if it is held back.
         let stream_failed = async {
             let cause = cut_off.await;
-            last_bytes::of_socket(socket, Until::Stalled).await;
+            last_bytes::of_socket(socket, self.requests.is_some(), Until::Stalled).await;
             io::Error::from(cause)
         };
         let socket_failed = async {
@@ -188,9 +188,13 @@ impl Relay {
                 let limit = self.socket.chunk_bytes();
                 recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
             });
-            let read = read.await;
+            let read = match read.await {
+                // A request says where it ends, so the failure has cut nothing off.
+                Err(_) if self.requests.iter().any(|it| it.is_complete()) => Ok(None),
+                read => read,
+            };
             if read.is_err() {
-                last_bytes::of_socket(&self.socket, Until::Taken).await;
+                last_bytes::of_socket(&self.socket, self.requests.is_some(), Until::Taken).await;
             }
             if read?.is_none() {
                 self.socket.half_close();

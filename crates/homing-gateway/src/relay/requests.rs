@@ -50,6 +50,10 @@ impl Requests {
         self.state.lock().0.is_closing()
     }
 
+    pub(super) fn is_complete(&self) -> bool {
+        self.state.lock().0.is_complete()
+    }
+
     pub(super) fn is_answered(&self) -> bool {
         self.state.lock().0.is_answered()
     }

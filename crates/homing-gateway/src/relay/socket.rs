@@ -191,7 +191,7 @@ impl Socket {
             let (inflow, delivery) =
                 (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
             let is_taken = self.is_written.load(Relaxed) && queued == 0;
-            (inflow == Inflow::Open || is_taken).then_some(Progress {
+            (inflow != Inflow::Over || is_taken).then_some(Progress {
                 written,
                 queued,
                 delivery,
@@ -245,6 +245,11 @@ impl Socket {
         (error.filter(|error| error.kind() != ErrorKind::BrokenPipe)).map_or(Ok(()), Err)
     }
 
+    /// Whether its client can spare a stream whose socket has stood `still` for so long.
+    pub fn keeps_unanswered(&self, still: Duration) -> bool {
+        (self.tab.as_ref()).is_none_or(|it| it.keeps_unanswered(still))
+    }
+
     /// Bounds the life of a socket that nobody listens to. `Ok` if it may be closed in good order.
     pub async fn see_off(&self, is_arriving: impl Fn() -> bool) -> io::Result<()> {
         let (mut progress, mut since) = (None, Instant::now());
@@ -267,10 +272,7 @@ impl Socket {
             }
             let still = since.elapsed();
             let is_kept = match is_arriving() {
-                true => self
-                    .tab
-                    .as_ref()
-                    .is_none_or(|it| it.keeps_unanswered(still)),
+                true => self.keeps_unanswered(still),
                 false => still < STALL,
             };
             if !is_kept {

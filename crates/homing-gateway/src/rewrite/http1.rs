@@ -106,6 +106,10 @@ impl Http1 {
         }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.is_closing && self.body == Body::Over
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.responses.as_ref().map_or(0, Responses::held_bytes)
     }

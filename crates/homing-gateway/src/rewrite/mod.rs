@@ -124,6 +124,11 @@ impl Rewriter {
         matches!(&self.version, Version::One(it) if it.is_closing)
     }
 
+    /// Whether all of that request has been pulled.
+    pub fn is_complete(&self) -> bool {
+        matches!(&self.version, Version::One(it) if it.is_complete())
+    }
+
     /// Whether that request has its whole answer.
     pub fn is_answered(&self) -> bool {
         matches!(&self.version, Version::One(it) if it.is_answered)

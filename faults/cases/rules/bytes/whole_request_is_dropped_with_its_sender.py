@@ -14,6 +14,16 @@ BODY = 150_000
 @case()
 def whole_request_is_dropped_with_its_sender(control: bool) -> None:
     """A whole POST waits for a busy `http://` service when its sender stops. In the control the client has half-closed."""
+    play(control, 0.5)
+
+
+@case()
+def whole_request_waits_for_a_busy_service(control: bool) -> None:
+    """The same, with a service that stays busy for longer than a plain reset waits."""
+    play(control, 4)
+
+
+def play(control: bool, busy_s: float) -> None:
     service = socket.create_server(("127.0.0.1", 8080))
     fleet = serve(Fleet(), 'services.api="http://127.0.0.1:8080"')
     Path("token").write_text(fleet.token())
@@ -43,7 +53,7 @@ def whole_request_is_dropped_with_its_sender(control: bool) -> None:
     )
     process.child.terminate()
     process.child.wait(10)
-    time.sleep(0.5)
+    time.sleep(busy_s)
     link, got, end = service.accept()[0], b"", "its end"
     link.settimeout(5)
     try:
