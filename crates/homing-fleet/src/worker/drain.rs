@@ -36,6 +36,9 @@ const NOTICE_STEP: Duration = Duration::from_millis(2);
 /// An upload that has brought nothing for this long holds up no drain.
 const STANDSTILL: Duration = Duration::from_secs(10);
 
+/// Nothing marks an upload to a service. It advances by this much at a time, so that chatter is not taken for one.
+const RELAYED_STEP: u64 = 16 << 10;
+
 pub(super) struct Drain {
     /// When sessions are closed, unless they have an upload that advances.
     deadline: Time,
@@ -43,6 +46,8 @@ pub(super) struct Drain {
     limit: Time,
     /// How far each session's uploads had come at the last look, and since when.
     uploads: BTreeMap<u32, (u64, Time)>,
+    /// How much each session with a stream to a service had brought at its last step, and when that stops counting.
+    relayed: BTreeMap<u32, (u64, Time)>,
     next_step: Time,
     asking: Pass,
     next_pass: Time,
@@ -75,6 +80,7 @@ impl Drain {
             deadline,
             limit: now + limit.max(grace).saturating_sub(STEP),
             uploads: BTreeMap::new(),
+            relayed: BTreeMap::new(),
             next_step: deadline.min(now + HEAD_START),
             asking: Pass::default(),
             next_pass: now,
@@ -107,6 +113,16 @@ impl Drain {
                 *seen = (bytes, now);
             }
             now < seen.1 + STANDSTILL
+        })
+    }
+
+    fn has_relayed(&mut self, now: Time, id: SessionId, relayed: Option<u64>) -> bool {
+        relayed.is_some_and(|bytes| {
+            let step = self.relayed.entry(id.0).or_insert((bytes, now));
+            if bytes >= step.0 + RELAYED_STEP {
+                *step = (bytes, now + STANDSTILL);
+            }
+            now < step.1
         })
     }
 
@@ -168,7 +184,7 @@ impl Worker {
             drain.next_pass = drain.asking.ends + PASS;
         }
         for id in drain.asking.take_step(now, STEP) {
-            drain.has_advanced(now, id, self.uploaded_bytes(id));
+            self.is_uploading(now, drain, id);
             self.send_away(now, id, false);
         }
     }
@@ -178,7 +194,7 @@ impl Worker {
         self.listener.set_accepting(false);
         let (kept, idle): (Vec<_>, _) = self
             .open_sessions()
-            .partition(|&id| drain.has_advanced(now, id, self.uploaded_bytes(id)));
+            .partition(|&id| self.is_uploading(now, drain, id));
         if !kept.is_empty() && !idle.is_empty() {
             self.close_all(now, idle);
         }
@@ -186,8 +202,11 @@ impl Worker {
         !kept.is_empty()
     }
 
-    fn uploaded_bytes(&self, id: SessionId) -> Option<u64> {
-        self.listener.session(id)?.uploaded_bytes()
+    fn is_uploading(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {
+        self.listener.session(id).is_some_and(|it| {
+            drain.has_advanced(now, id, it.uploaded_bytes())
+                | drain.has_relayed(now, id, it.relayed_bytes())
+        })
     }
 
     fn close_all(&mut self, now: Time, sessions: Vec<SessionId>) {

@@ -113,6 +113,13 @@ impl Connection {
         self.streams.uploaded_bytes()
     }
 
+    /// Server: how much has come on the session's streams, if one that is open leads to a service.
+    #[cfg(feature = "server")]
+    pub fn relayed_bytes(&self) -> Option<u64> {
+        let is_gateway = matches!(self.account(), super::Account::Gateway(_));
+        self.streams.relayed_bytes(is_gateway)
+    }
+
     /// Client: the request has come, or its notice has run out.
     pub(super) fn on_asked_to_move(&mut self) {
         if self.drain.request.replace(Delivery::Acked).is_none() {
