@@ -37,19 +37,19 @@ async def main(file: str, urls: str = "nats://127.0.0.1:4222") -> None:
         has_news.set()
 
     await client.subscribe("homing.photo.*", cb=hear)
-    parts = (await fetch(client, {"limit": 0}))["parts"]
-    start = [{"part": part} for part in range(parts)]
-    places = json.loads(memory.read_text()) if memory.exists() else start
+    places = json.loads(memory.read_text()) if memory.exists() else [{"part": 0}]
     while True:
         has_news.clear()
-        for part in range(parts):
+        for part in range(len(places)):
             answer = await fetch(client, places[part])
             if answer["result"] == "trimmed":
                 print("the oldest events have been deleted", file=sys.stderr)
             for event in answer["events"]:
                 print(event["driver"], event["delivery"], event["key"], flush=True)
             places[part] = answer["next"]
-            if answer["next"]["after"] < answer["last"]:
+            added = range(len(places), answer["parts"])  # A split adds parts.
+            places += [{"part": part} for part in added]
+            if added or answer["next"]["after"] < answer["last"]:
                 has_news.set()
         draft = memory.with_name(f"{memory.name}.new")
         draft.write_text(json.dumps(places))

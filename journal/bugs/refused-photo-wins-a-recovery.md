@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A refusal for a closed ledger or a wrong label is certain, so the backend bars the key and deletes the bytes, as after a conflict.
 
-**What is left.** An orphan whose backend died before its claim can still get a receipt in `recover`. Nothing in the store tells it from a photo whose receipt was lost.
+**What is left.** An orphan whose backend died before its claim can still get a receipt in `recover`, [if it has no rival](../reconciling-copies.md). Nothing in the store tells it from a photo whose receipt was lost.
 
 **Test.** `a_photo_that_a_closed_ledger_refuses_leaves_nothing_for_a_recovery_to_find`.

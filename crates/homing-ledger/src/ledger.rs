@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::database::memory::Memory;
 use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
 use crate::database::worker::{Queue, Shared};
@@ -64,7 +65,9 @@ impl Ledger {
     pub fn remember_in(&self, path: &Path) -> io::Result<()> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
-        _ = self.shared.memory_file.set(options.open(path)?);
+        let file = options.open(path)?;
+        Memory::widen(&file, self.parts())?;
+        _ = self.shared.memory_file.set(file);
         Ok(())
     }
 

@@ -3,26 +3,67 @@
 
 use std::collections::HashMap;
 
-use crate::rules::moves::{AdoptEvents, Inherit, LastReceipts, ReadCounters};
+use crate::rules::moves::{AdoptEvents, HoldCopy, Inherit, LastReceipts, ReadCounters, TakeCopy};
 use crate::rules::tables::{
     ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, TABLES, Table, WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
-use crate::{Error, Event, Ledger, Origin, Part, ReadEvents};
+use crate::{Error, Event, Ledger, Origin, Part, ReadEvents, ReadHead};
 
 /// A commit takes no more rows once it has this many bytes.
 const COMMIT_BYTES: usize = 1 << 20;
 const EVENTS_AT_ONCE: u64 = 250;
 
 impl Ledger {
-    /// Replaces all that this ledger holds with all that `source` does. Neither may be in use.
+    /// Fills the parts that no store has used with all that the sealed `source` holds. Of two calls at once, the earlier fails.
     pub async fn copy_from(&self, source: &Self) -> Result<(), Error> {
-        for table in &*TABLES {
-            self.clear(table).await?;
-            self.copy(source, table).await?;
+        let head = source.run(&ReadHead).await?;
+        // A source that is opened again gets another label.
+        let done = format!("copied {}", head.site.as_ref().map_or("", |it| &it.label));
+        let token = hex::encode(crate::database::random::<16>());
+        for part in 0..self.parts() {
+            if !self
+                .run_on(
+                    part,
+                    &TakeCopy {
+                        token: &token,
+                        done: &done,
+                    },
+                )
+                .await?
+            {
+                continue;
+            }
+            let hold = || {
+                vec![HoldCopy {
+                    token: &token,
+                    then: &token,
+                }]
+            };
+            for table in &*TABLES {
+                while self.run_on(part, &(hold(), ClearRows(table))).await?.1 {}
+                self.copy_to(part, source, table, hold).await?;
+            }
+            let (now, counters) = source.run(&(ReadHead, ReadCounters)).await?;
+            if now != head {
+                return Err(Error::Unknown(format!(
+                    "{} was opened again meanwhile",
+                    source.place(0)
+                )));
+            }
+            self.run_on(
+                part,
+                &(
+                    HoldCopy {
+                        token: &token,
+                        then: &done,
+                    },
+                    counters,
+                ),
+            )
+            .await?;
         }
-        let counters = source.run(&ReadCounters).await?;
-        self.run_everywhere(&counters).await.map(drop)
+        Ok(())
     }
 
     /// Bars the keys that `source` has barred for good, and counts its drivers' use of the day.
@@ -36,7 +77,13 @@ impl Ledger {
     pub async fn add_kept(&self, source: &Self, is_final: bool) -> Result<bool, Error> {
         let counters = self.run(&ReadCounters).await?;
         match counters.roll {
-            0 => self.clear(&KEPT).await?,
+            0 => {
+                while self
+                    .run_everywhere(&ClearRows(&KEPT))
+                    .await?
+                    .contains(&true)
+                {}
+            }
             _ if !is_final => return Ok(false),
             _ => {}
         }
@@ -126,33 +173,33 @@ impl Ledger {
         }
     }
 
-    async fn clear(&self, table: &'static Table) -> Result<(), Error> {
-        while self
-            .run_everywhere(&ClearRows(table))
-            .await?
-            .contains(&true)
-        {}
+    async fn copy(&self, source: &Self, table: &'static Table) -> Result<(), Error> {
+        for part in 0..self.parts() {
+            self.copy_to(part, source, table, Vec::new).await?;
+        }
         Ok(())
     }
 
-    async fn copy(&self, source: &Self, table: &'static Table) -> Result<(), Error> {
+    async fn copy_to<'a>(
+        &self,
+        index: usize,
+        source: &Self,
+        table: &'static Table,
+        hold: impl Fn() -> Vec<HoldCopy<'a>>,
+    ) -> Result<(), Error> {
         let (mut next, of) = (Some(Vec::new()), self.parts());
         let size = |value: &Value| match value {
             Value::Int(_) => 8,
             Value::Bytes(bytes) => bytes.len(),
         };
         while let Some(after) = next {
-            let rows;
+            let mut rows;
             (rows, next) = source.run(&ReadRows(table, after)).await?;
+            rows.retain(|it| table.belongs(it, Part { index, of }));
             let widest = rows.iter().map(|row| row.iter().map(size).sum()).max();
             for rows in rows.chunks(COMMIT_BYTES.div_ceil(widest.unwrap_or(1))) {
-                for index in 0..of {
-                    let own = rows
-                        .iter()
-                        .filter(|it| table.belongs(it, Part { index, of }));
-                    self.run_on(index, &WriteRows(table, own.cloned().collect()))
-                        .await?;
-                }
+                self.run_on(index, &(hold(), WriteRows(table, rows.to_vec())))
+                    .await?;
             }
         }
         Ok(())

@@ -1163,3 +1163,20 @@ fn a_bar_outlasts_its_row_whatever_the_clock_shows() {
     });
     assert!((200..=240).contains(&keys.len()), "{}", keys.len());
 }
+
+#[test]
+fn a_bar_outlasts_its_bytes_and_no_more() {
+    let mut model = Model::open(LedgerId([1; 16]), LABEL);
+    let (key, mut now) = (format!("k{}", key_ending(0, 0)), 0);
+    let mut bar_a_day_later = |model: &mut Model| {
+        for n in 1..1440 {
+            now += 60_000_000;
+            model.run(now, &Bar(at("d", &format!("k{}", key_ending(0, n)))));
+        }
+        model.run(now, &ReadBar(at("d", &key)))
+    };
+    assert!(model.run(0, &Condemn(at("d", &key))));
+    assert_eq!(bar_a_day_later(&mut model), Some(Barred::AsSpare));
+    assert!(model.run(0, &Bar(at("d", &key))));
+    assert_eq!(bar_a_day_later(&mut model), None);
+}

@@ -17,6 +17,7 @@ mod health;
 mod item;
 mod label;
 mod layout;
+mod links;
 mod pieces;
 mod proof;
 mod receipt;

@@ -97,6 +97,7 @@ impl PhotoStore {
                 () = watch.keep_trying() => {}
                 () = watch.store.keep_marking() => {}
                 () = watch.store.keep_sweeping() => {}
+                () = watch.store.keep_linking() => {}
             }
         });
     }

@@ -3,6 +3,7 @@
 //! It is written after each commit, and never synced. One that is old, damaged or gone only lets a restore go unseen.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 
 use crate::LedgerId;
@@ -13,7 +14,7 @@ use crate::script::fingerprint;
 const LINE_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Memory {
+pub(crate) struct Memory {
     pub ledger: LedgerId,
     pub process: u64,
     pub confirmed: Tally,
@@ -41,6 +42,18 @@ impl Memory {
             },
         };
         (memory.line().as_bytes() == line).then_some(memory)
+    }
+
+    /// Gives the file a line for each part. One that a split has made must hold what its source had confirmed.
+    pub fn widen(file: &File, parts: usize) -> io::Result<()> {
+        let known = file.metadata()?.len() as usize / LINE_BYTES;
+        if known >= parts {
+            return Ok(());
+        }
+        for part in (known..parts).filter(|_| parts.is_multiple_of(known)) {
+            Self::load(file, part % known).inspect(|it| it.save(file, part));
+        }
+        file.set_len((parts * LINE_BYTES) as u64)
     }
 
     pub fn save(&self, file: &File, part: usize) {

@@ -1,6 +1,6 @@
 //! The databases, which know no rule, and the worker that feeds one of them.
 
-mod memory;
+pub(crate) mod memory;
 mod metrics;
 pub(crate) mod postgres;
 pub(crate) mod sqlite;

@@ -72,6 +72,51 @@ impl Operation for LoseEvents {
     fn read(&self, _: &mut Results) {}
 }
 
+/// Takes the filling of a part over from any other command, unless that is `done` or a store has used the part.
+/// Until there is a label, its time's column holds the token. Gives `true` if it did.
+pub(crate) struct TakeCopy<'a> {
+    pub token: &'a String,
+    pub done: &'a String,
+}
+
+impl Operation for TakeCopy<'_> {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE head SET label_written = :token WHERE length(label) = 0 AND label_written <> :done RETURNING 1",
+            token = self.token,
+            done = self.done,
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_some()
+    }
+}
+
+/// Fails its transaction, by writing a null, if another command has [taken over](TakeCopy).
+pub(crate) struct HoldCopy<'a> {
+    pub token: &'a String,
+    pub then: &'a String,
+}
+
+impl Operation for HoldCopy<'_> {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE head SET label_written = CASE WHEN label_written = :token THEN :next END",
+            token = self.token,
+            next = self.then,
+        );
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
 /// Raises a head's counters to another's.
 pub(crate) struct Inherit {
     pub epoch: u64,

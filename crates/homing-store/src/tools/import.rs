@@ -213,7 +213,10 @@ impl Taking<'_> {
         // Two stores may each have a photo of their own under one plain name.
         let has_own_key = places::is_write(row) || self.source.is_own;
         if let Some(theirs) = &theirs {
-            let is_alike = digest.is_some() && digest == theirs.digest;
+            let is_alike = match digest.zip(theirs.digest) {
+                Some((own, other)) => own == other,
+                None => (row.at_us, row.bytes) == (theirs.at_us, theirs.bytes),
+            };
             if !theirs.erased && is_alike {
                 return Ok(None);
             }
@@ -233,7 +236,9 @@ impl Taking<'_> {
     /// Receipts are recorded in their order, so that each driver's events keep theirs.
     async fn receipts(&self, is_final: bool, report: Report<'_>) -> io::Result<()> {
         let (ledger, from) = (&self.store.ledger, self.from());
-        let renumbers = is_final && !ledger.can_adopt_events(&from.ledger).await?;
+        // A receipt that a restore has lost, or whose event cannot keep its number, would otherwise have none here.
+        let renumbers =
+            self.source.is_own || (is_final && !ledger.can_adopt_events(&from.ledger).await?);
         // A source that still serves gives further receipts, whose events are not read here.
         let known_us = from.ledger.last_receipt_us(0).await?.unwrap_or(0);
         let origins = from.ledger.origins_of_events(renumbers).await?;

@@ -2,7 +2,7 @@
 
 use std::{fs, io};
 
-use homing_ledger::{LedgerId, Seal, State};
+use homing_ledger::{Error, LedgerId, Refusal, Seal, State};
 
 use crate::folder::{self, Folder};
 use crate::layout::LEDGER;
@@ -40,6 +40,12 @@ impl Inner {
         let was_fit = own.0.compare(None).await?.is_ok();
         self.expect_rights().await?;
         self.ledger.expect(head.map_or(id.successor(), |it| it.id));
+        // Another run of this command may have been quicker to make it.
+        if let Err(Error::Refused(Refusal::OtherLedger { found, .. })) = self.ledger.create().await
+            && found.succeeds(id)
+        {
+            self.ledger.expect(found);
+        }
         self.ledger.create().await?;
         own.ledger().run(&Seal(true)).await?;
         let copied = self.ledger.copy_from(own.ledger()).await;

@@ -2,6 +2,7 @@
 
 mod earlier;
 mod items;
+mod moves;
 mod photos;
 mod tools;
 mod uploads;

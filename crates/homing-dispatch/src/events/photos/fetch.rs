@@ -1,7 +1,7 @@
 //! Answers `homing.photos`, by which a program fetches the photos' events that it has missed.
 
 use futures_util::StreamExt;
-use homing_ledger::{Error, EventPage, ReadEvents};
+use homing_ledger::{Error, EventPage, ReadEvents, ReadHead};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -44,15 +44,19 @@ pub async fn answer(ledger: &impl Parts, request: &[u8], max_bytes: usize) -> Va
         text => serde_json::from_slice::<Request>(text),
     };
     let invalid = |error: String| json!({"result": "invalid", "error": error});
+    let unknown = |error: Error| json!({"result": "unknown", "error": error.to_string()});
     let parts = ledger.parts();
     match request {
         Err(error) => invalid(error.to_string()),
-        Ok(request) if request.part >= parts => invalid(format!("part must be below {parts}")),
+        // A ledger that has been split refuses a backend that has the old setting.
+        Ok(request) if request.part >= parts => match ledger.run_on(0, &ReadHead).await {
+            Ok(_) => invalid(format!("part must be below {parts}")),
+            Err(error) => unknown(error),
+        },
         Ok(request) if request.after > Some(i64::MAX as u64 / 2) => {
             invalid("after is beyond any seq".into())
         }
-        Ok(request) => (fetch(ledger, &request, max_bytes).await)
-            .unwrap_or_else(|error| json!({"result": "unknown", "error": error.to_string()})),
+        Ok(request) => (fetch(ledger, &request, max_bytes).await).unwrap_or_else(unknown),
     }
 }
 
