@@ -111,8 +111,11 @@ impl TcpGateway {
             Ok(tcp) => {
                 let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
                 let requests = vouched.map(|it| Box::new(Requests::new(it, self.key, &tab)));
-                let outcome =
-                    relay::relay(tcp, Owner::Service, (send, recv), Some(tab), requests).await;
+                let outcome = tokio::select! {
+                    biased;
+                    () = tab.session().disowned() => return Outcome::Reset,
+                    outcome = relay::relay(tcp, Owner::Service, (send, recv), Some(tab.clone()), requests) => outcome,
+                };
                 let Err(error) = outcome else {
                     return Outcome::Closed;
                 };

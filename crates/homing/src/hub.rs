@@ -68,6 +68,7 @@ pub(crate) struct Entry {
     pub handles: u32,
     /// Of the handles, those that do not keep the session open.
     pub bystanders: u32,
+    pub is_disowned: bool,
     /// Of the handles, those that belong to streams.
     pub stream_handles: u32,
     pub waiters: Waiters,
@@ -125,6 +126,7 @@ impl<C: Core + ?Sized> State<C> {
         let entry = Entry {
             handles: 1,
             bystanders: 0,
+            is_disowned: false,
             stream_handles: 0,
             waiters: Waiters::default(),
             finishing: Vec::new(),

@@ -119,6 +119,19 @@ impl Session {
         session.close(code, reason);
     }
 
+    /// Says that nothing more of what the peer has sent should be acted on. Close the session next.
+    pub fn disown(&self) {
+        self.lock().entry(self.key).is_disowned = true;
+    }
+
+    /// Waits until the session ends after [`disown`](Self::disown). If it ends otherwise, this never does.
+    pub async fn disowned(&self) {
+        self.wait(Topic::Close, |state, key, _| {
+            state.entry(key).is_disowned.then_some(())
+        })
+        .await
+    }
+
     /// Makes this a handle that does not keep the session open.
     pub fn into_bystander(self) -> Bystander {
         let mut state = self.lock();

@@ -230,6 +230,7 @@ impl Line {
 
     pub fn revoke(&self) {
         self.is_revoked.store(true, Ordering::Release);
+        self.session.disown();
         self.dismiss();
     }
 

@@ -37,6 +37,7 @@ impl Tunnel {
 
     pub(super) fn revoke(&self) {
         tracing::info!(session = ?self.session.id(), "{}", Self::REVOKED);
+        self.session.disown();
         self.session.close(self.close_code, Self::REVOKED);
     }
 }
