@@ -150,6 +150,18 @@ pub struct Journey {
     pub is_checked: bool,
     /// The session that was heard last, of those that a request for presence has met.
     pub sighting: Option<Box<Sighting>>,
+    pub search: Search,
+}
+
+/// How the backends were found that a request for presence passes through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Search {
+    #[default]
+    ByHints,
+    /// Those led only to a dead session, so the keeper is to call the roll.
+    NeedsCall,
+    PartOfRoll,
+    WholeRoll,
 }
 
 /// How one session is doing.

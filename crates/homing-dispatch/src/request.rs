@@ -24,7 +24,7 @@ pub fn update(name: &str, message: &Message) -> Result<Push, String> {
 
 /// An update, and the drivers that it is for.
 pub fn list(message: &Message) -> Result<(Push, Vec<String>), String> {
-    let names = message.header("Homing-Drivers").unwrap_or_default();
+    let names = message.headers("Homing-Drivers").join(",");
     let names = names.split([' ', ',']).filter(|it| !it.is_empty());
     let names = names.map(|it| Ok(unescape(it)?.as_str().to_owned()));
     let drivers: BTreeSet<_> = names.collect::<Result<_, String>>()?;

@@ -3,6 +3,7 @@
 //! Such an update takes the usual way first. If that fails it is committed, and then a roll call
 //! tells every backend, since the driver may have arrived anywhere meanwhile. Only then is it `kept`.
 //! So a backend that holds a lease knows when a mailbox has news, and lets no later update pass that.
+//! One that has no NATS says so in its lease. It is not waited for, and trusts no mailbox meanwhile.
 //!
 //! The ledger knows each key's highest sequence. It is asked before such an update goes to a phone,
 //! and told before the update is called `read`. If it does not answer, the phone's word stands alone.
@@ -126,7 +127,9 @@ impl<H: Host> Agent<H> {
         let keeping = &mut self.keeping;
         keeping.mailboxes.follow(now, &push.driver, push.session);
         push.session.is_some()
-            && (keeping.may_have_missed_news || !keeping.mailboxes.is_sent(&push.driver))
+            && (keeping.may_have_missed_news
+                || self.lease.is_noted_deaf()
+                || !keeping.mailboxes.is_sent(&push.driver))
     }
 
     pub(super) fn keep(&mut self, keep: Keep, push: Push) {
@@ -168,8 +171,17 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    /// Makes up for any arrival or departure that [`Agent::moved`] was not told of.
+    pub(super) fn read_all_mailboxes(&mut self, now: Duration) {
+        for driver in self.keeping.mailboxes.drivers() {
+            self.keeping.mailboxes.hear_news(now, &driver);
+        }
+    }
+
+    /// Makes up for any arrival or departure that [`Agent::moved`] was not told of, and for unheard calls.
     pub(super) fn review_mailboxes(&mut self, now: Duration) {
+        if self.lease.is_noted_deaf() {
+            self.read_all_mailboxes(now);
+        }
         let present = self.host.sessions().into_iter().map(|it| it.0);
         for driver in present.chain(self.keeping.mailboxes.drivers()) {
             let session = self.host.session(&driver);

@@ -31,7 +31,7 @@ use self::ranks::Outranked;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
-use crate::lease::{Lease, Query, Reach, couriers};
+use crate::lease::{Lease, Query, Reach, couriers, listeners};
 use crate::message::{
     Answer, BackendId, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
 };
@@ -296,6 +296,11 @@ impl<H: Host> Agent<H> {
                 roll.filter(|roll| couriers(roll).all(|it| call.answered.contains(&it)))
             };
             let all_heard = |call: &Call| roster.staying().all(|it| call.answered.contains(&it));
+            let is_spread = |call: &Call| {
+                let roll = lease.roll_since(call.roll_since);
+                roll.is_some_and(|it| listeners(it).all(|it| call.answered.contains(&it)))
+                    && all_heard(call)
+            };
             let is_done =
                 |call: &Call| call.is_overdue(now) || whole_roll(call).is_some() && all_heard(call);
             let Some(call) = self.calls.close(is_done) else {
@@ -306,13 +311,13 @@ impl<H: Host> Agent<H> {
             // A gateway hears no call, and confirms a revocation by its next renewal.
             let has_gateways =
                 whole_roll(&call).is_some_and(|it| couriers(it).count() < it.members.len());
-            let is_spread = lapsed.is_some() && all_heard(&call);
-            let verdict = match is_spread {
+            let verdict = match is_spread(&call) {
                 true => Verdict::Kept,
                 false => Verdict::Unknown,
             };
             call.kept.iter().for_each(|push| self.tell(push, verdict));
-            let pushes = self.pass_on_found(now, call.pushes.into_values().flatten());
+            let pushes =
+                self.pass_on_found(now, call.pushes.into_values().flatten(), lapsed.is_some());
             match lapsed {
                 Some(lapsed) => {
                     pushes.for_each(|push| self.denied(push));

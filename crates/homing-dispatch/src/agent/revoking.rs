@@ -108,9 +108,9 @@ impl<H: Host> Agent<H> {
         news.to_enforce.iter().for_each(|it| self.host.enforce(it));
         if let Some(lease) = news.granted {
             self.host.announce_again(lease);
-            for driver in self.keeping.mailboxes.drivers() {
-                self.keeping.mailboxes.hear_news(now, &driver);
-            }
+        }
+        if news.granted.is_some() || news.listens_again {
+            self.read_all_mailboxes(now);
         }
         self.keeping.may_have_missed_news &= self.lease.recent_roll(now).is_none();
         news.lapsed.iter().for_each(|&it| self.roster.suspect(it));

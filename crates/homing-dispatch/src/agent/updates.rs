@@ -8,9 +8,13 @@
 use std::time::Duration;
 
 use super::{Agent, Host};
-use crate::message::{Answer, BackendId, Message, Purpose, Push, Since, Verdict, picked_sequence};
+use crate::message::{
+    Answer, BackendId, Message, Purpose, Push, Search, Since, Verdict, picked_sequence,
+};
 
 pub const MAX_MISSES: u8 = 4;
+/// A dispatcher takes an app that has gone unheard for longer to be dead.
+const LIVING: Duration = Duration::from_secs(25);
 
 impl<H: Host> Agent<H> {
     /// Takes an update from a dispatcher.
@@ -21,7 +25,9 @@ impl<H: Host> Agent<H> {
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
         let places = self.hints.places(&push.driver);
-        push.others = places.filter(|&id| self.roster.contains(id)).collect();
+        push.others = places
+            .filter(|&id| push.journey.search != Search::NeedsCall && self.roster.contains(id))
+            .collect();
         if let Some(newest) = push.others.pop() {
             self.forward(now, newest, Message::Deliver, push);
         } else if self.lease.recent_roll(now).is_none()
@@ -69,6 +75,7 @@ impl<H: Host> Agent<H> {
     }
 
     /// A request for presence passes through all of the driver's backends, and the last answers it.
+    /// Like `offline`, an answer which says that the app is dead needs the word of the whole roll.
     fn sight(&mut self, now: Duration, mut push: Push) {
         let here = self.host.presence(&push.driver).map(Box::new);
         let sightings = push.journey.sighting.take().into_iter().chain(here);
@@ -78,6 +85,13 @@ impl<H: Host> Agent<H> {
         if let Some(next) = push.others.pop() {
             push.journey.sighting = Some(latest);
             return self.forward(now, next, Message::Deliver, push);
+        }
+        if latest.heard_ago > LIVING && push.journey.search != Search::WholeRoll {
+            if push.journey.search != Search::ByHints || push.misses >= MAX_MISSES {
+                return self.tell(&push, Verdict::Unknown);
+            }
+            (push.journey.search, push.misses) = (Search::NeedsCall, push.misses + 1);
+            return self.push(now, push);
         }
         let answer = Answer {
             presence: Some(latest),
@@ -146,11 +160,19 @@ impl<H: Host> Agent<H> {
         &mut self,
         now: Duration,
         pushes: impl Iterator<Item = Push>,
+        is_whole: bool,
     ) -> std::vec::IntoIter<Push> {
         let mut unfound = Vec::new();
         for mut push in pushes {
             match push.others.pop() {
-                Some(first) => self.forward(now, first, Message::Deliver, push),
+                Some(first) => {
+                    push.journey.search = if is_whole {
+                        Search::WholeRoll
+                    } else {
+                        Search::PartOfRoll
+                    };
+                    self.forward(now, first, Message::Deliver, push);
+                }
                 None => unfound.push(push),
             }
         }

@@ -43,11 +43,18 @@ const MAX_MENDING: usize = 16;
 
 /// The note of a backend that serves only gateways. Any other's is its [`Reach`].
 const GATEWAY: u8 = 3;
+/// The note of a backend that hears no call, and so takes no mailbox to be up to date.
+const DEAF: u8 = 4;
 
 /// The backends of the roll that drivers' phones can reach.
 pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
     let couriers = roll.members.values().filter(|it| it.note != GATEWAY);
     couriers.map(|it| BackendId(it.backend))
+}
+
+/// The backends of the roll that rely on calls for the news of kept updates.
+pub fn listeners(roll: &Roll) -> impl Iterator<Item = BackendId> {
+    couriers(roll).filter(|it| roll.members[&it.0].note != DEAF)
 }
 
 /// Something to ask of the ledger. Each gets one [`Outcome`].
@@ -93,6 +100,8 @@ pub struct News {
     pub to_enforce: Vec<Revocation>,
     /// The number of a new lease. Rolls have been without this backend, so it announces its drivers again.
     pub granted: Option<u64>,
+    /// Calls have not been waiting for this backend, and now they will.
+    pub listens_again: bool,
     /// Backends whose leases have just lapsed.
     pub lapsed: Vec<BackendId>,
     /// Ended leases, each to be announced and then passed to [`Lease::announced`].
@@ -120,6 +129,7 @@ pub struct Lease {
     /// Since when every renewal has been answered.
     in_touch_since: Option<Duration>,
     word: Word,
+    is_noted_deaf: bool,
     mending: usize,
     clear_at: Duration,
     due: Vec<Query>,
@@ -152,7 +162,9 @@ impl Lease {
     pub fn poll(&mut self, now: Duration) -> Option<Query> {
         if self.deadline().is_some_and(|due| due <= now) {
             (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
-            if self.renew.publishes {
+            if self.renew.note != GATEWAY && self.reach.is_deaf(now) {
+                (self.renew.note, self.is_noted_deaf) = (DEAF, true);
+            } else if self.renew.publishes {
                 self.renew.note = self.reach.steady(now) as u8;
             }
             return Some(Query::Renew(self.renew.clone()));
@@ -199,6 +211,7 @@ impl Lease {
                 .joined
                 .filter(|&it| !page.more && self.joined.replace(it) != Some(it)),
             lapsed: lapsed.map(|it| BackendId(it.backend)).collect(),
+            listens_again: self.renew.note != DEAF && std::mem::take(&mut self.is_noted_deaf),
             to_announce: Vec::new(),
         };
         let has_roll = self.roll.apply(&renewed.roll);
@@ -276,6 +289,11 @@ impl Lease {
     /// The roll, if this backend is in touch with the ledger.
     pub fn recent_roll(&self, now: Duration) -> Option<&Roll> {
         self.roll_since(now.saturating_sub(RENEWAL_LIMIT))
+    }
+
+    /// Whether the ledger may be telling the others not to wait for this backend with news.
+    pub fn is_noted_deaf(&self) -> bool {
+        self.is_noted_deaf
     }
 
     /// The number of the latest lease that this backend has held.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 /// A session must outlive a cut of eight seconds (P3).
 const PERIOD: Duration = Duration::from_secs(10);
+const RECONNECTION: Duration = Duration::from_secs(3);
 
 /// How much of the roll NATS joins a backend to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +55,11 @@ impl ReachHistory {
 
     pub fn current(&self) -> Reach {
         self.current
+    }
+
+    /// Whether it has had no connection for longer than a reconnection takes.
+    pub fn is_deaf(&self, now: Duration) -> bool {
+        self.current == Reach::Nothing && now >= self.since + RECONNECTION
     }
 
     /// No more than the least that it has reached in the last period.

@@ -55,15 +55,25 @@ pub struct Message {
 impl Message {
     /// Its first value. Clients differ on the case of a name.
     pub fn header(&self, wanted: &str) -> Option<String> {
+        self.headers(wanted).into_iter().next()
+    }
+
+    /// Every value of a header that may be repeated.
+    pub fn headers(&self, wanted: &str) -> Vec<String> {
         let head = text(&self.head);
-        let mut lines = head.lines().skip(1);
-        let value = lines.find_map(|line| {
-            let (name, value) = line.split_once(':')?;
-            name.trim().eq_ignore_ascii_case(wanted).then_some(value)
-        })?;
-        let folded = lines.take_while(|it| it.starts_with([' ', '\t']));
-        let value = folded.fold(Cow::from(value), |value, more| value + more);
-        Some(value.trim().to_owned())
+        let mut lines = head.lines().skip(1).peekable();
+        let next = || {
+            let value = lines.find_map(|line| {
+                let (name, value) = line.split_once(':')?;
+                name.trim().eq_ignore_ascii_case(wanted).then_some(value)
+            })?;
+            let mut value = Cow::from(value);
+            while let Some(more) = lines.next_if(|it| it.starts_with([' ', '\t'])) {
+                value += more;
+            }
+            Some(value.trim().to_owned())
+        };
+        std::iter::from_fn(next).collect()
     }
 
     /// Whether it is the server's word that nobody listens where a request was sent.
