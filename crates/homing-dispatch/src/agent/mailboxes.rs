@@ -14,6 +14,8 @@ use crate::message::{KeptTry, Since};
 /// One query reads this many mailboxes, so its answer holds 16 MiB at most.
 const BATCH: usize = 64;
 const RETRY: Duration = Duration::from_secs(1);
+/// A session that has no room is tried again after this, and then after each `RETRY`.
+const FIRST_RETRY: Duration = Duration::from_millis(100);
 /// An update that a phone has doubted goes again after this, times the square of its doubts.
 const DOUBT_PAUSE: Duration = Duration::from_millis(10);
 /// The most updates of one driver that wait to be retired, which is twice what a mailbox holds.
@@ -41,6 +43,8 @@ struct Mailbox {
     is_sent: bool,
     /// It may have gained an update since the last reading began.
     has_news: bool,
+    /// The last reading could send nothing, though no answer is awaited.
+    is_stuck: bool,
     /// Sent on `session`, and not answered.
     awaited: Vec<KeptId>,
     /// Read or replaced, which the ledger has yet to be told.
@@ -137,8 +141,10 @@ impl Mailboxes {
             };
             let is_whole = mailbox.send(host, (&driver, session), &page);
             mailbox.is_sent = is_whole && !mailbox.has_news;
-            if !is_whole && mailbox.awaited.is_empty() {
-                self.read_by(now + RETRY, &driver);
+            let wait = if mailbox.is_stuck { RETRY } else { FIRST_RETRY };
+            mailbox.is_stuck = !is_whole && mailbox.awaited.is_empty();
+            if mailbox.is_stuck {
+                self.read_by(now + wait, &driver);
             }
         }
     }
