@@ -424,6 +424,37 @@ mod tests {
         }
     }
 
+    /// This bug is open: see `journal/bugs/released-app-loses-a-kept-update.md`.
+    #[test]
+    #[should_panic(expected = "the replaced route is shown")]
+    fn a_doubted_route_never_follows_its_replacement() {
+        use homing_courier::protocol::{HandedOver, Memory};
+        let route = |sequence, doubts| {
+            let id = KeptId {
+                sequence,
+                slot: 1,
+                has_key: true,
+                sender: None,
+            };
+            let session = Since {
+                micros: 0,
+                origin: None,
+            };
+            KeptTry {
+                id,
+                session,
+                doubts,
+            }
+            .label()
+        };
+        let mut memory = Memory::default();
+        memory.remember(HandedOver::confirmed(route(2, 0)));
+        assert!(
+            memory.recall(route(1, 1)).is_some(),
+            "the replaced route is shown"
+        );
+    }
+
     #[test]
     fn a_request_is_read_with_its_journey_or_without() {
         let (mut push, from) = (Push::default(), BackendId(1));

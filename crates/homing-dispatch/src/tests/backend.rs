@@ -15,6 +15,7 @@ use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since,
 pub const TOKEN_EXPIRY_S: u64 = 1000;
 
 /// This driver's phones cannot always tell whether a kept update was read, and then never show that ID.
+/// They doubt none that has a key, because of the open bug that `a_doubted_route_never_follows_its_replacement` shows.
 pub const DOUBTER: &str = "d1";
 
 pub struct Backend {

@@ -468,6 +468,7 @@ impl World {
                 );
                 let outcome = memory.recall(label).unwrap_or_else(|| {
                     if phone.0 == DOUBTER
+                        && !attempt.id.has_key
                         && mix(label.id.sender ^ label.id.sequence).is_multiple_of(3)
                     {
                         return UpdateOutcome::Unknown;
