@@ -11,3 +11,5 @@
 **Test.** The fault case `revoked-drivers-requests-go-on`.
 
 **Cost.** One more look at the session each time that a connection's task wakes.
+
+**Other closes.** After an expiry, a withdrawn key or a reload, a stream that has arrived whole is passed on. An unfinished one is reset at once, with any requests in it.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use homing::{Session, StreamId};
+use homing::{CloseReason, Session, StreamId};
 use tokio::time::{Instant, sleep};
 
 use super::socket::{FIRST_CHECK, PROGRESS_CHECK, STALL, Socket};
@@ -44,21 +44,27 @@ pub(super) async fn of_socket(socket: &Socket, has_requests: bool, until: Until)
     Box::pin(wait(look, until)).await;
 }
 
-/// Bytes in flight wait for the network and not for room, so a phone without coverage gets longer.
+/// Bytes that wait for the network and not for room get longer, as when a phone has no coverage.
 pub(super) async fn of_stream(session: &Session, id: StreamId, until: Until) {
     let look = |_| {
-        let (in_flight, owed) =
-            session.with_connection(|it| (it.watch_delivery(id), it.unacknowledged(id)));
-        Look {
-            patience: match &in_flight {
-                Some(bytes) if !bytes.is_empty() => STALL,
-                _ => PATIENCE,
+        session.with_connection(|it| Look {
+            progress: it.watch_delivery(id),
+            is_empty: it.unacknowledged(id) == 0,
+            patience: if it.awaits_network(id) {
+                STALL
+            } else {
+                PATIENCE
             },
-            progress: in_flight,
-            is_empty: owed == 0,
-        }
+        })
     };
     Box::pin(wait(look, until)).await;
+}
+
+/// Waits until this end has closed the session with an error, as for a revocation. Its client is owed nothing then.
+pub(super) async fn forfeited(session: &Session) {
+    if !matches!(session.closed().await, CloseReason::Local { code: 1.. }) {
+        std::future::pending().await
+    }
 }
 
 async fn wait<T: PartialEq>(look: impl Fn(Duration) -> Look<T>, until: Until) {

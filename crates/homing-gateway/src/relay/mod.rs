@@ -145,7 +145,10 @@ impl Relay {
         // Each direction reports a failure when it comes to it. These two do if it is held back.
         let stream_failed = async {
             let cause = cut_off.await;
-            last_bytes::of_socket(socket, self.requests.is_some(), Until::Stalled).await;
+            tokio::select! {
+                () = last_bytes::forfeited(&session) => {}
+                () = last_bytes::of_socket(socket, self.requests.is_some(), Until::Stalled) => {}
+            }
             io::Error::from(cause)
         };
         let socket_failed = async {

@@ -64,6 +64,17 @@ impl Connection {
         self.streams.unacknowledged(id)
     }
 
+    /// Whether some of those are bytes that the peer has room for.
+    pub fn awaits_network(&self, id: StreamId) -> bool {
+        self.streams.awaits_network(id)
+    }
+
+    pub(crate) fn leave_streams(&mut self) {
+        if self.closing.is_none() {
+            self.streams.leave();
+        }
+    }
+
     pub(crate) fn owes_lasting_bytes(&self) -> bool {
         self.streams.owes_lasting_bytes()
     }
@@ -101,8 +112,9 @@ impl Connection {
 
     /// The next bytes, without a copy; empty at the end of the stream. Follow with `consume`.
     pub fn peek(&mut self, id: StreamId) -> Result<&[u8], ReadError> {
+        let is_over = self.closing.is_some() || self.streams.is_left;
         match self.streams.peek(id) {
-            Err(ReadError::Blocked) if self.closing.is_some() => Err(ReadError::Closed),
+            Err(ReadError::Blocked) if is_over => Err(ReadError::Closed),
             other => other,
         }
     }

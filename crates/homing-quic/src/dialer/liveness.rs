@@ -42,6 +42,8 @@ impl Dialer {
                 self.is_doubt_heeded = silent.is_doubted();
                 now + self.backoff.pause_after_session(now)
             }
+            // That dial is the application's own.
+            Goal::DialAt(_) if slot.role == Role::Former && !self.is_for_silence => return,
             // A doubt shows that the network works, so earlier silences and failures say nothing.
             Goal::Satisfied | Goal::DialAt(_) if silent.is_doubted() && !self.is_doubt_heeded => {
                 self.is_doubt_heeded = true;

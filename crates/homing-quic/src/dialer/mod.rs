@@ -304,6 +304,7 @@ impl Dialer {
         if let Some(slot) = self.slots.iter_mut().find(|slot| slot.number == number) {
             slot.closes_by.get_or_insert(now + PARTING);
             slot.close_if_left(now);
+            slot.connection.leave_streams();
             if slot.role == Role::Current && slot.closes_by.is_some() {
                 slot.role = Role::Former;
             }

@@ -54,6 +54,12 @@ impl Streams {
         send.watched.then(|| send.buffer.outstanding())
     }
 
+    pub fn awaits_network(&self, id: StreamId) -> bool {
+        let send = self.find(id).map(|index| &self.table[index].send);
+        (send.filter(|it| it.is_live()))
+            .is_some_and(|it| !it.buffer.outstanding().is_empty() || it.is_ready(self.send_credit))
+    }
+
     pub fn unacknowledged(&self, id: StreamId) -> usize {
         let send = self.find(id).map(|index| &self.table[index].send);
         (send.filter(|it| it.is_live())).map_or(0, |it| it.buffer.len())

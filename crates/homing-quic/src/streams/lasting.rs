@@ -76,6 +76,19 @@ impl Streams {
         is_shed
     }
 
+    /// Ends the waits on lasting streams, and resets those that are not finished.
+    pub fn leave(&mut self) {
+        self.is_left = true;
+        let lasting = self.table.iter().filter(|it| it.is_lasting);
+        for (id, owed) in Vec::from_iter(lasting.map(|it| (it.id, it.owed()))) {
+            if owed != super::Owed::Bytes {
+                self.reset(id, 0);
+            }
+            self.events.push(crate::Event::Readable(id));
+            self.events.push(crate::Event::Writable(id));
+        }
+    }
+
     /// Whether a lasting stream is finished, and not acknowledged in full.
     pub fn owes_lasting_bytes(&self) -> bool {
         (self.table.iter()).any(|it| it.is_lasting && it.owed() == super::Owed::Bytes)

@@ -74,6 +74,8 @@ pub(crate) struct Streams {
     turns_wanted: bool,
     /// A stream that owes the peer nothing more is reported.
     ends_watched: bool,
+    /// The application has left the session, so no read waits for more.
+    pub is_left: bool,
     /// The worker is nearly full.
     is_tight: bool,
     /// This session's client is held back for that.
@@ -138,6 +140,7 @@ impl Streams {
             is_busy: false,
             turns_wanted: false,
             ends_watched: false,
+            is_left: false,
             is_tight: false,
             is_narrow: false,
             #[cfg(feature = "server")]

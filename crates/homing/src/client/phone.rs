@@ -94,7 +94,12 @@ impl Core for Phone {
     }
 
     fn takes_back(&mut self, key: u32) -> bool {
-        let is_owed = !self.abandoned && self.connection(key).has_unaccepted();
+        let session = self.connection(key);
+        let is_refused = matches!(
+            session.close_reason(),
+            Some(CloseReason::Application { code: 1.., .. })
+        );
+        let is_owed = !self.abandoned && (session.has_unaccepted() || is_refused);
         self.unclaimed.extend(is_owed.then_some(key));
         is_owed
     }
@@ -118,15 +123,7 @@ fn hold(state: &mut State<Phone>, now: Time, key: Option<u32>) {
     let Some(former) = std::mem::replace(&mut state.core.held, key) else {
         return;
     };
-    let is_refused = matches!(
-        state.core.connection(former).close_reason(),
-        Some(CloseReason::Application { code: 1.., .. })
-    );
     let entry = state.entry(former);
-    // Any other handle would report the refusal itself.
-    if is_refused && entry.handles == 1 + entry.bystanders {
-        return state.core.unclaimed.push_back(former);
-    }
     entry.is_unattended = entry.handles == 1 + entry.bystanders + entry.stream_handles;
     let_go(state, now, former);
 }
