@@ -6,7 +6,7 @@ The independent test of the transport found it. An app made one request and kept
 
 **Cause.** The client kept an ended session only if the app had never been given it.
 
-**Fix.** What counts is whether the app holds a `Session` when the client lets go. If not, the client takes the session back when its last stream is dropped, if it has streams to accept. A close with an error is kept likewise, if no handle is left to report it. To take back every session with unaccepted streams would have given the manual's loop each such session twice.
+**Fix.** What counts is whether the app holds a `Session` when the client lets go. If not, the client takes the session back when its last stream is dropped, if it has streams to accept. A close with an error is kept likewise. To take back every session with unaccepted streams would have given the manual's loop each such session twice.
 
 **Cost.** An app that ignores its server's streams and holds no `Session` gets one ended session from `session()`.
 

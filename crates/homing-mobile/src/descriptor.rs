@@ -38,11 +38,13 @@ pub(crate) async fn relay(
     mut send: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut near = tokio::net::TcpStream::from_std(near)?;
-    let ((from_app, mut to_app), has_output_ended_well) = (near.split(), SetOnce::new());
+    let ((from_app, mut to_app), output_end) = (near.split(), SetOnce::new());
     let output = async {
         let mut from_app = BufReader::with_capacity(RELAY_BYTES, from_app);
-        let is_copied = copy_buf(&mut from_app, &mut send).await.is_ok();
-        _ = has_output_ended_well.set(is_copied && send.shutdown().await.is_ok());
+        if copy_buf(&mut from_app, &mut send).await.is_ok() {
+            _ = send.shutdown().await;
+        }
+        _ = output_end.set(());
         drop(send);
         // The application may not read its answer until it has written.
         _ = copy_buf(&mut from_app, &mut sink()).await;
@@ -60,7 +62,9 @@ pub(crate) async fn relay(
             Err(error) if error.kind() == ErrorKind::BrokenPipe && error.get_ref().is_none() => {}
             Err(_) => return false,
         }
-        *has_output_ended_well.wait().await
+        // If the output has failed, so will the next write. A reset now could cut a whole answer short.
+        output_end.wait().await;
+        true
     };
     if tokio::select! { is_whole = input => is_whole, never = output => never } {
         return SockRef::from(&near).set_linger(None);
