@@ -136,6 +136,9 @@ impl Operation for Inherit {
             "UPDATE head SET age = :age WHERE age < :age",
             "UPDATE head SET roll = :roll WHERE roll < :roll",
             "UPDATE head SET revision = :revision WHERE revision < :revision",
+            // A move gives the source's row to the first part alone.
+            "INSERT INTO relay (note) SELECT :none WHERE NOT EXISTS (SELECT 1 FROM relay)",
+            none = &b""[..],
             epoch = self.epoch,
             age = self.age,
             roll = self.roll,

@@ -104,7 +104,8 @@ impl PhotoStore {
             Some(Mismatch::OtherLedger(id))
                 if store.take_over_own_ledger(id).await?.is_none()
                     && head.is_none_or(|it| !it.id.succeeds(id))
-                    && store.has_receipts().await? =>
+                    && store.has_receipts().await?
+                    && !store.is_folder_of_first_receipt().await? =>
             {
                 return Err(io::Error::other(
                     "the ledger has another store's receipts: correct courier.ledger or courier.photos, or name an empty database",
@@ -158,6 +159,19 @@ impl Inner {
         {
             Err(Error::Refused(Refusal::Missing(_))) => Ok(false),
             pages => Ok(!pages?.iter().all(Vec::is_empty)),
+        }
+    }
+
+    /// The ID of a ledger that the last release moved does not name its predecessor, but no other store has its keys.
+    async fn is_folder_of_first_receipt(&self) -> io::Result<bool> {
+        let (head, rows) = self.run(&(ReadHead, List::default())).await?;
+        let is_folder =
+            self.shelf.folder().is_some() && head.site.is_some_and(|it| it.bucket.is_empty());
+        let is_stored = |it: &&Photo| places::is_write(it) && !it.erased && it.body().is_none();
+        let has_moved = is_folder && self.settings.ledger.is_some();
+        match rows.iter().find(is_stored).filter(|_| has_moved) {
+            Some(first) => Ok(self.digest(&first.key).await?.is_some()),
+            None => Ok(false),
         }
     }
 
@@ -281,17 +295,19 @@ impl Inner {
         let earliest = lasts.iter().copied().min().flatten();
         created.restored_to = earliest.map(|it| UNIX_EPOCH + Duration::from_micros(it));
         self.ledger.run_everywhere(&AcceptLoss).await?;
-        // A copy may have the times of its copying. An epoch is the second of the recovery that accepted one.
+        // A copy may have the times of its copying. An epoch is the second of a recovery, and until
+        // the next receipt more may be copied in.
         let has_own_times = !matches!(
             found,
-            Some(Mismatch::Copy | Mismatch::NoLabel | Mismatch::OtherLedger(_))
+            Some(
+                Mismatch::Copy | Mismatch::NoLabel | Mismatch::OtherLedger(_) | Mismatch::Outdated
+            )
         );
         let losses = heads.iter().zip(lasts).map(|(head, last)| Loss {
             announces: head.site.is_some() || last.is_some(),
-            since_s: match has_own_times {
-                true => head.epoch.max(last.unwrap_or(0) / 1_000_000),
-                false => u64::MAX,
-            },
+            since_s: (last.map(|it| it / 1_000_000))
+                .filter(|&it| has_own_times && it > head.epoch)
+                .unwrap_or(u64::MAX),
         });
         let losses = Vec::from_iter(losses);
         for part in (0..losses.len()).filter(|&it| !losses[it].announces) {

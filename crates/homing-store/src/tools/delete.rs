@@ -35,7 +35,7 @@ impl PhotoStore {
             .await?;
         let copies = places::all(&store.shelf, driver)
             .try_filter(|it| future::ready(selection.has_item(&it.item)));
-        let erase_copy = |it: Photo| store.erase_copy(selection.has_time(it.at_us), it);
+        let erase_copy = |it: Photo| store.erase_copy(Some(selection.has_time(it.at_us)), it);
         copies.try_for_each_concurrent(AT_ONCE, erase_copy).await?;
         if forget {
             let rows = store
@@ -94,16 +94,21 @@ impl Inner {
     }
 
     /// Deletes one of an erased item's objects, or one that has no receipt if it `is_selected` by its own time.
-    pub(super) async fn erase_copy(&self, is_selected: bool, copy: Photo) -> io::Result<()> {
+    /// With no selection, a write goes if it has the erased bytes.
+    pub(super) async fn erase_copy(
+        &self,
+        is_selected: Option<bool>,
+        copy: Photo,
+    ) -> io::Result<()> {
         let goes = match self.row(&copy.driver, &copy.item).await? {
-            None => is_selected,
-            // A later write of other bytes may have had a receipt that a restore has lost.
+            None => is_selected == Some(true),
+            // A later write may have had a receipt that a restore has lost.
             Some(row) => {
                 row.erased
-                    && (is_selected
+                    && (is_selected == Some(true)
                         || !places::is_write(&copy)
                         || self.is_barred(&self.shelf, &copy).await?
-                        || self.digest(&copy.key).await? == row.digest)
+                        || (is_selected.is_none() && self.digest(&copy.key).await? == row.digest))
             }
         };
         // The delivery's next photo may have the plain name.
@@ -114,13 +119,9 @@ impl Inner {
         Ok(())
     }
 
-    /// Removes an erased photo's row. A copy of a folder may still have it by its plain name alone.
-    pub(super) async fn forget(&self, photo: Photo) -> io::Result<()> {
-        let was_linked = self.shelf.folder().is_some() && photo.item.name.is_empty();
-        if let Some(digest) = photo
-            .digest
-            .filter(|_| was_linked || !places::is_write(&photo))
-        {
+    /// Removes an erased photo's row. A backup may still have its bytes under another key.
+    async fn forget(&self, photo: Photo) -> io::Result<()> {
+        if let Some(digest) = photo.digest {
             self.run(&Banish(key_by_content(&photo, &digest))).await?;
         }
         self.run(&Erase {

@@ -7,7 +7,8 @@ use std::pin::pin;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use homing_ledger::{
-    Banish, Origin, Photo, PhotoKey, ReadBar, ReadHead, ReadRevocations, Revoke, Seal,
+    Banish, Barred, Erase, Origin, Photo, PhotoKey, ReadBar, ReadHead, ReadRevocations, Revoke,
+    Seal,
 };
 
 use super::earlier::{self, Found};
@@ -18,7 +19,7 @@ use crate::PhotoStore;
 use crate::label::Label;
 use crate::layout::{self, CONFLICTS, LABEL, LEDGER, NAMED};
 use crate::reconcile::{self, Held, key_by_content};
-use crate::rules::Services;
+use crate::rules::{self, Services};
 use crate::store::Inner;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,7 +121,7 @@ impl Inner {
         };
         if source.has_ledger {
             taking.erasures(&mut report).await?;
-            taking.receipts(is_final, &mut report).await?;
+            taking.receipts(&mut report).await?;
             taking.rest_of_ledger(is_final).await?;
         }
         taking.objects(&mut report).await;
@@ -183,11 +184,17 @@ impl Taking<'_> {
             |it: &Photo| future::ready(items.contains_key(&(it.driver.clone(), it.item.clone())));
         let copies = places::all(&store.shelf, None).try_filter(is_erased);
         copies
-            .try_for_each_concurrent(AT_ONCE, |it| store.erase_copy(false, it))
+            .try_for_each_concurrent(AT_ONCE, |it| store.erase_copy(None, it))
             .await?;
         let forgotten = stream::iter(items.iter().filter(|it| *it.1).map(|it| Ok(it.0)));
         let forget = async |(driver, item): &(String, _)| match store.row(driver, item).await? {
-            Some(row) if row.erased => store.forget(row).await,
+            Some(row) if row.erased => store
+                .run(&Erase {
+                    photo: row.photo_key(),
+                    forget: true,
+                })
+                .await
+                .map(drop),
             _ => Ok(()),
         };
         forgotten.try_for_each_concurrent(AT_ONCE, forget).await
@@ -234,11 +241,10 @@ impl Taking<'_> {
     }
 
     /// Receipts are recorded in their order, so that each driver's events keep theirs.
-    async fn receipts(&self, is_final: bool, report: Report<'_>) -> io::Result<()> {
+    async fn receipts(&self, report: Report<'_>) -> io::Result<()> {
         let (ledger, from) = (&self.store.ledger, self.from());
         // A receipt that a restore has lost, or whose event cannot keep its number, would otherwise have none here.
-        let renumbers =
-            self.source.is_own || (is_final && !ledger.can_adopt_events(&from.ledger).await?);
+        let renumbers = self.source.is_own || !ledger.can_adopt_events(&from.ledger).await?;
         // A source that still serves gives further receipts, whose events are not read here.
         let known_us = from.ledger.last_receipt_us(0).await?.unwrap_or(0);
         let origins = from.ledger.origins_of_events(renumbers).await?;
@@ -292,7 +298,24 @@ impl Taking<'_> {
             );
         }
         if is_final {
+            let objects = places::all(&self.store.shelf, None);
+            objects
+                .try_for_each_concurrent(4 * AT_ONCE, |it| self.clear_leftover(it))
+                .await?;
             ledger.run(&Banish(moved)).await?;
+        }
+        Ok(())
+    }
+
+    /// An import that was killed may have written a photo that the source has since erased.
+    async fn clear_leftover(&self, object: Photo) -> io::Result<()> {
+        let (store, key) = (self.store, object.photo_key());
+        let is_erased = match store.row(&key.driver, &key.item).await? {
+            Some(row) if row.key == key.key => row.erased,
+            _ => store.run(&ReadBar(key.clone())).await? == Some(Barred::AsErased),
+        };
+        if is_erased && places::is_write(&object) {
+            rules::discard(store, key).await?;
         }
         Ok(())
     }

@@ -130,14 +130,23 @@ impl Inner {
             (None, [photo]) => photo.clone(),
             (None, [_, _, ..]) => reconcile::undecided(&photos),
             // The row's photo was forgotten and replaced, in the time that the ledger has lost.
-            (Some(row), [photo])
-                if (is_proved || photo.at_us / 1_000_000 >= loss.since_s)
-                    && row
-                        .digest
-                        .map_or(row.bytes != photo.bytes, |it| photo.digest != Some(it))
-                    && !matches!(reconcile::examine(self, row).await?, Held::Whole(_)) =>
-            {
-                photo.clone()
+            (Some(row), [photo]) => {
+                let is_newer = photo.at_us / 1_000_000 >= loss.since_s;
+                let is_same = row
+                    .digest
+                    .map_or(row.bytes == photo.bytes, |it| photo.digest == Some(it));
+                let replaces = match is_same {
+                    true => is_newer && !row.erased && row.digest.is_some(),
+                    false => is_newer || is_proved,
+                };
+                if !replaces || matches!(reconcile::examine(self, row).await?, Held::Whole(_)) {
+                    return Ok(false);
+                }
+                let extras = row.extras.clone().filter(|_| is_same);
+                Photo {
+                    extras,
+                    ..photo.clone()
+                }
             }
             _ => return Ok(false),
         };

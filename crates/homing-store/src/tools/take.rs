@@ -52,7 +52,21 @@ impl Taking<'_> {
         if !photo.erased {
             bytes = match self.from().whole(&photo).await {
                 Ok(bytes) => bytes,
-                Err(error) => return self.excuse(&photo).await?.map(Step::Done).ok_or(error),
+                Err(error) => {
+                    let excuse = self.excuse(&photo).await?;
+                    // A lost photo's receipt still refuses others, and a repeat mends it.
+                    if excuse.is_none() && is_receipt && error.kind() == io::ErrorKind::InvalidData
+                    {
+                        store
+                            .run(&Supplant {
+                                photo,
+                                old_key: None,
+                                announce,
+                            })
+                            .await?;
+                    }
+                    return excuse.map(Step::Done).ok_or(error);
+                }
             };
             photo.digest = Some(shelf::digest(std::slice::from_ref(&bytes)));
         }
@@ -81,7 +95,7 @@ impl Taking<'_> {
                     .map(Step::Done);
             }
         }
-        if is_erased {
+        if is_erased || (is_receipt && row.is_none() && self.was_forgotten_here(&photo).await?) {
             return Ok(Step::Done(Imported::Erased));
         }
         if bar.is_some() {
@@ -97,6 +111,15 @@ impl Taking<'_> {
             old_key: row.map(|it| it.key),
             announce,
         })))
+    }
+
+    /// The last release imported photos under fresh keys. A source that has forgotten these bytes too was sent them again.
+    async fn was_forgotten_here(&self, photo: &Photo) -> io::Result<bool> {
+        let Some(digest) = photo.digest.filter(|_| !self.source.is_own) else {
+            return Ok(false);
+        };
+        Ok(self.store.is_erased(photo).await?
+            && !self.has_barred(key_by_content(photo, &digest)).await?)
     }
 
     /// Why a photo that the source cannot give is not needed, if that is so.
