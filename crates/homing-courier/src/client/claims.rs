@@ -47,8 +47,10 @@ impl Claims {
             Bearer::Unknown
         } else if self.candidates.is_subset(&naming) {
             Bearer::Driver
-        } else {
+        } else if self.candidates.contains("sub") || self.candidates.is_disjoint(&naming) {
             Bearer::Stranger
+        } else {
+            Bearer::Unknown
         }
     }
 

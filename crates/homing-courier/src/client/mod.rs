@@ -153,6 +153,9 @@ impl CourierClient {
 
     /// Like [`Self::upload`], for any item.
     pub async fn upload_item(&self, item: Item) -> Result<(), ClientError> {
+        if let Some(folder) = &self.0.folder {
+            folder.queue.tell_changes(&self.0.commands).await;
+        }
         self.ask(|reply| Command::Upload(item, reply)).await
     }
 

@@ -56,6 +56,8 @@ pub(super) struct Queue {
     /// changes in the same order as the disk.
     turn: Mutex<u64>,
     state: Mutex<State>,
+    tray: Tray,
+    news: tokio::sync::Mutex<mpsc::UnboundedReceiver<(u64, News)>>,
     changed: Notify,
     settled: Notify,
 }
@@ -90,7 +92,10 @@ impl Queue {
                 None => state.add(seal(&folder, &entry).unwrap_or(entry)),
             }
         }
+        let (tray, news) = mpsc::unbounded_channel();
         Ok(Self {
+            tray,
+            news: news.into(),
             folder,
             gate,
             turn: Mutex::new(next_number),
@@ -188,15 +193,22 @@ impl Queue {
         self.settled.notify_waiters();
     }
 
+    /// Returns once a later command would follow every change so far. It is cancel-safe.
+    pub async fn tell_changes(&self, commands: &mpsc::Sender<Command>) {
+        if let Ok(place) = commands.reserve().await {
+            let changes = &mut self.state.lock().changes;
+            if !changes.is_empty() {
+                place.send(Command::Folder(std::mem::take(changes), self.tray.clone()));
+            }
+        }
+    }
+
     /// Tells the client's task of the items, and does what it asks, for as long as it runs.
     pub async fn send_all(self: Arc<Self>, commands: mpsc::Sender<Command>) {
-        let (tray, mut news) = mpsc::unbounded_channel();
+        let mut news = self.news.lock().await;
         let mut unreadable = JoinSet::new();
         loop {
-            let changes = std::mem::take(&mut self.state.lock().changes);
-            if !changes.is_empty() {
-                _ = commands.send(Command::Folder(changes, tray.clone())).await;
-            }
+            self.tell_changes(&commands).await;
             let note = |number, change| self.state.lock().changes.push((number, change));
             let (number, news) = tokio::select! {
                 Some(news) = news.recv() => news,
