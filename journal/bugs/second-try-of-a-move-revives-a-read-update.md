@@ -1,11 +1,11 @@
-# A second try of a move revives an update that was read
-
-Status: open
+# A second try of a move revived an update that was read
 
 **Found by** the independent test of the fixes to moves and restores.
 
-**Cause.** A failed `import --final` leaves its kept updates in the target, and the next only adds.
+**How it showed.** A phone was shown an old route again.
 
-**What was set aside.** Clearing them again would lose another folder's, since no row says where it came from.
+**Cause.** A failed `import --final` left its kept updates in the target, and the next only added.
 
-**Test.** The case `second-try-of-a-move-revives-a-read-update`, which is expected to fail.
+**Fix.** The target's roll records that it has only that folder's updates and has not served, so the next try replaces them. Always clearing them would lose another folder's.
+
+**Test.** The case `second-try-of-a-move-revives-a-read-update`.

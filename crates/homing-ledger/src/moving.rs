@@ -76,23 +76,26 @@ impl Ledger {
     /// there. So only a ledger that has never served takes them, in place of those that it took before.
     pub async fn add_kept(&self, source: &Self, is_final: bool) -> Result<bool, Error> {
         let counters = self.run(&ReadCounters).await?;
-        match counters.roll {
-            0 => {
-                while self
-                    .run_everywhere(&ClearRows(&KEPT))
-                    .await?
-                    .contains(&true)
-                {}
-            }
-            _ if !is_final => return Ok(false),
-            _ => {}
+        // A final move leaves the roll at a number that names its source. A lease or another source's move raises it.
+        let [a, b, c, ..] = source.run(&ReadHead).await?.id.0;
+        let named = u64::from(u32::from_be_bytes([1, a, b, c]));
+        let has_no_others = [0, named].contains(&counters.roll);
+        if has_no_others {
+            while self
+                .run_everywhere(&ClearRows(&KEPT))
+                .await?
+                .contains(&true)
+            {}
+        } else if !is_final {
+            return Ok(false);
         }
         if is_final {
-            self.run(&Inherit {
-                roll: 1,
-                ..counters
-            })
-            .await?;
+            let roll = if has_no_others {
+                named
+            } else {
+                counters.roll + 1
+            };
+            self.run(&Inherit { roll, ..counters }).await?;
         }
         self.copy(source, &KEPT).await.map(|()| true)
     }
