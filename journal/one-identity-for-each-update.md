@@ -13,7 +13,7 @@ And only a phone knew that a route was replaced, so the driver's next phone coul
 
 The identity takes a second record in the phone's file, with the same count. A wider record would have needed the file rewritten, on a disk that may be full.
 
-The price is that two updates of one sender can no longer share a sequence under different keys. The manual never allowed that, but it used to work.
+I first accepted that two updates could no longer share a sequence under different keys, since the manual never allowed it. But it had worked, and now [lost one silently](bugs/updates-of-two-keys-share-a-sequence.md). So the body's digest must match too.
 
 ## In the ledger
 

@@ -148,11 +148,11 @@ impl JwtVerifier {
         let (Some(start_s), Some(expiry_s)) = (time("nbf"), time("exp")) else {
             return Err(Fault::InvalidToken);
         };
-        if start_s as u64 > now_s + CLOCK_SKEW_S
-            || !claims["iss"].is_string()
-            || expected.is_some_and(|it| it != driver)
-        {
+        if start_s as u64 > now_s + CLOCK_SKEW_S || !claims["iss"].is_string() {
             return Err(Fault::InvalidToken);
+        }
+        if expected.is_some_and(|it| it != driver) {
+            return Err(Fault::OtherDriver);
         }
         (now_s < expiry_s as u64)
             .then_some(((driver, expiry_s as u64), key))

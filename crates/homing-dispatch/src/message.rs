@@ -158,8 +158,6 @@ pub struct Journey {
 pub enum Search {
     #[default]
     ByHints,
-    /// Those led only to a dead session, so the keeper is to call the roll.
-    NeedsCall,
     PartOfRoll,
     WholeRoll,
 }
@@ -269,6 +267,7 @@ fn kept_label(kept: KeptId) -> UpdateLabel {
     UpdateLabel {
         id,
         identity: sender.map_or(id, |sender| UpdateId { sender, sequence }),
+        digest: None,
         is_kept: true,
     }
 }

@@ -951,7 +951,7 @@ async fn a_copy_that_takes_only_changes_equals_the_whole_roll(mut ledger: Subjec
             _ => {
                 _ = ledger
                     .run(Renew {
-                        note: random.u8(..2),
+                        note: random.u8(..2).into(),
                         publishes: true,
                         ..renew(backend)
                     })

@@ -184,10 +184,12 @@ impl Credentials {
         Ok(())
     }
 
+    /// A backend has said that the present token is another driver's.
+    pub fn suspect(&mut self) {
+        self.doubt = Some(Doubt::Grave);
+    }
+
     pub fn refuse(&mut self, why: ClientError) {
-        if self.doubt.is_some() && why == Fault::InvalidToken.into() {
-            self.doubt = Some(Doubt::Grave);
-        }
         (self.token, self.refusal) = (None, Some(why));
         self.strikes = self.strikes.saturating_add(1);
         self.fetch_again();

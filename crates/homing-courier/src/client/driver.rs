@@ -305,11 +305,14 @@ impl Driver {
         };
         self.next_session = None;
         // A token that came after the hello may never have reached the backend.
-        if let Some(CloseReason::Application { code, .. }) = link.session.close_reason()
+        if let Some(CloseReason::Application { code, reason }) = link.session.close_reason()
             && let Some(fault @ (Fault::InvalidToken | Fault::ExpiredToken | Fault::Version)) =
                 Fault::from_code(code)
             && self.credentials.token() == Some(&link.token)
         {
+            if reason == Fault::OtherDriver.to_string() {
+                self.credentials.suspect();
+            }
             self.credentials.refuse(fault.into());
         }
     }

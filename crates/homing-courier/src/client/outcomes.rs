@@ -64,7 +64,7 @@ impl Outcomes {
 
     /// Confirms the outcome that this reader was last given.
     pub fn confirm_for(&mut self, reader: Reader) {
-        let given = self.given[reader as usize];
+        let given = self.given[reader as usize].take();
         self.spend((self.held.iter()).position(|it| Some(it.entry.number) == given));
     }
 
@@ -73,12 +73,17 @@ impl Outcomes {
     pub fn confirm_unnamed(&mut self) -> Result<(), Ambiguous> {
         let oldest = self.held.iter().position(|it| self.was_given(it));
         let [items, photos, next_photo] = self.given;
-        if items.and(photos.or(next_photo)).is_some()
+        let hands = items.zip(photos.max(next_photo));
+        if hands.is_some_and(|(one, other)| one != other)
             && oldest.is_some_and(|it| self.held[it].outcome.is_err())
         {
             return Err(Ambiguous);
         }
         self.spend(oldest);
+        // With two readers, nothing shows which of them has now confirmed.
+        if hands.is_none() {
+            self.given = Default::default();
+        }
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The phone's [`Memory`] of the updates that it has handed over, as a file of bounded size.
 //!
-//! Each update takes one record, and a second if its identity is not its ID. They are reused once
+//! Each update takes one record, one for its digest, and one if its identity is not its ID. They are reused once
 //! the memory has given that update up.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -16,7 +16,7 @@ use super::update_record::{BLANK, Encoded, RECORD_BYTES, Record, Says};
 use crate::protocol::{HandedOver, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES};
 use crate::{UpdateId, UpdateLabel};
 
-const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * 2 * RECORD_BYTES;
+const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * 3 * RECORD_BYTES;
 
 #[derive(Debug)]
 struct HandOver {
@@ -65,7 +65,7 @@ impl UpdateLog {
             unsaved: BTreeMap::new(),
             failure: None,
         };
-        let (mut records, mut identities) = (Vec::new(), HashMap::new());
+        let (mut records, mut notes) = (Vec::new(), HashMap::new());
         for (bytes, offset) in stored.iter().zip((0..).step_by(RECORD_BYTES)) {
             let Some(record) = Record::decode(bytes) else {
                 log.free.push(offset);
@@ -77,7 +77,9 @@ impl UpdateLog {
             }
             match record.says {
                 Says::KeptAndUnconfirmed => log.free.push(offset),
-                Says::Identity => _ = identities.insert(record.count, (record.id, offset)),
+                Says::Identity | Says::Digest => {
+                    _ = notes.insert((record.count, record.says), (record.id, offset))
+                }
                 Says::Confirmed | Says::Unconfirmed => records.push((record, offset)),
             }
         }
@@ -86,16 +88,21 @@ impl UpdateLog {
         records.sort_by_key(|(record, _)| record.count);
         let mut updates = Vec::new();
         for (record, offset) in records {
-            let (identity, second) = identities.remove(&record.count).unzip();
+            let (identity, second) = notes.remove(&(record.count, Says::Identity)).unzip();
+            let (digest, third) = notes.remove(&(record.count, Says::Digest)).unzip();
             let update = HandedOver {
                 id: record.id,
                 identity: identity.unwrap_or(record.id),
+                digest: digest.map(|it| it.sender),
                 is_confirmed: record.says == Says::Confirmed,
             };
-            log.place(update, [offset].into_iter().chain(second).collect());
+            log.place(
+                update,
+                [offset].into_iter().chain(second).chain(third).collect(),
+            );
             updates.push(update);
         }
-        log.free.extend(identities.into_values().map(|it| it.1));
+        log.free.extend(notes.into_values().map(|it| it.1));
         Ok((log, updates))
     }
 
@@ -112,7 +119,22 @@ impl UpdateLog {
             false => record(label.id, Says::Unconfirmed),
         };
         let second = (label.identity != label.id).then(|| record(label.identity, Says::Identity));
-        let offsets = Vec::from_iter([first].into_iter().chain(second).map(|it| self.add(it)));
+        let third = label.digest.map(|sender| {
+            record(
+                UpdateId {
+                    sender,
+                    sequence: 0,
+                },
+                Says::Digest,
+            )
+        });
+        let offsets = Vec::from_iter(
+            [first]
+                .into_iter()
+                .chain(second)
+                .chain(third)
+                .map(|it| self.add(it)),
+        );
         self.place(HandedOver::confirmed(label), offsets.clone());
         self.handing_over = Some(HandOver {
             offsets,
@@ -234,6 +256,7 @@ mod tests {
                 sender: 1,
                 sequence,
             },
+            digest: Some(sequence),
             is_kept: true,
         };
         UpdateLog::open(&path).unwrap().0.begin(label(1));

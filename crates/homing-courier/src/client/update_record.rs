@@ -1,7 +1,7 @@
 //! One record of the phone's file of updates.
 //!
-//! It has a `u64` that counts the updates from 1, an ID, six bytes of checksum, a byte that is 0x80
-//! if the ID is an identity, and a byte for how far the update has come. Its size keeps it inside one
+//! It has a `u64` that counts the updates from 1, an ID, six bytes of checksum, and two bytes
+//! for what it [`Says`]. Its size keeps it inside one
 //! sector, so a loss of power cannot tear it.
 
 use std::ops::Range;
@@ -25,7 +25,7 @@ pub(super) struct Record {
 }
 
 /// A record's last two bytes.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Says {
     Confirmed = 0,
     Unconfirmed = 1,
@@ -33,6 +33,8 @@ pub(super) enum Says {
     KeptAndUnconfirmed = 2,
     /// This is the identity of the update that has the same count.
     Identity = 0x8002,
+    /// This ID's sender is that update's digest.
+    Digest = 0x8102,
 }
 
 impl Record {
@@ -54,6 +56,7 @@ impl Record {
             id: UpdateId::decode(id).ok()?,
             says: match bytes {
                 [.., 0x80, 2] => Says::Identity,
+                [.., 0x81, 2] => Says::Digest,
                 [.., 0] => Says::Confirmed,
                 [.., 2] => Says::KeptAndUnconfirmed,
                 _ => Says::Unconfirmed,
@@ -74,7 +77,7 @@ mod tests {
     #[test]
     fn a_record_with_any_bit_flipped_says_nothing() {
         use Says::*;
-        for says in [Confirmed, Unconfirmed, KeptAndUnconfirmed, Identity] {
+        for says in [Confirmed, Unconfirmed, KeptAndUnconfirmed, Identity, Digest] {
             let id = UpdateId {
                 sender: 3,
                 sequence: 4,

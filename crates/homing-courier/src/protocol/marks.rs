@@ -56,10 +56,12 @@ pub struct UpdateId {
 /// All that a phone is told of an update beside its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct UpdateLabel {
-    /// Its place in an order. Only a higher sequence of this sender overtakes it.
+    /// Its place in an order. If it is kept, only a higher sequence of this sender overtakes it.
     pub id: UpdateId,
     /// What all its tries share, whichever order each is in. A phone shows one of them.
     pub identity: UpdateId,
+    /// The phone works this out from the bytes. Tries in different orders must share it too.
+    pub digest: Option<u64>,
     /// Each run of the application is shown it, until one confirms it.
     pub is_kept: bool,
 }
@@ -70,6 +72,7 @@ impl From<UpdateId> for UpdateLabel {
         Self {
             id,
             identity: id,
+            digest: None,
             is_kept: false,
         }
     }
@@ -135,6 +138,7 @@ impl UpdateLabel {
         Ok(Self {
             id,
             identity: UpdateId::decode(identity).unwrap_or(id),
+            digest: None,
             is_kept: body.get(UpdateId::BYTES) == Some(&1),
         })
     }

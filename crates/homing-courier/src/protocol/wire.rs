@@ -81,11 +81,17 @@ pub enum Fault {
     LoadOff = 6,
     #[error("the backend cannot take this driver for now")]
     Busy = 7,
+    /// It has the code of [`Self::InvalidToken`], so only its text tells it from that.
+    #[error("the token is another driver's")]
+    OtherDriver,
 }
 
 impl Fault {
     pub fn code(self) -> u64 {
-        self as u64
+        match self {
+            Self::OtherDriver => Self::InvalidToken as u64,
+            _ => self as u64,
+        }
     }
 
     pub fn from_code(code: u64) -> Option<Self> {

@@ -12,11 +12,17 @@ use super::Shared;
 use crate::protocol::{Desk, Heading, Saved};
 use crate::{Fault, Name, Refusal};
 
+/// A failure may be the first sign of an outage, so an item is deferred this often before it is blamed.
+const EXCUSES: usize = 2;
+const REMEMBERED_EXCUSES: usize = 64;
+
 pub(super) struct Clerk {
     shared: Arc<Shared>,
     session: ConnectionId,
     pub token_expiry_s: u64,
     uploads: Vec<(StreamId, Upload)>,
+    /// The items of the latest failures that were excused. The oldest is first.
+    excused: ThinVec<ItemId>,
     pub met_revocation: bool,
     /// They are handed on once the session is unlocked.
     pub service_streams: ThinVec<(StreamId, Name)>,
@@ -36,6 +42,7 @@ impl Clerk {
             session,
             token_expiry_s: 0,
             uploads: Vec::new(),
+            excused: ThinVec::new(),
             met_revocation: false,
             service_streams: ThinVec::new(),
         }
@@ -57,7 +64,12 @@ impl Clerk {
                     Progress::Saved(Saved { draft, bytes })
                 }
                 homing_store::Progress::Done(outcome) => {
-                    let outcome = outcome.map_err(|error| refuse(upload, &error));
+                    let outcome = outcome.map_err(|error| match refuse(upload, &error) {
+                        Refusal::StoreFailed if excuse(&mut self.excused, upload.names().1) => {
+                            Refusal::Deferred
+                        }
+                        refusal => refusal,
+                    });
                     self.abandon_item(stream, false);
                     Progress::Done(outcome)
                 }
@@ -75,6 +87,15 @@ impl Clerk {
         let found = self.uploads.iter_mut().find(|(it, _)| *it == stream);
         found.map(|(_, upload)| act(upload)).unwrap_or_default()
     }
+}
+
+fn excuse(excused: &mut ThinVec<ItemId>, id: &ItemId) -> bool {
+    let is_excused = excused.iter().filter(|it| *it == id).count() < EXCUSES;
+    excused.extend(is_excused.then(|| id.clone()));
+    if excused.len() > REMEMBERED_EXCUSES {
+        excused.remove(0);
+    }
+    is_excused
 }
 
 fn refuse(upload: &Upload, error: &StoreError) -> Refusal {

@@ -56,7 +56,7 @@ impl SessionTask {
             // A phone that keeps no pings has forgotten those that the transport acknowledged.
             if matches!(
                 fault,
-                Fault::ExpiredToken | Fault::InvalidToken | Fault::Busy
+                Fault::ExpiredToken | Fault::InvalidToken | Fault::OtherDriver | Fault::Busy
             ) && self.listed.is_some()
                 && !self.line.is_revoked()
             {

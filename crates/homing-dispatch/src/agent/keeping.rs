@@ -66,8 +66,14 @@ impl<H: Host> Agent<H> {
         attempt: KeptTry,
         outcome: UpdateOutcome,
     ) {
+        // A phone that repeats kept updates is in doubt only if it read the replacement long ago.
+        let is_replaced = attempt.id.has_key
+            && self.host.session(driver) == Some(attempt.session)
+            && self.host.repeats_kept(driver);
         match outcome {
-            UpdateOutcome::Unknown => self.keeping.mailboxes.doubted(now, driver, attempt),
+            UpdateOutcome::Unknown if !is_replaced => {
+                self.keeping.mailboxes.doubted(now, driver, attempt)
+            }
             _ => self.keeping.mailboxes.retire(now, driver, attempt.id),
         }
     }

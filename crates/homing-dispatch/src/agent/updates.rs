@@ -25,9 +25,7 @@ impl<H: Host> Agent<H> {
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
         let places = self.hints.places(&push.driver);
-        push.others = places
-            .filter(|&id| push.journey.search != Search::NeedsCall && self.roster.contains(id))
-            .collect();
+        push.others = places.filter(|&id| self.roster.contains(id)).collect();
         if let Some(newest) = push.others.pop() {
             self.forward(now, newest, Message::Deliver, push);
         } else if self.lease.recent_roll(now).is_none()
@@ -90,8 +88,9 @@ impl<H: Host> Agent<H> {
             if push.journey.search != Search::ByHints || push.misses >= MAX_MISSES {
                 return self.tell(&push, Verdict::Unknown);
             }
-            (push.journey.search, push.misses) = (Search::NeedsCall, push.misses + 1);
-            return self.push(now, push);
+            push.misses += 1;
+            self.lease.renew_soon();
+            return self.hold(now, push);
         }
         let answer = Answer {
             presence: Some(latest),

@@ -42,9 +42,10 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 const MAX_MENDING: usize = 16;
 
 /// The note of a backend that serves only gateways. Any other's is its [`Reach`].
-const GATEWAY: u8 = 3;
+const GATEWAY: u16 = 3;
 /// The note of a backend that hears no call, and so takes no mailbox to be up to date.
-const DEAF: u8 = 4;
+/// Released backends read its low byte, which says that it has no connection.
+const DEAF: u16 = 0x100;
 
 /// The backends of the roll that drivers' phones can reach.
 pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
@@ -165,7 +166,7 @@ impl Lease {
             if self.renew.note != GATEWAY && self.reach.is_deaf(now) {
                 (self.renew.note, self.is_noted_deaf) = (DEAF, true);
             } else if self.renew.publishes {
-                self.renew.note = self.reach.steady(now) as u8;
+                self.renew.note = self.reach.steady(now) as u16;
             }
             return Some(Query::Renew(self.renew.clone()));
         }

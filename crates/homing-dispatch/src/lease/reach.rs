@@ -29,7 +29,7 @@ impl Reach {
         }
     }
 
-    pub fn from_note(note: u8) -> Self {
+    pub fn from_note(note: u16) -> Self {
         match note {
             1 => Self::Minority,
             2 => Self::HalfOrMore,

@@ -23,7 +23,7 @@ pub struct Renew {
     /// Says which backend it is, to people.
     pub name: String,
     /// Is shown to the others in the roll.
-    pub note: u8,
+    pub note: u16,
     /// It publishes events, so its lapse is to be announced.
     pub publishes: bool,
     /// The version of the roll that the caller has.

@@ -25,7 +25,7 @@ pub struct Lease {
     pub name: String,
     /// The version of the roll that it joined, which tells it from the backend's other leases.
     pub joined: u64,
-    pub note: u8,
+    pub note: u16,
     /// The version of the roll at its last change.
     changed: u64,
     state: i64,
@@ -110,7 +110,7 @@ impl RollChanges {
                 backend: row.wide(),
                 name: row.text(),
                 joined: row.count(),
-                note: row.count() as u8,
+                note: row.count() as u16,
                 changed: row.count(),
                 owes_events: row.int() == 1,
                 at_us: row.count(),

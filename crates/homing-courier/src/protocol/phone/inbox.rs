@@ -5,6 +5,8 @@
 
 use std::collections::{HashSet, VecDeque};
 
+use aws_lc_rs::digest::{SHA256, digest};
+
 use super::Sessions;
 use super::link::Link;
 use super::memory::{HandedOver, Memory};
@@ -32,7 +34,12 @@ struct Update {
 }
 
 impl Inbox {
-    pub fn push(&mut self, session: u32, label: UpdateLabel, bytes: Vec<u8>) {
+    pub fn push(&mut self, session: u32, mut label: UpdateLabel, bytes: Vec<u8>) {
+        label.digest = digest(&SHA256, &bytes)
+            .as_ref()
+            .first_chunk()
+            .copied()
+            .map(u64::from_be_bytes);
         self.unread.push_back(Update {
             session: Some(session),
             label,

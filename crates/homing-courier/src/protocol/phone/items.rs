@@ -5,7 +5,8 @@
 //! none begins while one ahead of it is only on another session.
 //!
 //! An item *stands aside* only for a fault that may be its own, and may last: the store has failed it,
-//! or its file cannot be read. The later items of its delivery stand aside with it.
+//! or its file cannot be read. The later items of its delivery stand aside with it. After such a
+//! failure of a large item, all large ones stand aside while they pause, since small ones need no room.
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -36,6 +37,8 @@ pub(super) struct Items {
     /// An answer names only an ID, so of two items with one ID, only the first is ever on a session.
     waiting: VecDeque<Waiting>,
     pauses: Pauses,
+    /// The store failed the last large item's first try, and did not defer it.
+    large_ones_fail: bool,
     /// When the item whose turn it is stops waiting for a silent session.
     copy_at_us: Option<NonZeroU64>,
     /// Other items may now be due in memory.
@@ -250,6 +253,9 @@ impl Items {
         let index = self.position(id)?;
         let waiting = &mut self.waiting[index];
         self.has_changed = true;
+        if waiting.group() == Group::Large {
+            self.large_ones_fail = matches!(outcome, Err(Refusal::StoreFailed | Refusal::DiskFull));
+        }
         match outcome {
             Err(Refusal::PiecesLost) => waiting.item.saved = None,
             Err(Refusal::Deferred) => self.pauses.begin(waiting.group(), 0, now_us, luck),
@@ -284,7 +290,8 @@ impl Items {
     fn due(&self) -> impl Iterator<Item = usize> {
         let mut aside = HashSet::new();
         let due = (self.waiting.iter().enumerate()).filter(move |(_, it)| {
-            if it.body == Body::Unreadable || it.failures > 0 && self.pauses.holds(Group::Failed) {
+            let may_fail = it.failures > 0 || self.large_ones_fail && !it.rank.is_small;
+            if it.body == Body::Unreadable || may_fail && self.pauses.holds(it.group()) {
                 aside.insert(&it.item.id.delivery);
             }
             !aside.contains(&it.item.id.delivery)

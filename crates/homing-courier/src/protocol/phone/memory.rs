@@ -14,6 +14,7 @@ pub const REMEMBERED_SENDERS: usize = 4096;
 pub struct HandedOver {
     pub id: UpdateId,
     pub identity: UpdateId,
+    pub digest: Option<u64>,
     /// Otherwise the application ended first, and nobody knows whether it dealt with the update.
     pub is_confirmed: bool,
 }
@@ -23,6 +24,7 @@ impl HandedOver {
         Self {
             id: label.id,
             identity: label.identity,
+            digest: label.digest,
             is_confirmed: true,
         }
     }
@@ -58,7 +60,13 @@ impl Memory {
         let is_after = |one: UpdateId, other: UpdateId| {
             one.sender == other.sender && one.sequence > other.sequence
         };
-        let is_same = |it: &HandedOver| it.id == label.id || it.identity == label.identity;
+        let is_same = |it: &HandedOver| {
+            let has_same_bytes = it
+                .digest
+                .zip(label.digest)
+                .is_none_or(|(one, other)| one == other);
+            it.id == label.id || it.identity == label.identity && has_same_bytes
+        };
         let (mut is_overtaken, mut is_doubtful) = (false, false);
         for (place, it) in self.older.iter().chain(&self.latest).enumerate() {
             match is_same(it) {
@@ -69,7 +77,9 @@ impl Memory {
                     is_doubtful |= place < self.older.len() && is_after(it.identity, label.identity)
                 }
             }
-            is_overtaken |= it.is_confirmed && is_after(it.id, label.id);
+            // A plain try may be of a route that has been replaced, so it follows all of its sender's.
+            is_overtaken |= it.is_confirmed
+                && is_after(if label.is_kept { it.id } else { it.identity }, label.id);
         }
         if is_overtaken && (label.is_kept || !is_doubtful) {
             return Some(UpdateOutcome::Overtaken);
@@ -118,10 +128,19 @@ mod tests {
                     Some(UpdateOutcome::Read) => {}
                     Some(UpdateOutcome::Unknown) => assert!(!label.is_kept, "seed {seed}"),
                     Some(UpdateOutcome::Overtaken) => {
-                        let mut rivals = confirmed
-                            .iter()
-                            .filter(|it| it.id.sender == label.id.sender);
-                        assert!(rivals.any(|it| it.id.sequence > sequence), "seed {seed}");
+                        let sender = |it: &UpdateLabel| {
+                            if label.is_kept {
+                                it.id.sender
+                            } else {
+                                it.identity.sender
+                            }
+                        };
+                        let mut rivals =
+                            confirmed.iter().filter(|it| sender(it) == label.id.sender);
+                        assert!(
+                            rivals.any(|it| it.identity.sequence > sequence),
+                            "seed {seed}"
+                        );
                     }
                     None => {
                         let is_confirmed = dice.bool();
