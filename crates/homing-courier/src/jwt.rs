@@ -266,8 +266,8 @@ mod tests {
         bad.extend([sent(None), good[..=good.rfind('.').unwrap()].into()]);
         for token in bad {
             assert_eq!(
-                verifier.verify(&token, 1000),
-                Err(Fault::InvalidToken),
+                verifier.verify(&token, 1000).map_err(Fault::code),
+                Err(Fault::InvalidToken.code()),
                 "{token}"
             );
         }
