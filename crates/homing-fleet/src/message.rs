@@ -7,7 +7,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::admin::{Request, Response};
 use crate::epoch::EpochNews;
@@ -100,7 +100,7 @@ pub(crate) struct WorkerNews {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Progress {
     Running,
-    /// It runs, but nothing has come to its port since it last asked for an answer.
+    /// It runs, but nothing has come to its port since it last asked for an answer, or nothing from this balancer.
     Deaf,
     /// Its thread has not run lately.
     Stuck,
@@ -117,6 +117,30 @@ pub(crate) struct BalancerBeat {
     pub takes_bundles: bool,
     /// Only to a backend.
     pub answer: Option<Answer>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub offer: Offer,
+}
+
+/// The best sort of worker that a balancer can give a new session to, from the worst up. A full worker
+/// refuses it, which is better than silence. Hearing nobody says more about the balancer than about the workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Offer {
+    #[default]
+    Nothing,
+    UnheardAndImpaired,
+    Unheard,
+    Full,
+    CordonedAndImpaired,
+    Impaired,
+    Cordoned,
+    Ready,
+}
+
+/// For a last field, which an earlier release's message lacks.
+fn unless_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    field: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 /// What a balancer says to one backend.

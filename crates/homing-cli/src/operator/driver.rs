@@ -10,6 +10,7 @@ use homing_fleet::admin::{Request, Response};
 
 use super::NotYet;
 use super::link::Link;
+use super::roll::Roll;
 use crate::config::{ConfigArgs, parse_duration};
 
 #[derive(clap::Args)]
@@ -38,7 +39,10 @@ pub async fn run(args: DriverArgs, trace_for: Option<Duration>) -> Result<()> {
         "--for may be an hour at most"
     );
     let link = Link::open(&args.config.load()?).await?;
-    let mut backends = link.nodes().await?;
+    let Roll {
+        nodes: mut backends,
+        gaps,
+    } = Roll::call(&link).await?;
     backends.retain(|it| matches!(it.report.role, Role::Worker { .. }));
     let driver = args.driver.as_str().into();
     let question = Request::Ask(serde_json::to_vec(&Inquiry { driver, trace_for })?);
@@ -82,6 +86,7 @@ pub async fn run(args: DriverArgs, trace_for: Option<Duration>) -> Result<()> {
     faults.extend(
         (!state.is_fit()).then(|| format!("{balancer} is {state}, and may not know every backend")),
     );
+    faults.extend(gaps);
     ensure!(faults.is_empty(), NotYet(faults.join("\n  ")));
     Ok(())
 }

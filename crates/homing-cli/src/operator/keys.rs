@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::NotYet;
 use super::link::Link;
+use super::roll::Roll;
 use crate::config::{Config, Nested};
 use crate::files;
 
@@ -79,9 +80,7 @@ pub async fn run(args: KeysArgs) -> Result<String> {
 /// Writes the file of the next stage, if every node has reached the present one.
 async fn advance(config: &Config, next: &Secrets, refusal: &str) -> Result<String> {
     let link = Link::open(config).await?;
-    if let Some(reason) =
-        Replacement::new(&link.secrets, link.balancer, &link.nodes().await?).waits()
-    {
+    if let Some(reason) = KeyStatus::gather(&link).await?.next_stage_waits {
         bail!(NotYet(format!("{refusal}: {reason}")));
     }
     write(config, next)
@@ -115,7 +114,7 @@ async fn rotate(link: &Link) -> Result<String> {
 /// Waits until a second node has the epoch, since it would be lost with the first one's disk.
 async fn spread(link: &Link, epoch: u32) -> Result<()> {
     loop {
-        let mut others = link.nodes().await?;
+        let mut others = link.nodes_of(link.balancer.address).await?;
         others.retain(|node| node.address != link.balancer.address);
         if others.is_empty() || others.iter().any(|node| node.report.epoch >= epoch) {
             return Ok(());
@@ -163,7 +162,7 @@ struct KeyStatus {
 
 impl KeyStatus {
     async fn gather(link: &Link) -> Result<Self> {
-        let nodes = link.nodes().await?;
+        let Roll { nodes, mut gaps } = Roll::call(link).await?;
         let report = link.balancer.report;
         let behind = (nodes.iter())
             .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);
@@ -172,7 +171,10 @@ impl KeyStatus {
             link.secrets.using_new().is_some(),
             link.secrets.without_old().is_some(),
         );
-        let waits = replacement.waits().filter(|_| is_first || is_second);
+        let waits = replacement
+            .waits()
+            .or(gaps.pop())
+            .filter(|_| is_first || is_second);
         Ok(Self {
             epoch: report.epoch,
             epoch_age_s: link.balancer.epoch_age_secs,

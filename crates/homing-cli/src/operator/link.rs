@@ -77,15 +77,13 @@ impl Link {
         stream::iter(nodes).map(ask).buffer_unordered(AT_ONCE)
     }
 
-    /// Every balancer and worker that the balancer knows.
-    pub async fn nodes(&self) -> Result<Vec<NodeStatus>> {
+    /// Every node that this balancer knows.
+    pub async fn nodes_of(&self, balancer: SocketAddr) -> Result<Vec<NodeStatus>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let Response::Nodes { nodes, next } = self.ask(Request::Nodes { after }).await? else {
-                bail!(
-                    "{} is in fleet.balancers, but is not a balancer",
-                    self.balancer.address
-                );
+            let page = ask(&self.secrets, balancer, Request::Nodes { after }).await?;
+            let Response::Nodes { nodes, next } = page else {
+                bail!("{balancer} is in fleet.balancers, but is not a balancer");
             };
             all.extend(nodes);
             after = next;

@@ -5,6 +5,7 @@ pub mod driver;
 pub mod id;
 pub mod keys;
 mod link;
+mod roll;
 pub mod status;
 
 /// The fleet understood a request, and it is not safe to carry out yet. The exit code is 1.

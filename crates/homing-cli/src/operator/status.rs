@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::NotYet;
 use super::link::Link;
+use super::roll::Roll;
 use crate::config::ConfigArgs;
 use crate::node;
 
@@ -33,7 +34,7 @@ pub struct StatusArgs {
 
 #[derive(Serialize)]
 struct FleetStatus {
-    /// The balancer whose view this is.
+    /// The balancer whose view of the other balancers this is.
     seen_by: SocketAddr,
     epoch: u32,
     sessions: u64,
@@ -58,12 +59,13 @@ struct Process {
     version: Option<String>,
 }
 
-/// Fails, after printing, if a balancer is missing or less than the stated quorum is heard.
+/// Fails, after printing, if a balancer is missing or does not answer, or less than the stated quorum is heard.
 pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
     let (seeds, unresolved) = config.look_up_seeds().await?;
-    let (seen_by, nodes) = (link.balancer.address, processes(&link, seeds).await?);
+    let Roll { nodes, gaps } = Roll::call(&link).await?;
+    let (seen_by, nodes) = (link.balancer.address, processes(&link, &nodes, seeds).await);
     let backends = nodes.iter().filter(|it| it.role == node::Role::Backend);
     let status = FleetStatus {
         seen_by,
@@ -97,13 +99,14 @@ pub async fn run(args: StatusArgs) -> Result<()> {
         bail!(NotYet(format!(
             "{seen_by} hears {balancers} of the {quorum} balancers that `fleet.quorum` asks for"
         )));
+    } else if !gaps.is_empty() {
+        bail!(NotYet(gaps.join("\n  ")));
     }
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
 /// The nodes that the fleet knows, and the `seeds` that it does not know and that do not answer.
-async fn processes(link: &Link, mut seeds: Vec<SocketAddr>) -> Result<Vec<Process>> {
-    let nodes = link.nodes().await?;
+async fn processes(link: &Link, nodes: &[NodeStatus], mut seeds: Vec<SocketAddr>) -> Vec<Process> {
     // A name may have addresses of both families, and a fleet uses one.
     seeds.retain(|seed| seed.is_ipv4() == link.balancer.address.is_ipv4());
     seeds.retain(|seed| nodes.iter().all(|node| node.address != *seed));
@@ -120,7 +123,7 @@ async fn processes(link: &Link, mut seeds: Vec<SocketAddr>) -> Result<Vec<Proces
         .filter_map(|(seed, answer)| answer.is_err().then_some(seed));
     let mut all = Vec::from_iter(known.chain(absent.map(Process::unheard)));
     all.sort_by_key(|process| (process.role, process.address));
-    Ok(all)
+    all
 }
 
 /// Of those that answer. A firewall may keep an operator from thousands of backends.

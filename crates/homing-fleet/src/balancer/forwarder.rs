@@ -407,7 +407,7 @@ impl Forwarder {
                             header,
                             buffer: buffer.to_vec(),
                         };
-                        let waits = !relayed && view.closed.contains(&worker);
+                        let waits = !relayed && view.undecided.contains(&worker);
                         if waits && self.held.hold(*wire_id, packet()) {
                             return Action::Held;
                         }

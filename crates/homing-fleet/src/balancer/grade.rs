@@ -126,13 +126,13 @@ impl Balancer {
     /// session. They blame the backends only if they miss no balancer, or outnumber all that they miss.
     /// One that started meanwhile cannot know how many backends that is.
     pub(super) fn has_outlived_the_backends(&self, now: Time) -> bool {
-        self.outnumbers(now, self.missed(now))
+        self.balancers_heard() > 1 && self.outnumbers(now, self.missed(now))
     }
 
+    /// A balancer that is the whole quorum has no rival, so a backend that it cannot reach serves nobody.
     fn outnumbers(&self, now: Time, missed: impl Iterator<Item = SocketAddr>) -> bool {
         let (heard, missed) = (self.balancers_heard().into(), missed.count());
         !self.hears_a_backend(now)
-            && heard > 1
             && (missed == 0
                 || self.reached_a_backend.is_some()
                     && heard > missed + self.members.backends(heard).max(1))

@@ -290,7 +290,7 @@ impl Balancer {
         let replaced = peer.report.take_if(|_| !same_run).zip(peer.contact.heard);
         (peer.contact, peer.closed) = (contact, None);
         if let Body::Balancer(beat) = &message.body {
-            peer.report = Some(beat.report);
+            (peer.report, peer.offer) = (Some(beat.report), beat.offer);
             peer.publics.clone_from(&beat.publics);
         }
         if let Some((report, heard)) = replaced {
@@ -351,6 +351,7 @@ impl Balancer {
             lacks_route: self.lacks_route,
             takes_bundles: self.config.takes_bundles,
             answer,
+            offer: self.offer,
         })
     }
 

@@ -1,4 +1,5 @@
-//! Phones' packets that wait for the verdict on a worker whose port is reported closed.
+//! Phones' packets that wait for the verdict on a worker whose port is reported closed, or whose silence
+//! is being voted on again because a balancer has come or gone.
 //!
 //! A reset can only answer a packet, and a phone whose last was a bare acknowledgement sends no other
 //! for many seconds. A held packet has not been sent on, so its worker has spent none of its credit (P6).
@@ -79,7 +80,7 @@ impl Held {
         (self.packets).retain(|_, packet| now - packet.came <= LONGEST_WAIT);
         let settled = self.packets.extract_if(.., |_, it| match it.came_back {
             true => view.dead.contains(&it.owner),
-            false => !view.closed.contains(&it.owner.worker),
+            false => !view.undecided.contains(&it.owner.worker),
         });
         settled.map(|(_, packet)| packet).collect()
     }

@@ -92,7 +92,7 @@ pub(super) struct Member {
     pub probed: Time,
     /// A closed port proves nothing before then, since its process may speak again.
     pub speaks_by: Time,
-    /// When a heartbeat or a phone last named it.
+    /// When a heartbeat or a phone last named it. Phones may be doing so for as long as it is relayed.
     pub wanted: Option<Time>,
     /// When another balancer last asked about it, or a heartbeat that was not fresh named it.
     pub asked: Time,
@@ -315,8 +315,17 @@ impl Members {
         self.processes
             .retain(|_, it| now - it.spoke.1 < phone_memory);
         self.by_address.retain(|_, it| {
-            if now - it.last_sign() >= phone_memory {
+            // A relay hears the worker's later reports, and keeps the keys that those name.
+            let is_relayed = it.relay().is_some();
+            let stands_since = match is_relayed {
+                true => it.reported.max(it.direct.unwrap_or_default()),
+                false => it.last_sign(),
+            };
+            if now - stands_since >= phone_memory {
                 it.report = None;
+            }
+            if is_relayed && it.wanted.is_some() {
+                it.wanted = Some(now);
             }
             let is_wanted = it.wanted.is_some_and(|at| now - at < phone_memory);
             it.report.is_some() || is_wanted || now - it.asked < SILENCE

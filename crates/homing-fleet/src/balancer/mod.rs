@@ -10,6 +10,7 @@ mod held;
 mod lost_epoch;
 mod members;
 mod notices;
+mod offer;
 mod peers;
 mod placement;
 mod rotation;
@@ -32,6 +33,7 @@ pub use self::forwarder::{Action, Discard, Forwarder, Sightings};
 pub use self::notices::Notices;
 pub use self::view::View;
 use self::{members::Members, peers::Peers};
+use crate::message::Offer;
 use crate::node::Node;
 use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PAUSE, PHONE_MEMORY, SLOW_ROUTER, UNHEARD};
 use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, Shed, State};
@@ -115,6 +117,9 @@ pub struct Balancer {
     /// It has had the epoch from a backend, or from a balancer that had caught up.
     knows_epoch: bool,
     ways_out: way_out::WaysOut,
+    /// As of the last view.
+    offer: Offer,
+    placer: Option<SocketAddr>,
     probes: turns::Turns,
     inquiries: turns::Turns,
     /// Until then more lost workers may be back, since an inquiry has found one.
@@ -178,6 +183,8 @@ impl Balancer {
             lacks_route: false,
             knows_epoch: false,
             ways_out: way_out::WaysOut::default(),
+            offer: Offer::Nothing,
+            placer: None,
             probes: turns::Turns::default(),
             inquiries: turns::Turns::default(),
             expects_returns: now,
@@ -281,6 +288,7 @@ impl Balancer {
             self.totals = self.members.totals();
         }
         self.count_needs(now);
+        self.choose_placer(now);
         if now >= self.next_ration {
             self.ration_searches(now);
         }
@@ -370,7 +378,10 @@ impl Balancer {
 
     fn publish(&mut self, now: Time) {
         self.renew_search();
-        self.view = Arc::new(View::new(now, self));
+        let takers;
+        (self.offer, takers) = self.best_takers();
+        self.choose_placer(now);
+        self.view = Arc::new(View::new(now, self, &takers));
         (self.published, self.changed, self.loads_changed) = (now, false, false);
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use homing_quic::Time;
 
+use crate::message::Offer;
 use crate::node::Contact;
 use crate::timing::{MEMORY, UNHEARD};
 use crate::{Event, Report, Role, State};
@@ -26,6 +27,7 @@ pub(super) struct Peer {
     pub report: Option<Report>,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
+    pub offer: Offer,
     /// The latest report of its closed port, if it has not been heard since.
     pub closed: Option<Time>,
     /// It has been reported missing.

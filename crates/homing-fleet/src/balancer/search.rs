@@ -45,6 +45,8 @@ pub(super) struct Search {
     pub witnessed: Option<Time>,
     /// The balancers that do not hear it either, since its port was reported closed.
     pub closed_ballot: Ballot,
+    /// When its verdict of silence was put to the vote again, while that is yet to be decided.
+    pub retried: Option<Time>,
     pub next_probe: Time,
     pub next_inquiry: Time,
     /// Its silence has been logged.
@@ -64,6 +66,7 @@ impl Search {
             witness: None,
             port_closed: None,
             closed_ballot: Ballot::default(),
+            retried: None,
             next_probe: now,
             next_inquiry: now,
             is_logged: false,

@@ -30,6 +30,8 @@ const SILENT_WAIT: Duration = Duration::from_millis(300);
 const LOOK: Duration = Duration::from_secs(1);
 /// Between the inquiries about a worker whose phones are being reset.
 const REVIEW: Duration = Duration::from_secs(1);
+/// Phones' packets wait for a reopened ballot for this long at most, which is less than they can be held.
+const RETRIAL: Duration = Duration::from_millis(1800);
 
 /// The heard balancers that agree to a verdict. It begins afresh whenever they change.
 #[derive(Default)]
@@ -98,7 +100,9 @@ impl Balancer {
             search.closed_ballot.ayes.clear();
             search.next_inquiry = search.next_inquiry.min(now);
             for life in &mut member.lives {
-                self.changed |= std::mem::take(&mut life.ballot).is_carried;
+                if std::mem::take(&mut life.ballot).is_carried {
+                    (search.retried, self.changed) = (Some(now), true);
+                }
             }
         }
     }
@@ -171,6 +175,9 @@ impl Balancer {
                         .emit(Event::Silent(self.config.range.expand(worker)));
                 }
             }
+            let is_decided = !is_out_of_reach || member.lives.iter().any(|it| it.ballot.is_carried);
+            let retried = (search.retried).take_if(|at| is_decided || now - *at >= RETRIAL);
+            self.changed |= retried.is_some();
             let is_open =
                 search.port_closed.is_some() || is_wanted && (search.is_lost || reached.is_none());
             if is_open && now >= next_inquiry {

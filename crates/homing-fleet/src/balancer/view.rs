@@ -9,13 +9,12 @@ use homing_route::{BackendRange, Decision, KeyTable, Owner, Unroutable, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lost_epoch::Search;
-use super::members::Member;
 use super::placement::Placement;
 use super::way_out::WayOut;
 use super::{Balancer, BalancerConfig};
+use crate::Report;
 use crate::keys::Keys;
 use crate::shed::SharedShed;
-use crate::{Report, SecretUse, State};
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
 /// ID to that ID's owner or nowhere.
@@ -32,8 +31,8 @@ pub struct View {
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
     /// The workers that have said that they take bundles.
     bundling: FxHashSet<SocketAddrV4>,
-    /// The workers whose ports are reported closed, and that await a verdict.
-    pub(super) closed: FxHashSet<SocketAddrV4>,
+    /// The workers whose phones' packets wait for a verdict.
+    pub(super) undecided: FxHashSet<SocketAddrV4>,
     /// The workers whose phones get doubts.
     pub(super) doubted: FxHashSet<SocketAddrV4>,
     /// The owners whose phones get resets.
@@ -43,7 +42,7 @@ pub struct View {
     /// The public addresses that this balancer lacks, and another balancer that has each.
     pub(super) elsewhere: FxHashMap<SocketAddr, WayOut>,
     pub(super) placement: Placement,
-    /// A relay that places new sessions for it, while it hears no worker that takes any.
+    /// Another balancer that places new sessions for it, since that one hears better workers.
     pub(super) placer: Option<SocketAddr>,
 }
 
@@ -70,7 +69,7 @@ impl View {
             shedding: Arc::default(),
             reach: FxHashMap::default(),
             bundling: FxHashSet::default(),
-            closed: FxHashSet::default(),
+            undecided: FxHashSet::default(),
             doubted: FxHashSet::default(),
             dead: FxHashSet::default(),
             aliases: FxHashMap::default(),
@@ -79,7 +78,8 @@ impl View {
         }
     }
 
-    pub(super) fn new(now: Time, balancer: &Balancer) -> Self {
+    /// `takers` are the workers that get the sessions which this balancer places.
+    pub(super) fn new(now: Time, balancer: &Balancer, takers: &[(SocketAddrV4, Report)]) -> Self {
         let (keys, members) = (&balancer.node.keys, &balancer.members);
         let mut view = Self {
             stranded: (balancer.stranded_epoch(now))
@@ -92,6 +92,7 @@ impl View {
                 .iter()
                 .map(|(named, it)| (*named, it.worker))
                 .collect(),
+            placer: balancer.placer,
             elsewhere: balancer.ways_out.elsewhere.clone(),
             ..Self::empty(&balancer.config, keys.clone(), balancer.search.clone())
         };
@@ -105,7 +106,8 @@ impl View {
             let may_bundle = member.takes_bundles && member.is_direct();
             view.bundling.extend(may_bundle.then_some(worker));
             if let Some(search) = &member.search {
-                view.closed.extend(search.port_closed.map(|_| worker));
+                let since = search.port_closed.or(search.retried);
+                view.undecided.extend(since.map(|_| worker));
                 view.doubted.extend(search.is_doubted.then_some(worker));
                 let silent = member.lives.iter().filter(|it| it.ballot.is_carried);
                 view.dead.extend(silent.map(|it| Owner {
@@ -115,41 +117,9 @@ impl View {
             }
         }
 
-        // New sessions go to the first of these sorts that there is any of. A full worker refuses
-        // a session, which is better than silence. Hearing nobody says more about this balancer
-        // than about the workers.
-        let may_run = |it: &Member| it.port_closed().is_none();
-        let shares_secrets = |worker: SecretUse| {
-            worker.holds(keys.in_use().fingerprint) && keys.secrets.find(worker.in_use()).is_some()
-        };
-        let is_open = |it: &Member| it.is_direct() && it.report.is_some_and(|it| it.weight > 0);
-        let sorts = [
-            (State::Ready, is_open as fn(&Member) -> bool),
-            (State::Impaired, is_open),
-            (State::Ready, Member::is_direct),
-            (State::Impaired, Member::is_direct),
-            (State::Full, Member::is_direct),
-            (State::Ready, may_run),
-            (State::Impaired, may_run),
-        ];
-        let mut sorts = sorts.into_iter().map(|(state, fit)| -> Vec<_> {
-            let fit = members.by_address.iter().filter(|(_, member)| fit(member));
-            fit.filter_map(|(worker, it)| {
-                let report = it.report.filter(|it| it.state == state)?;
-                let weight = report.weight.max(1);
-                shares_secrets(report.secrets).then_some((*worker, Report { weight, ..report }))
-            })
-            .collect()
-        });
-        let workers = sorts
-            .find(|workers| !workers.is_empty())
-            .unwrap_or_default();
-        if !(workers.first()).is_some_and(|(it, _)| members.by_address[it].is_direct()) {
-            view.placer = members.by_address.values().find_map(Member::relay);
-        }
         let zone = balancer.config.zone;
         let is_near = |it: &SocketAddrV4| zone.is_some() && members.by_address[it].zone == zone;
-        view.placement = Placement::preferring(keys.placement, &workers, is_near);
+        view.placement = Placement::preferring(keys.placement, takers, is_near);
         view
     }
 

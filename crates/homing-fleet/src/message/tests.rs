@@ -90,6 +90,7 @@ fn largest() -> Vec<Message> {
                     impaired: u32::MAX,
                 },
             }),
+            offer: Offer::Ready,
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {
@@ -119,6 +120,17 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
         let len = message.seal(&KEYS.current, 0).len();
         assert!(len <= 1400, "{len} bytes: {message:?}");
     }
+}
+
+#[test]
+fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
+    let is_beat = |it: &Message| matches!(it.body, Body::Balancer(_));
+    let sealed = (largest().into_iter().find(is_beat).unwrap()).seal(&KEYS.current, 0);
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 1]).unwrap();
+    let Body::Balancer(beat) = earlier.body else {
+        panic!("{earlier:?}")
+    };
+    assert!(beat.offer == Offer::Nothing && beat.answer.is_some());
 }
 
 #[test]

@@ -9,6 +9,7 @@ use homing_route::Owner;
 use homing_route::tunnel::{HEADER_LEN, Kind};
 use rand_chacha::rand_core::RngCore;
 
+use super::heartbeat::Heartbeat;
 use super::{Question, Worker};
 use crate::message::{Body, Message, Progress, WorkerNews};
 use crate::probe::{Hop, Probe};
@@ -35,6 +36,8 @@ pub(super) struct Control {
     version: u64,
     /// When a balancer with a quorum last had word that this worker runs.
     vouched: Time,
+    /// When it last took a new incarnation for lack of that.
+    renamed: Time,
     /// Something authentic has come to its port.
     is_reachable: bool,
     pub pass_question: Option<Box<dyn Fn(Question) + Send>>,
@@ -47,6 +50,7 @@ impl Control {
             next_look: now,
             version: 0,
             vouched: now,
+            renamed: now,
             is_reachable: false,
             pass_question: None,
             takes_bundles: true,
@@ -66,6 +70,12 @@ impl Worker {
             }
             self.review_packing(now);
             self.sound_in_turn(now);
+            // A lone worker's own heartbeats test its links.
+            if self.heartbeat().worker_count() > 1
+                && let Some(link) = self.links.take_overdue(now)
+            {
+                self.sound(now, link);
+            }
             for stranger in Vec::from_iter(self.links.strangers()) {
                 self.heartbeat().hear_of_stranger(now, stranger);
             }
@@ -172,6 +182,7 @@ impl Worker {
         let is_deaf = self.queues.is_deaf(now);
         if !is_deaf {
             self.take_assurance(now, heartbeat.vouched);
+            self.outrun_a_verdict(now, &heartbeat);
         }
         if self.state.is_serving() {
             self.set_state(self.serving_state());
@@ -189,6 +200,7 @@ impl Worker {
             Progress::Running
         };
         heartbeat.post(now, self.place, self.news(progress), self.secrets_of_ids());
+        heartbeat.post_cuts(self.place, self.links.cut());
         if before != (self.state, self.listener.issuer().owner()) {
             heartbeat.next_beat = Time::ZERO;
         }
@@ -237,6 +249,7 @@ impl Worker {
                     && path[0] == self.config.address
                     && let Some(link) = self.links.find(path[1])
                 {
+                    self.links.note_answer(path[1]);
                     self.time_answer(
                         now,
                         link,
@@ -259,7 +272,12 @@ impl Worker {
             },
         ) = &message
         {
-            return heartbeat.hear(now, *sender, message);
+            let is_answer = heartbeat.hear(now, *sender, message);
+            drop(heartbeat);
+            if is_answer {
+                self.links.note_answer(*sender);
+            }
+            return;
         }
         drop(heartbeat);
         match &message {
@@ -297,10 +315,21 @@ impl Worker {
     fn take_assurance(&mut self, now: Time, vouched: Time) {
         let silence = vouched - self.control.vouched;
         self.control.vouched = self.control.vouched.max(vouched);
-        if silence >= MAYBE_RESET && self.state.is_serving() {
+        if silence >= MAYBE_RESET && (self.state.is_serving() || self.state == State::Draining) {
             self.reincarnate(now);
             self.listener.renew_ids(now, RETURN_GAP * self.sessions());
             self.emit(Event::Returned);
+        }
+    }
+
+    /// A verdict of silence outlasts its cut by a heartbeat. So that it never covers a session that begins
+    /// then, no new ID has an incarnation that has gone without a quorum's word for long enough.
+    /// Heartbeats go on naming the one that the balancers know, so that a proof of its death still comes.
+    fn outrun_a_verdict(&mut self, now: Time, heartbeat: &Heartbeat) {
+        let age = now - self.control.vouched.max(self.control.renamed);
+        if age >= MAYBE_RESET && self.state.is_serving() && heartbeat.may_be_judged(now) {
+            self.control.renamed = now;
+            self.listener.issuer_mut().go_on_as(self.rng.next_u32());
         }
     }
 
@@ -325,6 +354,7 @@ impl Worker {
         }
         let oldest = self.listener.oldest_generation();
         if self.listener.issuer_mut().follow(&self.keys, oldest) {
+            self.control.renamed = Time::ZERO;
             let spread = self.renewal_gap(oldest) * self.sessions();
             self.listener.renew_ids(now, spread.min(LONGEST_RENEWAL));
         }

@@ -55,6 +55,8 @@ struct Post {
     at: Time,
     news: WorkerNews,
     secrets: Vec<Fingerprint>,
+    /// The balancers that this worker is cut from, though a sibling may not be.
+    cut_from: Vec<SocketAddr>,
 }
 
 /// One balancer.
@@ -139,6 +141,7 @@ impl Heartbeat {
             at: now,
             news,
             secrets: Vec::new(),
+            cut_from: Vec::new(),
         });
         self.posts.len() - 1
     }
@@ -155,6 +158,15 @@ impl Heartbeat {
         (post.at, post.news) = (now, news);
         post.secrets.clear();
         post.secrets.extend(secrets);
+    }
+
+    pub fn post_cuts(&mut self, place: usize, balancers: &[SocketAddr]) {
+        balancers.clone_into(&mut self.posts[place].cut_from);
+    }
+
+    /// False while every balancer answers, and none has a quorum.
+    pub fn may_be_judged(&self, now: Time) -> bool {
+        (self.balancers.values()).any(|it| it.is_quiet(now) || it.quorum_heard.is_some())
     }
 
     pub fn worker_count(&self) -> u16 {
@@ -241,13 +253,14 @@ impl Heartbeat {
         }
     }
 
-    pub fn hear(&mut self, now: Time, sender: SocketAddr, message: &Message) {
+    /// True if it answers a heartbeat, which then left by the port that it has come to.
+    pub fn hear(&mut self, now: Time, sender: SocketAddr, message: &Message) -> bool {
         let beat = match &message.body {
             Body::Balancer(beat) => Some(beat),
             Body::Challenge {
                 from_balancer: true,
             } => None,
-            _ => return,
+            _ => return false,
         };
         let mut contact = self
             .balancers
@@ -255,11 +268,11 @@ impl Heartbeat {
             .map(|it| it.contact)
             .unwrap_or_default();
         if !self.node.admit(now, sender, message, &mut contact) {
-            return;
+            return false;
         }
         self.hear_of(now, sender);
         let Some(known) = self.balancers.get_mut(&sender) else {
-            return;
+            return false;
         };
         self.version += u64::from(known.run() != contact.stamp.run);
         known.contact = contact;
@@ -269,6 +282,7 @@ impl Heartbeat {
             }
             None => self.awaited.push(sender),
         }
+        beat.is_none_or(|it| it.answer.is_some())
     }
 
     /// `asked` is when the last heartbeat left that the balancer has had.
@@ -380,12 +394,17 @@ impl Heartbeat {
                 known.asked = Some(now);
                 self.next_quiet = self.next_quiet.min(now + UNANSWERED);
             }
-            for page in &pages {
-                let body = Body::Backend(BackendBeat {
+            for (page, posts) in pages.iter().zip(self.posts.chunks(PAGE)) {
+                let mut page = BackendBeat {
                     has_no_other: heard == [address],
                     ..page.clone()
-                });
-                self.node.send(now, address, known.contact.stamp, body);
+                };
+                for (news, post) in page.workers.iter_mut().zip(posts) {
+                    if news.progress == Progress::Running && post.cut_from.contains(&address) {
+                        news.progress = Progress::Deaf;
+                    }
+                }
+                (self.node).send(now, address, known.contact.stamp, Body::Backend(page));
             }
         }
     }

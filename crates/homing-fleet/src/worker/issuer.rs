@@ -23,12 +23,12 @@ pub struct Issuer {
     latest: u32,
 }
 
-/// The IDs of one incarnation under one key.
+/// The IDs of one counter under one key.
 struct Series {
     owner: Owner,
-    /// The first serial of each generation, in order. There are several if the worker has gone
-    /// back and forth between secrets.
-    starts: Vec<Serial>,
+    /// The first serial of each generation, and its incarnation, in order. There are several if the
+    /// worker has gone back and forth between secrets, or has been out of a quorum's reach.
+    starts: Vec<(Serial, u32)>,
     secret: Fingerprint,
     key: IdKey,
     reset: ResetKey,
@@ -37,7 +37,7 @@ struct Series {
 impl Series {
     fn is_used_since(&self, generation: u32) -> bool {
         let last = self.starts.last();
-        last.is_some_and(|start| start.generation >= generation)
+        last.is_some_and(|(start, _)| start.generation >= generation)
     }
 }
 
@@ -91,7 +91,7 @@ impl Issuer {
             oldest_in_use.is_some_and(|oldest| series.is_used_since(oldest))
                 || series.key.epoch() >= oldest_routable(keys.epoch())
         });
-        let mut series = match self.series.iter().position(is_wanted) {
+        let series = match self.series.iter().position(is_wanted) {
             Some(index) => self.series.remove(index),
             None => Series {
                 owner: self.owner,
@@ -101,13 +101,27 @@ impl Issuer {
                 reset: secret.reset_key(),
             },
         };
+        self.begin_generation(series, self.owner.incarnation);
+        true
+    }
+
+    /// Puts another incarnation in its IDs, until the next [`Issuer::follow`] that starts a generation. The key
+    /// and the counter go on, so however often that is done, recognising an ID takes no more decryptions.
+    pub(super) fn go_on_as(&mut self, incarnation: u32) {
+        if let Some(mut series) = self.series.pop() {
+            (series.starts).pop_if(|(unused, _)| unused.counter == self.counter);
+            self.begin_generation(series, incarnation);
+        }
+    }
+
+    fn begin_generation(&mut self, mut series: Series, incarnation: u32) {
         self.latest += 1;
-        series.starts.push(Serial {
+        let start = Serial {
             generation: self.latest,
             counter: self.counter,
-        });
+        };
+        series.starts.push((start, incarnation));
         self.series.push(series);
-        true
     }
 
     /// The epoch and secret of each key used from generation `oldest` on; with `None`, of the newest.
@@ -130,7 +144,7 @@ impl IdIssuer for Issuer {
 
     fn reserve(&mut self) -> Option<Serial> {
         let serial = Serial {
-            generation: self.series.last()?.starts.last()?.generation,
+            generation: self.series.last()?.starts.last()?.0.generation,
             counter: self.counter,
         };
         self.counter = self.counter.checked_add(ID_BLOCK)?;
@@ -138,12 +152,16 @@ impl IdIssuer for Issuer {
     }
 
     fn mint(&self, serial: Serial) -> Option<([u8; ID_LEN], ResetToken)> {
-        let series = self.series.iter().rfind(|series| {
+        let (series, incarnation) = self.series.iter().rev().find_map(|series| {
             let starts = &series.starts;
-            (starts.binary_search_by_key(&serial.generation, |start| start.generation)).is_ok()
+            let found = starts.binary_search_by_key(&serial.generation, |it| it.0.generation);
+            Some((series, starts[found.ok()?].1))
         })?;
         let id = series.key.encode(&Id {
-            owner: series.owner,
+            owner: Owner {
+                incarnation,
+                ..series.owner
+            },
             counter: serial.counter,
         });
         Some((id, series.reset.token(&id)))
@@ -151,16 +169,13 @@ impl IdIssuer for Issuer {
 
     fn recognise(&self, id: &[u8; ID_LEN]) -> Option<Serial> {
         self.series.iter().rev().find_map(|series| {
-            let counter = series
-                .key
-                .decode(id)
-                .filter(|id| id.owner == series.owner)?
-                .counter;
+            let Id { owner, counter } = series.key.decode(id)?;
             let begun = series
                 .starts
-                .partition_point(|start| start.counter <= counter);
-            let start = series.starts[..begun].last()?;
-            Some(Serial { counter, ..*start })
+                .partition_point(|(start, _)| start.counter <= counter);
+            let &(start, incarnation) = series.starts[..begun].last()?;
+            (owner.worker == series.owner.worker && owner.incarnation == incarnation)
+                .then_some(Serial { counter, ..start })
         })
     }
 }

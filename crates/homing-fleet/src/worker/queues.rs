@@ -121,6 +121,7 @@ impl Worker {
             to,
             Probe::new(stamp, vec![self.config.address, to]).seal(&self.keys),
         );
+        self.links.note_probe(now, link);
         self.queues.unanswered.get_or_insert(now);
     }
 

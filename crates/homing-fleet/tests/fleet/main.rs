@@ -18,6 +18,7 @@ mod forgery;
 mod formats;
 mod lost_epoch;
 
+mod members;
 mod partitions;
 mod placement;
 mod readiness;

@@ -183,6 +183,7 @@ impl ServerBuilder {
                 hubs,
                 grace: grace.into(),
                 drain_limit: Duration::ZERO.into(),
+                kept_ports: Default::default(),
             }),
         };
         for (index, sockets) in all_sockets.into_iter().enumerate() {

@@ -89,8 +89,15 @@ impl Driver {
         let run = move || {
             // As a task, the driver queues behind the handlers that it wakes.
             let outcome = runtime.block_on(runtime.spawn(driver.run()));
-            workers.hubs[index].state.lock().core.socket = None;
             let last = outcome.map(|()| State::Stopped).map_err(|_| WorkerFailed);
+            // Balancers take one closed port for the death of the whole process, so a worker that has
+            // drained keeps its port for as long as a sibling runs.
+            let port = workers.hubs[index].state.lock().core.socket.take();
+            let mut kept = workers.kept_ports.lock();
+            kept.push(port.filter(|_| last.is_ok()));
+            if kept.len() == workers.hubs.len() {
+                kept.clear();
+            }
             workers.states.send_modify(|states| states[index] = last);
         };
         let thread = thread::Builder::new().name(format!("homing-worker-{index}"));
@@ -207,7 +214,7 @@ impl Driver {
         if failed > 0 {
             hub.state.lock().core.send_failures += failed;
         }
-        // The thread reports `Stopped` itself, once the port is free.
+        // The thread reports `Stopped` itself, and the last to do so has freed the ports.
         if std::mem::replace(&mut self.state, current) != current && current != State::Stopped {
             let states = &self.workers.states;
             states.send_modify(|states| states[self.index] = Ok(current));

@@ -59,6 +59,8 @@ struct Workers {
     /// For a drain that `homing drain` asks for.
     grace: parking_lot::Mutex<Duration>,
     drain_limit: parking_lot::Mutex<Duration>,
+    /// An entry for each worker that has ended, until all have.
+    kept_ports: parking_lot::Mutex<Vec<Option<Arc<homing_udp::Socket>>>>,
 }
 
 impl Server {

@@ -1,5 +1,6 @@
 //! Which balancer each of a worker's replies goes through.
 
+mod cuts;
 mod publics;
 
 use std::hash::BuildHasher;
@@ -21,6 +22,8 @@ pub(super) struct Links {
     publics: Publics,
     /// The links that replies may take.
     usable: Vec<u16>,
+    /// The balancers that have left this worker's probes unanswered.
+    cut: Vec<SocketAddr>,
 }
 
 struct Link {
@@ -36,6 +39,7 @@ struct Link {
     /// It has delivered a packet, and the heartbeat has not been told of it.
     is_stranger: bool,
     forgotten: bool,
+    unanswered: cuts::Unanswered,
 }
 
 impl Link {
@@ -60,6 +64,7 @@ impl Links {
             publics: PublicSet::EMPTY,
             is_stranger: true,
             forgotten: false,
+            unanswered: Default::default(),
         };
         let index = match self.links.iter().position(|link| link.forgotten) {
             Some(index) => {
@@ -139,6 +144,7 @@ impl Links {
                 (link.forgotten, link.standing, link.declared) =
                     (true, Standing::Absent, Vec::new());
                 self.by_address.remove(&link.address);
+                self.cut.retain(|it| *it != link.address);
             }
             self.usable
                 .extend((link.standing == Standing::Usable).then_some(index));
@@ -194,7 +200,7 @@ impl Links {
             &self.links[(route.local >> 16) as usize],
             route.local as u16,
         );
-        if link.standing != Standing::Usable {
+        if link.standing != Standing::Usable || link.unanswered.is_cut() {
             link = self.stand_in_for(link, route);
         }
         if timeouts > 0 && timeouts.is_multiple_of(2) {
@@ -210,7 +216,7 @@ impl Links {
         let first = FxBuildHasher.hash_one(route.remote) as usize % self.usable.len().max(1);
         let (before, after) = self.usable.split_at(first);
         let links = (after.iter().chain(before)).map(|&it| &self.links[usize::from(it)]);
-        links.filter(move |it| it.can_carry(route))
+        links.filter(move |it| it.can_carry(route) && !it.unanswered.is_cut())
     }
 
     /// A balancer that has no route to some phones is still better than one that is quiet or leaving.

@@ -65,6 +65,10 @@ impl Datagram {
     pub fn is_control(&self) -> bool {
         self.bytes.get(1).is_some_and(|flags| flags >> 2 == 3)
     }
+
+    pub fn is_of_a_session(&self) -> bool {
+        self.bytes.get(1).is_some_and(|flags| flags >> 2 < 3)
+    }
 }
 
 pub struct Rig {
@@ -84,6 +88,8 @@ pub struct Rig {
     /// The addresses of the first workers, if they share a machine.
     pub siblings: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
+    /// The router sends every phone to this one, whatever its grade.
+    pub only_balancer: Option<usize>,
     /// Datagrams inside the fleet for which this is true are lost.
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
     /// Those for which this is true draw a report of a closed port.
@@ -121,6 +127,7 @@ impl Rig {
             siblings: Vec::new(),
 
             phones: Vec::new(),
+            only_balancer: None,
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),
             queue: Duration::ZERO,
@@ -244,7 +251,8 @@ impl Rig {
         };
         let best = self.balancers.iter().filter_map(grade).max();
         let serving = |index: &usize| best.is_some() && grade(&self.balancers[*index]) == best;
-        if let Some(index) = (0..count).map(|step| (phone + step) % count).find(serving) {
+        let own = (0..count).map(|step| (phone + step) % count).find(serving);
+        if let Some(index) = self.only_balancer.or(own) {
             let action = self.arrive(index, datagram.from, &datagram.bytes);
             self.dropped += usize::from(matches!(action, Action::Drop(_)));
         }

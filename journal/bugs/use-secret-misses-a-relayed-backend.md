@@ -1,0 +1,13 @@
+# `homing keys use-secret` misses a relayed backend
+
+**Found by** the independent test of the fleet.
+
+**How it showed.** It passed while a serving backend lacked the new secret, and all six of that backend's sessions were then reset. The backend had started while it was cut from the balancer that the command asked.
+
+**Cause.** The commands took one balancer's list for the whole fleet.
+
+**Fix.** `status`, `sessions`, `trace` and `keys` ask every balancer, and take the freshest account of each node. They exit with 1 if a balancer that the fleet hears does not answer them.
+
+**Tests.** The case of this name.
+
+**Cost.** A command makes its requests of each balancer. The operator's machine must reach them all.
