@@ -270,6 +270,17 @@ impl FaultLog {
                 Fault::Degraded => false,
             })
             || self.outnumbered(from, until)
+            || self.is_cut_from_the_only_balancer(backend, from, until)
+    }
+
+    /// With a quorum of 1, P3 counts an owner that the one balancer cannot reach as cut off.
+    fn is_cut_from_the_only_balancer(&self, backend: u32, from: Duration, until: Duration) -> bool {
+        let mut spans = self.during(Node::Balancer(0), from, until);
+        self.quorum == 1
+            && spans.any(|it| {
+                matches!(it.fault, Fault::Cut | Fault::Apart)
+                    && self.out_of_reach(backend, it, until, false)
+            })
     }
 
     /// Whether, for longer than P3 covers, several nodes were apart together, and they had every

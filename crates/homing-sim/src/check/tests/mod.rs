@@ -778,6 +778,21 @@ fn p3_excuses_only_the_side_of_a_partition_that_faces_a_quorum() {
 }
 
 #[test]
+fn p3_excuses_a_balancers_cut_only_if_it_is_long_and_that_is_the_whole_quorum() {
+    let broken = |balancers, fault, millis| {
+        let mut run = Run::new();
+        run.judge.expect_fleet(balancers, 5);
+        run.begin(Node::Balancer(0), fault).wait(millis);
+        run.judge.session_ended(run.now, PHONE, Ending::Reset);
+        run.broken()
+    };
+    assert_eq!(broken(1, Fault::Cut, 13_000), []);
+    assert_eq!(broken(1, Fault::Cut, 8000), [Promise::P3]);
+    assert_eq!(broken(1, Fault::Paused, 13_000), [Promise::P3]);
+    assert_eq!(broken(2, Fault::Cut, 13_000), [Promise::P3]);
+}
+
+#[test]
 fn p3_excuses_no_brief_fault_beside_a_balancer_that_is_apart() {
     let others = [0, 1, 2].map(Node::Backend);
     let cases: [(&[Node], _); 4] = [
