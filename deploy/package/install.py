@@ -53,6 +53,8 @@ def try_the_layer() -> None:
     with tarfile.open(layer) as files:
         owned = [it.name for it in files if it.uid]
         end = files.offset
+        shared = [it.name for it in files if it.mode == 0o1777]
+    expect(shared == ["./tmp"], f"the image's folders for uploads are {shared}")
     expect(owned == ["var/lib/homing"], f"the image's user owns {owned}")
     rest = gzip.decompress(layer.read_bytes())[end:]
     expect(rest.startswith(bytes(1024)), "the image's layer has no end")
@@ -196,6 +198,8 @@ def main() -> None:
     )
     expect_soon(lambda: all(it.is_up() for it in nodes), "every container")
     token = sh(f"{HOMING} token --config fleet/homing.toml ann")
+    # It is too large to wait in memory.
+    Path("photo").write_bytes(bytes(1_000_000))
     for ip in seeds:
         run(
             "timeout",
@@ -206,7 +210,7 @@ def main() -> None:
             "fleet/ca.pem",
             token,
             ip,
-            "tokens",
+            "photo",
         )
     expect({it.stop() for it in nodes} == {0}, "a container does not drain")
     say(

@@ -33,6 +33,9 @@ template:
       {{- end }}
     volumes:
       - { name: state, emptyDir: {} }
+      {{- if eq $role "backend" }}
+      - { name: uploads, emptyDir: {} }
+      {{- end }}
       - name: files
         projected:
           defaultMode: 0440
@@ -76,4 +79,7 @@ template:
   volumeMounts:
     - { name: files, mountPath: /etc/homing, readOnly: true }
     - { name: state, mountPath: /var/lib/homing }
+    {{- if eq $role "backend" }}
+    - { name: uploads, mountPath: /tmp }
+    {{- end }}
 {{- end }}
