@@ -26,7 +26,7 @@ use crate::rules::{head, schema};
 use crate::script::{Rows, Script};
 use crate::{Error, LedgerId, Part, Refusal};
 
-/// For a connection or a transaction. Nothing is ever cancelled: the connection is dropped.
+/// For one login or one round trip, however many a task takes. Nothing is ever cancelled: the connection is dropped.
 const PATIENCE: Duration = Duration::from_millis(4500);
 
 /// Updates find room in their page, and no vacuum takes a lock in order to shrink the queue.
@@ -92,12 +92,9 @@ impl Postgres {
     ) -> Result<(String, Session), Error> {
         let mut attempts: FuturesUnordered<_> = (hosts.iter())
             .map(|(host, config)| async move {
-                match timeout(PATIENCE, self.open(config.clone(), tls.clone())).await {
-                    Ok(Ok(session)) => Ok((host.clone(), session)),
-                    Ok(Err(failure)) => Err(self.explain(host, failure)),
-                    Err(_) => Err(Error::Unknown(format!(
-                        "{host}: it is silent, or its standby is"
-                    ))),
+                match self.open(config.clone(), tls.clone()).await {
+                    Ok(session) => Ok((host.clone(), session)),
+                    Err(failure) => Err(self.explain(host, failure)),
                 }
             })
             .collect();
@@ -183,6 +180,9 @@ impl Postgres {
             Failure::Warning(warning) => {
                 return Error::Unknown(format!("{host} warned: {warning}"));
             }
+            Failure::Silent => {
+                return Error::Unknown(format!("{host} is silent, or its standby is"));
+            }
             Failure::NotWaiting => {
                 return Error::Unknown(format!(
                     "{host} names a standby, but its commits do not wait for one yet. They will once its checkpoint ends"
@@ -219,17 +219,12 @@ impl Postgres {
         .into()
     }
 
-    async fn patiently<T>(
+    async fn explained<T>(
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Error> {
-        let place = self.place();
-        match timeout(PATIENCE, work).await {
-            Ok(outcome) => outcome.map_err(|failure| self.explain(&place, failure)),
-            Err(_) => Err(Error::Unknown(format!(
-                "{place} is silent, or its standby is"
-            ))),
-        }
+        work.await
+            .map_err(|failure| self.explain(&self.place(), failure))
     }
 }
 
@@ -246,7 +241,7 @@ impl Database for Postgres {
         self.session = None;
         let session = self.find_primary().await?;
         if !self
-            .patiently(session.query(LACKING_PRIVILEGES))
+            .explained(session.query(LACKING_PRIVILEGES))
             .await?
             .concat()
             .is_empty()
@@ -270,7 +265,7 @@ impl Database for Postgres {
     async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error> {
         self.session = None;
         let mut session = self.find_primary().await?;
-        self.patiently(async {
+        self.explained(async {
             // The lock makes a second creator wait, and then find the tables.
             let existing = "SELECT pg_advisory_lock(1752132969);
                 SELECT 1 FROM pg_tables WHERE schemaname = 'homing' AND tablename = 'head';
@@ -306,7 +301,7 @@ impl Database for Postgres {
                 outcome => outcome.map(Some),
             }
         };
-        let rows = self.patiently(unless_crowded).await?;
+        let rows = self.explained(unless_crowded).await?;
         self.standbys.check(self.place())?;
         self.session = Some(session);
         rows.ok_or_else(|| Error::Unknown(format!("{} has a long queue for a lock", self.place())))

@@ -16,10 +16,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::PATIENCE;
 use crate::script::{Results, Rows, Script, Statement, Value};
 
 /// Overrides whatever the server, the database or the role has set. The rules reach every large table
@@ -58,6 +60,7 @@ pub(super) enum Failure {
     NotDurable(&'static str),
     /// Standbys are named, but no commit was seen to wait for one.
     NotWaiting,
+    Silent,
 }
 
 impl From<tokio_postgres::Error> for Failure {
@@ -105,7 +108,7 @@ impl Session {
 
     /// Tags the server's session as this connection's, and fails if it is another's.
     pub(super) async fn connect(config: &Config, tls: MakeRustlsConnect) -> Result<Self, Failure> {
-        let (client, mut connection) = config.connect(tls.clone()).await?;
+        let (client, mut connection) = patiently(config.connect(tls.clone())).await?;
         let warning = Arc::new(Mutex::new(None));
         let noted = warning.clone();
         // A warning is noted before the rest of its answer is passed on.
@@ -146,11 +149,8 @@ impl Session {
     /// Gives the rows of each statement, with no regard to warnings.
     pub(super) async fn query(&self, text: &str) -> Result<Vec<Rows>, Failure> {
         let (mut statements, mut rows) = (Vec::new(), Rows::new());
-        for message in self
-            .client
-            .simple_query(&format!("{}{text}", self.guard))
-            .await?
-        {
+        let text = format!("{}{text}", self.guard);
+        for message in patiently(self.client.simple_query(&text)).await? {
             match message {
                 SimpleQueryMessage::Row(row) => {
                     rows.push(
@@ -170,7 +170,7 @@ impl Session {
 
     /// A transaction that has failed takes no guard.
     pub(super) async fn roll_back(&self) -> Result<(), Failure> {
-        Ok(self.client.batch_execute("ROLLBACK").await?)
+        patiently(self.client.batch_execute("ROLLBACK")).await
     }
 
     /// Runs `preface` and then the script. After an error, the session must be dropped or rolled back.
@@ -205,9 +205,11 @@ impl Session {
             Ok(())
         };
         let commit = async {
+            let began = Instant::now();
             for _ in 0..WATCHED_COMMITS {
                 let was_seen = is_seen.load(Relaxed);
-                if self.commit("", &Script::default()).await?.1 != loaded {
+                let is_late = !was_seen && began.elapsed() >= PATIENCE;
+                if is_late || self.commit("", &Script::default()).await?.1 != loaded {
                     break;
                 } else if was_seen {
                     return Ok(());
@@ -325,6 +327,12 @@ impl Session {
             ");"
         });
     }
+}
+
+async fn patiently<T>(
+    step: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, Failure> {
+    Ok(timeout(PATIENCE, step).await.or(Err(Failure::Silent))??)
 }
 
 fn guard(tag: &str) -> String {

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::Config;
 use tokio_postgres::config::TargetSessionAttrs;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::PATIENCE;
 use super::session::{Failure, Session};
 use crate::Refusal;
 
@@ -29,7 +28,7 @@ pub(super) struct Standbys(BTreeMap<String, Standby>);
 struct Standby {
     /// A password or a certificate may be renewed.
     server: watch::Sender<Server>,
-    /// Is `None` until the first try has ended. A host that does not answer confirms no commit either, as far as can be known.
+    /// Is `None` until the first try has ended. A silent host may still confirm commits, so its last answer stands.
     is_unsafe: watch::Receiver<Option<bool>>,
 }
 
@@ -65,7 +64,7 @@ impl Standbys {
         found.map_or(Ok(()), |(host, _)| {
             Err(Refusal::NotDurable {
                 place: format!("the standby {host} of {ledger}"),
-                cause: "its fsync is off. Turn that on",
+                cause: "its fsync is off. Turn that on, or take it out of courier.ledger if it is gone",
             })
         })
     }
@@ -84,8 +83,8 @@ async fn keep_reading(server: watch::Receiver<Server>, verdict: watch::Sender<Op
             kept = Some(session);
             Ok::<_, Failure>(!rows.concat().is_empty())
         };
-        let is_unsafe = matches!(timeout(PATIENCE, read).await, Ok(Ok(true)));
-        verdict.send_replace(Some(is_unsafe));
+        let answer = read.await.ok();
+        verdict.send_modify(|last| *last = answer.or(*last).or(Some(false)));
         sleep(EVERY).await;
     }
 }

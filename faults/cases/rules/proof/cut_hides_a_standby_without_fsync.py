@@ -1,0 +1,21 @@
+"""A backend has refused a standby for its `fsync`, and is then cut off from it. The primary is not."""
+
+from rig import network
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.postgres import Ledger
+from rig.process import HOMING, Probe
+
+
+@case()
+def cut_hides_a_standby_without_fsync(control: bool) -> None:
+    """In the control there is no cut."""
+    ledger = Ledger(standby=True)
+    fleet = Fleet(ledger=ledger).start(1, 1, PUBLIC, HOMING)
+    ledger.standby.set("fsync", "off")
+    until(lambda: "fsync" in fleet.backends[0].process.log(), 10)
+    if not control:
+        network.cut_tcp([ledger.standby.port], "127.0.3.1")
+    has_receipt = Probe("courier", PUBLIC, fleet.ca, fleet.token()).does("upload 1", 20)
+    need(ledger.standby.sql("SHOW fsync") == "off", "the standby syncs")
+    expect(not has_receipt, "a receipt rests on a standby that does not sync")
