@@ -18,7 +18,7 @@ A claim waits for three things that begin after its write has ended: a read of t
 | A table of marks | Backends have no right to make one. The mark's name is kept in the JSON of `head.label_written`, whose other fields the last release ignores. Labelling overwrites it, which is what `create` and `recover` need. |
 | Deleting a mark when the next comes | A slow reader would never find the one that it had heard of. The last 256 stay. |
 
-No backend serves if every lease is held by a joiner or by a dead run of one, or if no mark follows an ask for 8 s. So a cold start does not wait. Backends of the last release write no marks, so the first new one beside them waits 8 s.
+No backend serves if every lease is held by a joiner or by a dead run of one, or if no mark follows an ask for 8 s. So a cold start does not wait. Backends of the last release write no marks, so the first new one beside them waits 8 s, and must then [find the ledger's newest photos](bugs/upgrade-gives-the-fleet-to-a-stale-clone.md).
 
 A folder's own ledger is cloned with it, so it has no marks. Its backends share a machine, and compare their folders' devices through the names of abstract sockets. Any backend whose folder changes its device joins anew.
 
@@ -37,7 +37,7 @@ Marks are numbered, so they also show a ledger that has gone back: to a running 
 | Problem | Set aside | Chosen |
 |---|---|---|
 | Commits wait for a newly named standby only once the checkpointer has reloaded | `flush_lsn` needs `pg_monitor`. Counting checkpoints can take five minutes. | A second connection watches the first until it shows the wait `SyncRep`, which any role may see of its own. It does so again when `pg_conf_load_time()` changes. |
-| A standby's `fsync` | Reading it at each connection misses a later change | Each listed host is asked every second. One that is not listed, or not reached, cannot be. |
+| A standby's `fsync` | Reading it at each connection misses a later change | Each listed host is asked every second. One that is not listed, or never reached, cannot be. |
 | A pooler that shares sessions | Names made from the statements' hashes would leave the settings, and the check that follows a commit, in another session | Each session is tagged, and each message begins with a statement that fails under any other tag. |
 
 ## Cost

@@ -121,6 +121,8 @@ pub struct Stats {
 pub(crate) struct Health {
     /// The store that photos may go to.
     pub accepted: watch::Sender<Option<Accepted>>,
+    /// The label that small items may be claimed under, which is known before photos may go.
+    pub label: watch::Sender<Option<String>>,
     /// What is wrong with the store. A failed trial shows here, and holds no photo back.
     pub trouble: watch::Sender<Option<Trouble>>,
     /// Changes when a write has failed or is slow, so that the watch tests the store now.
@@ -159,13 +161,12 @@ impl Health {
 
     /// Waits until photos may go to the store.
     pub async fn usable(&self) -> Accepted {
-        let mut accepted = self.accepted.subscribe();
-        loop {
-            if let Some(store) = accepted.borrow_and_update().clone() {
-                return store;
-            }
-            _ = accepted.changed().await;
-        }
+        until_some(&self.accepted).await
+    }
+
+    /// Waits until small items may go to the ledger.
+    pub async fn label(&self) -> String {
+        until_some(&self.label).await
     }
 
     pub async fn until_well(&self) {
@@ -201,6 +202,16 @@ impl Health {
                 }
             }
         }
+    }
+}
+
+async fn until_some<T: Clone>(sender: &watch::Sender<Option<T>>) -> T {
+    let mut held = sender.subscribe();
+    loop {
+        if let Some(value) = held.borrow_and_update().clone() {
+            return value;
+        }
+        _ = held.changed().await;
     }
 }
 

@@ -155,7 +155,7 @@ pub(crate) enum Mismatch {
     )]
     Copy,
     #[error(
-        "the store is a copy, since the backends that serve do not see what this one writes: name the fleet's store"
+        "the store is a copy, since the backends that serve do not see what this one writes: name the fleet's store, and restart this backend"
     )]
     Unseen,
     #[error(

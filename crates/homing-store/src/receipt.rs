@@ -116,7 +116,7 @@ impl Inner {
         };
         if item.is_small {
             claim.digest = shelf::digest(&photo);
-            claim.label = self.health.usable().await.label;
+            claim.label = self.health.label().await;
             // Its key only tells this claim from any other.
             claim.key = self.fresh_key(&claim.driver, &claim.item).await?;
             return Ok(claim);

@@ -263,7 +263,10 @@ impl Job {
                 false => &self.share.writes,
             };
             let turn = (room, places.clone().take().await);
-            health.usable().await;
+            match self.item.is_small {
+                true => _ = health.label().await,
+                false => _ = health.usable().await,
+            }
             if !whole && kept.1.is_none() {
                 let place = self.share.spools.clone().try_acquire_owned();
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");

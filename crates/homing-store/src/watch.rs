@@ -133,6 +133,7 @@ impl Watch {
         loop {
             self.findings.lock().looking = Some(Instant::now());
             let (began, verdict) = self.look(&mut joining).await;
+            (self.store.health.label).send_if_modified(|held| replace(held, joining.label()));
             let pause = match &verdict {
                 Ok(_) => EVERY,
                 Err(it) if it.cause == Cause::Unchecked => SOON,

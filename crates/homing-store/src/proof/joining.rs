@@ -1,5 +1,5 @@
 //! A fresh clone has the latest mark, and an overlay or a mirror shows each new one too. So a backend
-//! gives no receipt and writes no mark until one that serves has seen a write of its own.
+//! stores no photo and writes no mark until one that serves has seen a write of its own.
 //!
 //! It writes an empty object, its *ask*, and says so in the ledger. It has joined once the ledger's
 //! mark lists that ask. If no backend serves, it writes that mark itself.
@@ -7,7 +7,7 @@
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
-use homing_ledger::{ReadHead, ReadHolders};
+use homing_ledger::{ReadHead, ReadHolders, ReadNewestPhoto};
 use tokio::time::Instant;
 
 use super::devices;
@@ -26,6 +26,12 @@ const PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) struct Joining {
     /// The store that the rest is about.
     store: Option<Accepted>,
+    /// This process had another store before, or this one on another device.
+    has_moved: bool,
+    /// Others have served this label on another device. That they stop does not make this one the store.
+    is_clone: bool,
+    /// The last look passed, and the ledger is neither behind the store's marks nor a clone's own.
+    trusts_ledger: bool,
     has_joined: bool,
     ask: Option<Ask>,
     _device: Option<UnixDatagram>,
@@ -38,6 +44,8 @@ struct Ask {
     quiet: (u64, Instant),
     /// The number of the latest mark when this backend told the ledger of its ask.
     told_at: Option<u64>,
+    /// Backends that write no marks may have served meanwhile.
+    is_beside_unmarked: bool,
 }
 
 impl Joining {
@@ -49,17 +57,29 @@ impl Joining {
     ) -> Result<Accepted, Trouble> {
         let store = verdict.inspect_err(|trouble| self.note_trouble(trouble))?;
         if self.store.as_ref() != Some(&store) {
-            *self = Self::default();
-            self.store = Some(store.clone());
+            *self = Self {
+                has_moved: self.store.is_some(),
+                store: Some(store.clone()),
+                ..Self::default()
+            };
         }
         if !self.has_joined {
-            self.join(inner, &store).await?;
+            let joined = self.join(inner, &store).await;
+            joined.inspect_err(|it| self.trusts_ledger &= it.cause != Cause::Wrong)?;
             (self.has_joined, self.ask) = (true, None);
         }
+        self.trusts_ledger = true;
         Ok(store)
     }
 
+    /// The label under which small items may be claimed. They write nothing, so they need no join.
+    pub fn label(&self) -> Option<String> {
+        let store = self.store.as_ref().filter(|_| self.trusts_ledger);
+        store.map(|it| it.label.clone())
+    }
+
     fn note_trouble(&mut self, trouble: &Trouble) {
+        self.trusts_ledger = false;
         // Whatever comes in its place may be a clone.
         if matches!(trouble.cause, Cause::Wrong | Cause::Missing) {
             (self.has_joined, self._device) = (false, None);
@@ -70,17 +90,28 @@ impl Joining {
         }
     }
 
+    async fn hold_device(&mut self, store: Accepted) -> Result<(), Trouble> {
+        if self.is_clone {
+            return Err(Mismatch::Unseen.into());
+        }
+        let held = blocking(move || devices::hold(&store)).await;
+        // A disk that is mounted anew can change its device, which the others may not have seen yet.
+        self.is_clone =
+            !self.has_moved && held.as_ref().is_err_and(|it| Cause::of(it) == Cause::Wrong);
+        self._device = Some(held?);
+        Ok(())
+    }
+
     async fn join(&mut self, inner: &Inner, store: &Accepted) -> Result<(), Trouble> {
         if !inner.has_marks() {
-            let store = store.clone();
-            self._device = Some(blocking(move || devices::hold(&store)).await?);
-            return Ok(());
+            return self.hold_device(store.clone()).await;
         }
         let label = &store.label;
         let listed = inner.list_marks(label).await?;
         if let Some(head) = inner.lags(label, &listed).await? {
             return Err(inner.close_as_restored(&head).await?.into());
         }
+        self.trusts_ledger = true;
         let ask = self.ask(inner, label, &listed).await?;
         let sighting = inner.sight().await?;
         let (_, record) = record_of(&sighting.head, label)?;
@@ -103,8 +134,13 @@ impl Joining {
             *backend == inner.settings.backend
                 || listed.iter().any(|it| it.backend == *backend && waits(it))
         };
-        let none_serves = ask.quiet.1.elapsed() >= PATIENCE
-            || inner.ledger.run(&ReadHolders).await?.iter().all(is_joining);
+        let is_alone = inner.ledger.run(&ReadHolders).await?.iter().all(is_joining);
+        let none_serves = is_alone || ask.quiet.1.elapsed() >= PATIENCE;
+        // Until the first mark, only the photos show how old a snapshot is.
+        ask.is_beside_unmarked = record.mark.is_none() && (ask.is_beside_unmarked || !is_alone);
+        if none_serves && ask.is_beside_unmarked {
+            find_newest_photos(inner).await?;
+        }
         if record.is_asked && none_serves && inner.write_mark(store, sighting).await? {
             return Ok(());
         }
@@ -135,11 +171,23 @@ impl Joining {
                     object,
                     quiet: (record.number(), Instant::now()),
                     told_at: None,
+                    is_beside_unmarked: false,
                 });
                 ask.tell(inner, label).await.map(|()| ask)
             }
         }
     }
+}
+
+async fn find_newest_photos(inner: &Inner) -> Result<(), Trouble> {
+    for part in 0..inner.ledger.parts() {
+        if let Some(photo) = inner.ledger.run_on(part, &ReadNewestPhoto).await?
+            && !inner.shelf.holds(&photo.key, photo.bytes).await?
+        {
+            return Err(Mismatch::Copy.into());
+        }
+    }
+    Ok(())
 }
 
 impl Ask {
