@@ -26,6 +26,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [tcp-in-the-client](tcp-in-the-client.md) | The client's TCP ports |
 | [a-cold-standby](a-cold-standby.md) | A photo beside a cold standby |
 | [port-checks](port-checks.md) | Port checks and the stampede, which are not in the product |
+| [liveness](liveness.md) | The rule for silent sessions |
 
 ## The fleet
 
@@ -54,6 +55,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [quorum](quorum.md) | A stated quorum in place of a census |
 | [what-a-balancer-can-know](what-a-balancer-can-know.md) | What a balancer can know |
 | [bridges](bridges.md) | Bridges |
+| [members-beyond-a-cut](members-beyond-a-cut.md) | Members beyond a cut |
 
 ## Overload
 
@@ -102,6 +104,11 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [resumed-uploads](resumed-uploads.md) | Resumed uploads |
 | [kept-updates](kept-updates.md) | Updates for drivers who are away |
 | [jwts](jwts.md) | A company's own tokens |
+| [knowing-who-is-revoked](knowing-who-is-revoked.md) | When a backend knows who is revoked |
+| [no-request-follows-a-body](no-request-follows-a-body.md) | No request follows a body |
+| [one-identity-for-each-update](one-identity-for-each-update.md) | One identity for each update |
+| [one-order-for-items](one-order-for-items.md) | One order for items |
+| [who-may-be-served](who-may-be-served.md) | Who may be served |
 
 ## The photo store
 
@@ -116,6 +123,9 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [ledger-rules](ledger-rules.md) | Writing the ledger's rules once |
 | [receipts-by-ledger](receipts-by-ledger.md) | A receipt is one write and one commit |
 | [writes-in-flight](writes-in-flight.md) | How many photos a backend writes at once |
+| [moving-a-ledger](moving-a-ledger.md) | A ledger moves whole, or not at all |
+| [proof-after-the-write](proof-after-the-write.md) | Proof after the write |
+| [reconciling-copies](reconciling-copies.md) | Unknown is neither equal nor different, and erased stays erased |
 
 ## Speed
 
@@ -166,3 +176,4 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [the-whole-target](the-whole-target.md) | Two million phones with all their photos and default settings |
 | [figures-before-the-proof](figures-before-the-proof.md) | The figures of 0.2.0 and c18dcb62, and the first ones of 0.3 |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
+| [costs-of-the-bug-round](costs-of-the-bug-round.md) | Costs of the bug round |

@@ -1,0 +1,19 @@
+# Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions
+
+**Found by** the independent test of the core.
+
+**Kind:** refusals. **It takes** such a load balancer and a backend near `backend.max_sessions`.
+
+**Promise.** Any plain UDP load balancer can front the fleet, and docs/deployment.md names only logs and direct return as the cost. A worker at its limit is `full`, and others get the sessions (docs/fleet.md).
+
+**Steps.** One backend has room for 20 sessions and another for a million. 80 stock clients come from one IP.
+
+**Got.** 21 to 34 got CONNECTION_REFUSED. The small backend held 16 and said `ready`. From 80 IPs, none is refused.
+
+**How often.** Every run. The control is quiet.
+
+**Cause.** `is_spent` refuses one origin at four fifths (crates/homing-quic/src/listener/admission.rs:92), but `serving_state` says `Full` only at the limit (crates/homing-fleet/src/worker/control.rs:277). Being under its share, the worker is then favoured.
+
+**Fix.** Report `full` from the point at which any origin is refused.
+
+**Open.** The case `backend-behind-a-proxy-refuses-while-ready` shows it, as an expected failure.

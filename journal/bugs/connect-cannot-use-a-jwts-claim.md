@@ -1,0 +1,17 @@
+# `homing connect --service` calls a good JWT invalid if `courier.jwt.claim` is not `sub`
+
+**Found by** the independent test of the connectors.
+
+**Kind:** wrong answer. **It takes** a documented setting.
+
+**Promise.** A good token is never called bad.
+
+**Steps and result.** With `claim = "email"`, each connection is reset with "the driver's token is not valid". A token with no `sub` is called malformed.
+
+**How often.** 4 of 4, three on NATS 2.15.1 and one on 2.9.10 where NATS is used. The control, 0 of 3.
+
+**Cause.** It uses `with_options`, which takes the driver from `sub` (crates/homing-cli/src/connect.rs:119), and has no option to name one.
+
+**Fix.** Add `--driver`, and use `for_driver`.
+
+**Open.** The case `connect-cannot-use-a-jwts-claim` shows it, as an expected failure.

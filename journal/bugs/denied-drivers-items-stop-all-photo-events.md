@@ -1,0 +1,21 @@
+# When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's
+
+**Found by** the independent test of dispatch.
+
+**Kind:** broken promise. **It takes** an ordinary fault.
+
+**Promise.** docs/events.md: "NATS denies a subject. Its events wait until you grant the right, and other drivers' go on."
+
+**Steps.** Two backends run, and `homing.photo.ann` is denied. Ann gets receipts for 9,000 small items of 4,096 bytes. Bob then gets one.
+
+**Expected:** Bob's event at once. **Got:** none in 45 s, which is longer than any relay's turn.
+
+**How often.** 5 of 5 on NATS 2.15. The control, with 300 items, 0 of 3. With 3,000 items, Bob's event came (1 of 1).
+
+**Cause.** The relay reads nothing while its 16 MiB are full (crates/homing-dispatch/src/events/photos/relay.rs:125-127). Unlike pings and arrivals, photos' events have no share for each driver. A new relay reads one page of 8,192 from the first unpublished event, so beyond that many, every relay fills with Ann's alone.
+
+**Elsewhere.** One event over its stream's `max_msg_size` blocks its driver's line for good (events/queue.rs:361), with the same end. So should a full subject under `discard_new_per_subject`. Neither was run.
+
+**Fix.** Skip a driver's events once that line has its share. Leave them unpublished in the mark, which already keeps gaps, and read them again when the line has room.
+
+**Open.** The case `denied-drivers-items-stop-all-photo-events` shows it, as an expected failure.

@@ -1,0 +1,7 @@
+# The key that keeps release 0.2 out spoils other programs' listings
+
+**Found by** a reading of the limits that the manual stated.
+
+Programs that use the crate `object_store` cannot list all of `v1/` in a bucket, because that key has a tab. They can list `v1/photos/`. [Moving a ledger](../moving-a-ledger.md) and [reconciling copies](../reconciling-copies.md) say what cannot be fixed.
+
+**Open.** The case `fence-spoils-other-programs-listings` shows it, as an expected failure.

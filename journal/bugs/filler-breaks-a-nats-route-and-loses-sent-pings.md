@@ -1,0 +1,21 @@
+# When an idle backend pauses beyond a slow link, another's filler breaks the NATS route, and a healthy driver's confirmed pings are lost
+
+**Found by** the independent test of dispatch.
+
+**Kind:** lost data. **It takes** an ordinary fault.
+
+**Promise.** docs/events.md, of an event that is *sent*: "It then reaches whoever is subscribed, unless that server dies first or is cut from its cluster." No server died and no link was cut. Homing's own traffic ended the route.
+
+**Steps.** Two NATS servers with deploy/nats.conf have 10 Mbit/s between them. Ann's backend uses one. A subscriber and an idle backend use the other. No stream is named. Ann has ten small pings confirmed each second, while the idle backend pauses for 6 s.
+
+**Expected:** the subscriber gets all 250. **Got:** NATS logs "Slow Consumer" and "Router connection closed: Stale Connection", and 52 or 53 never come.
+
+**How often.** 5 of 5 on NATS 2.15. The control, with no pause, 0 of 3. In single runs at 20 Mbit/s, three paused backends lost 56, and one lost none. Four lost none at 50 Mbit/s.
+
+**Cause.** `Agent::review` sends each silent backend 480 KiB every 100 ms, 32 times (crates/homing-dispatch/src/agent/mod.rs:388-391, roster.rs:11). That is 39 Mbit/s for each, on whatever routes lie between. The route's own pings wait behind it.
+
+**Elsewhere.** The load grows with the number of silent backends, so two regions should meet it on far faster links. journal/depot-at-scale.md has the untraced collapse of NATS, in which filler may have had a part.
+
+**Fix.** Let only a backend on the same NATS server fill, by naming that server in heartbeats. Or put a hung backend out of the queue groups by some means that needs no flood.
+
+**Open.** The case `filler-breaks-a-nats-route-and-loses-sent-pings` shows it, as an expected failure.

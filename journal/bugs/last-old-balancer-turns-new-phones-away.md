@@ -1,0 +1,19 @@
+# In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain
+
+**Found by** the independent test of the operator's tools.
+
+**Kind:** an outage that the manual does not state. **It takes** plain use.
+
+The promise of a rolling upgrade, and P4: a balancer "that cannot route takes no traffic while a better one runs". That is this test's reading, since P4 speaks of IDs.
+
+Steps: follow the changelog with three balancers, up to "Drain all the old backends at once". One old phone is away, so the drain takes its 30 s. A stock client dials the old balancer.
+
+Expected: a session, or a grade that the router avoids. Got: none in 20 s, with `no_backend` drops, while it says `ready`. That is a third of the stock clients, just as all must reconnect. Ours would try other ports.
+
+It showed in 5 of 5 runs. The control, which the case describes, was quiet in each of at least 2.
+
+Cause: the old balancer hears no new backend, and counts draining ones as heard.
+
+Fix: c18dcb62 cannot change, so the steps must: take the last old balancer out of the router before step 6. The case then needs that step too.
+
+**Open.** The case `last-old-balancer-turns-new-phones-away` shows it, as an expected failure.

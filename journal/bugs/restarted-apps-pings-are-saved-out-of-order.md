@@ -1,0 +1,21 @@
+# If an app restarts while the stream is away, the stream keeps its newer pings before its older ones
+
+**Found by** the independent test of dispatch.
+
+**Kind:** wrong answer. **It takes** several faults.
+
+**Promise.** docs/events.md: "A stream keeps each driver's pings in order". The fault model has both an absent NATS and an app that is "killed at any instant".
+
+**Steps.** Two backends run. The stream's server is killed. Ann's app sends pings 1 to 10 and is killed. It starts on the same folder 1.5 s later, reaches the other backend, and sends 11 to 13. The server starts again.
+
+**Expected:** 1 to 13. **Got:** 11, 12, 13, 1, 2, … 10. The stream's last message for Ann is an old position.
+
+**How often.** 5 of 5 on NATS 2.15, each at the first try. It takes the second backend's retry to come first. The control, with no outage, 0 of 3.
+
+**Cause.** Each backend orders only its own line of a driver's pings (crates/homing-dispatch/src/events/queue.rs:413). Across backends, order rests on the phone sending all its unsettled pings again, which a new run cannot do. The first backend goes on publishing the dead run's pings (events/mod.rs:290).
+
+**Elsewhere.** A backend that is paused or cut from NATS while the app restarts should do the same with a healthy stream. That was not run.
+
+**Fix.** No phone was told that those pings are saved. So drop a session's waiting pings once its driver has a newer session of another run. Otherwise promise order only within a run, and document how to tell runs apart.
+
+**Open.** The case `restarted-apps-pings-are-saved-out-of-order` shows it, as an expected failure.
