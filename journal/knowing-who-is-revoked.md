@@ -20,7 +20,8 @@ Sessions are held and not closed, because they must outlive a cut of 8 s. The va
 
 ## What cannot be fixed in this way
 
-- **Every other backend is impaired, but one reaches the ledger,** as when the store is down for all. A backend that has lost the ledger and NATS then hears just what it would in an outage, and serves. `revoked` names it. A separate count in the balancers' answers would tell the two apart.
+- **Every other backend is impaired, but one reaches the ledger,** as when the store is down for all. A backend that has lost the ledger and NATS then hears just what it would in an outage, and serves. `revoked` names it. The case is `failed-store-hides-a-cut-from-the-ledger`.
+- **A backend that has no ledger looks well throughout,** so beside one the others hold their sessions in an outage. This rule brought that bug, and its case is `backend-without-a-ledger-hides-an-outage`. A count in the balancers' answers of the backends that read the ledger would mend both.
 - **Backends that all start in an outage** admit nobody. A run in which a driver was revoked while they were stopped looks to them like one in which nobody was.
 - **A backend with no lease is known only to those that heard it.** If they all stop before the ledger returns, no `gone` follows it.
 
