@@ -80,6 +80,8 @@ pub(crate) struct BackendBeat {
     /// No balancer but this one answers the backend.
     pub has_no_other: bool,
     pub zone: Option<Zone>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub reads_ledger: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +121,9 @@ pub(crate) struct BalancerBeat {
     pub answer: Option<Answer>,
     #[serde(deserialize_with = "unless_absent")]
     pub offer: Offer,
+    /// With an answer: a backend other than that one reads the ledger.
+    #[serde(deserialize_with = "unless_absent")]
+    pub hears_reader: bool,
 }
 
 /// The best sort of worker that a balancer can give a new session to, from the worst up. A full worker

@@ -54,6 +54,7 @@ impl Warden {
     }
 
     pub fn attach(self: &Arc<Self>, server: &Arc<Server>) {
+        self.courier.attach(server);
         if std::mem::replace(&mut *self.server(), Arc::downgrade(server)).strong_count() == 0 {
             tokio::spawn(self.clone().impair());
         }

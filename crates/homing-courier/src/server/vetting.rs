@@ -34,9 +34,10 @@ impl Limit {
         }
     }
 
-    fn set(&self, until: Option<Instant>) {
+    /// True if that changes it.
+    fn set(&self, until: Option<Instant>) -> bool {
         let until_us = until.map_or(u64::MAX, |it| (it - self.born).as_micros() as u64);
-        self.until_us.store(until_us, Ordering::Release);
+        self.until_us.swap(until_us, Ordering::AcqRel) != until_us
     }
 
     fn holds(&self) -> bool {
@@ -62,6 +63,10 @@ impl Vetting {
         }
     }
 
+    fn server(&self) -> Option<Arc<Server>> {
+        self.server.get()?.upgrade()
+    }
+
     pub fn is_serving(&self) -> bool {
         self.serves.holds()
     }
@@ -84,18 +89,22 @@ impl Courier {
         self.0.vetting.server.get_or_init(|| Arc::downgrade(server));
     }
 
-    /// Whether the balancers hear another backend that is not impaired. `None` if they do not answer.
+    /// Whether the balancers hear another backend that reads the ledger. `None` if they do not answer.
     pub fn is_another_well(&self) -> Option<bool> {
-        let others = self.0.vetting.server.get()?.upgrade()?.others()?;
-        Some(others.workers > others.impaired)
+        self.0.vetting.server()?.does_another_read_ledger()
     }
 
-    /// Says until when this backend counts as reading the ledger. `None`, as at the start, sets no limit.
+    /// Says until when this backend counts as reading the ledger, and has its server tell the fleet.
+    /// `None`, as at the start, sets no limit and tells the fleet nothing.
     pub fn set_in_touch_until(&self, until: Option<Instant>) {
-        self.0.vetting.in_touch.set(until);
+        if self.0.vetting.in_touch.set(until)
+            && let Some((until, server)) = until.zip(self.0.vetting.server())
+        {
+            server.set_reads_ledger_for(until - Instant::now());
+        }
     }
 
-    /// While this is false its server must be impaired, or the others would hold their sessions in an outage.
+    /// While this is false its server should be impaired, so that new sessions go elsewhere.
     pub fn is_in_touch(&self) -> bool {
         self.0.vetting.in_touch.holds()
     }

@@ -2,7 +2,7 @@
 //!
 //! It does for a term after each *word*: the ledger's whole list, read there or matched with that of
 //! a backend that has just read it. Without word it goes on only while its balancers keep saying that
-//! no other backend is well, since nobody can then commit a revocation. `journal/knowing-who-is-revoked.md`
+//! no other backend reads the ledger, since nobody can then commit a revocation. `journal/knowing-who-is-revoked.md`
 //! gives the reasons.
 
 use std::time::Duration;
@@ -24,7 +24,7 @@ pub struct Word {
     word_at: Option<Duration>,
     /// Up to then it has missed nothing.
     sure_at: Option<Duration>,
-    /// When the balancers last said that no other backend is well, while it was sure.
+    /// When the balancers last said that no other backend reads the ledger, while it was sure.
     outage_at: Option<Duration>,
 }
 

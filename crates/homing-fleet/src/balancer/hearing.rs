@@ -45,7 +45,8 @@ impl Balancer {
                 if (self.bridges).hear(now, &mut self.node, sender, &message, report) {
                     let balancers = self.gossip(report.state == State::Starting);
                     let beat = self.beat(now, balancers, None);
-                    self.node.send(now, sender, message.stamp, beat);
+                    self.node
+                        .send(now, sender, message.stamp, Body::Balancer(beat));
                 }
             }
             (_, Some(sender)) => self.hear_peer(now, sender, &message),
@@ -89,6 +90,7 @@ impl Balancer {
         let sent = process.date(now, message.stamp.micros);
         let is_fresh = self.node.admit(now, sender, message, &mut process.contact);
         let (contact, takers) = (process.contact, process.takers);
+        let hears_reader = self.totals.readers > process.readers;
         if is_fresh {
             process.speaker = Some(sender);
         }
@@ -131,7 +133,10 @@ impl Balancer {
         self.learn(now, &beat.news);
         let is_starting = beat.workers.iter().any(|it| it.state == State::Starting);
         let balancers = self.gossip(is_starting);
-        let beat = self.beat(now, balancers, Some(answer));
+        let beat = Body::Balancer(BalancerBeat {
+            hears_reader,
+            ..self.beat(now, balancers, Some(answer))
+        });
         self.node.send(now, sender, contact.stamp, beat);
     }
 
@@ -183,7 +188,7 @@ impl Balancer {
         }
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
-        member.zone = beat.zone;
+        (member.zone, member.reads_ledger) = (beat.zone, beat.reads_ledger);
         self.changed |=
             std::mem::replace(&mut member.takes_bundles, news.takes_bundles) != news.takes_bundles;
         let before = member.report.replace(report);
@@ -337,8 +342,8 @@ impl Balancer {
         self.peers.sample(count, self.node.rng.next_u32())
     }
 
-    fn beat(&self, now: Time, balancers: Vec<SocketAddr>, answer: Option<Answer>) -> Body {
-        Body::Balancer(BalancerBeat {
+    fn beat(&self, now: Time, balancers: Vec<SocketAddr>, answer: Option<Answer>) -> BalancerBeat {
+        BalancerBeat {
             news: self.node.news(now, balancers),
             report: self.own_report(),
             publics: self
@@ -352,7 +357,8 @@ impl Balancer {
             takes_bundles: self.config.takes_bundles,
             answer,
             offer: self.offer,
-        })
+            hears_reader: false,
+        }
     }
 
     pub(super) fn beat_peer(&mut self, now: Time, address: SocketAddr) {
@@ -368,13 +374,13 @@ impl Balancer {
             // They may be cut off together, so one that has lost its disk must know whom it misses.
             balancers.extend(self.missed(now).next());
         }
-        self.node
-            .send(now, address, echo, self.beat(now, balancers, None));
+        let beat = Body::Balancer(self.beat(now, balancers, None));
+        self.node.send(now, address, echo, beat);
     }
 
     /// Tells every backend of a change, ahead of its next heartbeat, and names some `balancers`.
     pub(super) fn beat_backends(&mut self, now: Time, balancers: &[SocketAddr]) {
-        let beat = self.beat(now, balancers.to_vec(), None);
+        let beat = Body::Balancer(self.beat(now, balancers.to_vec(), None));
         for process in self
             .members
             .processes

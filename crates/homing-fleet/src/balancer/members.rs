@@ -51,6 +51,8 @@ pub(super) struct Process {
     clock: (u64, Time),
     /// As of the last count.
     pub takers: Takers,
+    /// Its part of [`Totals::readers`].
+    pub readers: u32,
 }
 
 impl Process {
@@ -78,6 +80,7 @@ pub(super) struct Member {
     pub run: Option<u64>,
     pub report: Option<Report>,
     pub is_impaired: bool,
+    pub reads_ledger: bool,
     pub takes_bundles: bool,
     pub zone: Option<Zone>,
     /// By that report, no other balancer answers it.
@@ -115,6 +118,8 @@ pub(super) struct Life {
 pub(super) struct Totals {
     /// The workers that have reported, and are reached directly.
     pub heard: u32,
+    /// Those of them whose backends read the ledger.
+    pub readers: u32,
     pub takers: Takers,
     pub ready: Pool,
     pub oldest_epoch: Option<u32>,
@@ -277,7 +282,7 @@ impl Members {
         let mut totals = Totals::default();
         self.processes
             .values_mut()
-            .for_each(|it| it.takers = Takers::default());
+            .for_each(|it| (it.takers, it.readers) = (Takers::default(), 0));
         for member in self.by_address.values() {
             let (Some(report), Some(run)) = (member.report, member.run) else {
                 continue;
@@ -289,12 +294,14 @@ impl Members {
                 .min();
             if member.is_direct() {
                 totals.heard += 1;
+                totals.readers += u32::from(member.reads_ledger);
                 if report.state == State::Ready {
                     totals.ready.add(&report);
                 }
                 totals.takers.count(report.state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
                     process.takers.count(report.state, member.is_impaired);
+                    process.readers += u32::from(member.reads_ledger);
                 }
             }
         }

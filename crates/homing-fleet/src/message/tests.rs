@@ -65,6 +65,7 @@ fn largest() -> Vec<Message> {
             workers: vec![worker; PAGE],
             has_no_other: true,
             zone: Some(Zone::named("a")),
+            reads_ledger: true,
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -91,6 +92,7 @@ fn largest() -> Vec<Message> {
                 },
             }),
             offer: Offer::Ready,
+            hears_reader: true,
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {
@@ -126,11 +128,22 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
 fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
     let is_beat = |it: &Message| matches!(it.body, Body::Balancer(_));
     let sealed = (largest().into_iter().find(is_beat).unwrap()).seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 1]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 2]).unwrap();
     let Body::Balancer(beat) = earlier.body else {
         panic!("{earlier:?}")
     };
     assert!(beat.offer == Offer::Nothing && beat.answer.is_some());
+    assert!(!beat.hears_reader);
+}
+
+#[test]
+fn a_backend_of_a_release_that_did_not_speak_of_the_ledger_is_no_reader() {
+    let sealed = largest()[0].seal(&KEYS.current, 0);
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 1]).unwrap();
+    let Body::Backend(beat) = earlier.body else {
+        panic!("{earlier:?}")
+    };
+    assert!(!beat.reads_ledger && beat.zone.is_some());
 }
 
 #[test]

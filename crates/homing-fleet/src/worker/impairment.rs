@@ -63,6 +63,16 @@ impl Worker {
         self.heartbeat().others(now)
     }
 
+    /// Has the whole backend say until then that it reads the ledger, impaired or not.
+    pub fn set_reads_ledger_until(&mut self, until: Time) {
+        self.heartbeat().reads_ledger_until = until;
+    }
+
+    /// Whether a balancer hears another backend say so. `None` when [`Self::others`] is.
+    pub fn does_another_read_ledger(&self, now: Time) -> Option<bool> {
+        self.heartbeat().does_another_read_ledger(now)
+    }
+
     pub(super) fn shed_sessions(&mut self, now: Time) {
         let own = u32::from(self.heartbeat().worker_count());
         let counts = self.others(now).map(|it| (it.ready, it.impaired + own));

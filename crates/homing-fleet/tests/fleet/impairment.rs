@@ -34,6 +34,21 @@ fn a_backend_is_told_how_many_others_serve_while_a_balancer_answers() {
 }
 
 #[test]
+fn a_backend_is_told_of_another_that_reads_the_ledger_impaired_or_not() {
+    let mut rig = Rig::new(2, 3);
+    let told = |rig: &Rig, index: usize| rig.workers[index].core.does_another_read_ledger(rig.now);
+    impair(&mut rig, [0], true);
+    (rig.workers[0].core).set_reads_ledger_until(rig.now + secs(5));
+    rig.run(secs(4));
+    assert_eq!((told(&rig, 0), told(&rig, 1)), (Some(false), Some(true)));
+    rig.run(secs(4));
+    assert_eq!(told(&rig, 1), Some(false));
+    rig.cut_off([worker(1)]);
+    rig.run(secs(4));
+    assert_eq!(told(&rig, 1), None);
+}
+
+#[test]
 fn an_impaired_backend_sends_its_phones_away_and_gets_none_until_it_recovers() {
     let mut rig = Rig::busy(2, 3, 30);
     impair(&mut rig, [0], true);

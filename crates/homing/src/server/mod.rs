@@ -189,6 +189,21 @@ impl Server {
         }
     }
 
+    /// Tells the fleet, for this long from now, that this backend reads the ledger of revocations.
+    pub fn set_reads_ledger_for(&self, span: Duration) {
+        self.workers
+            .each_member(|worker, now| worker.set_reads_ledger_until(now + span));
+    }
+
+    /// Whether a balancer hears another backend say so. `None` when [`Self::others`] is.
+    pub fn does_another_read_ledger(&self) -> Option<bool> {
+        let hub = &self.workers.hubs[0];
+        match &hub.state.lock().core.engine {
+            Engine::Member(worker) => worker.does_another_read_ledger(hub.clock.now()),
+            Engine::Alone(_) => Some(false),
+        }
+    }
+
     /// Replaces [`FleetConfig::drain_grace`].
     pub fn set_drain_grace(&self, grace: Duration) {
         *self.workers.grace.lock() = grace;
