@@ -2,7 +2,7 @@
 
 **Found by** a review during the fix of [a backend without a ledger](backend-without-a-ledger-hides-an-outage.md). No release had the bug.
 
-**How it showed.** A backend with `[forward]` and no `[courier]` carried nothing once its folder's ledger had been locked for 12 s.
+**How it showed.** A backend with `[forward]` and no `[courier]` carried nothing once its ledger's folder had been away for 12 s.
 
 **Cause.** The courier that keeps its revocations was never attached to the server, so it never heard the balancers say that nobody reads the ledger.
 

@@ -81,8 +81,8 @@ impl Host for Link {
         self.shared.client.is_connected()
     }
 
-    fn is_another_well(&self) -> Option<bool> {
-        self.courier.is_another_well()
+    fn is_another_in_touch(&self) -> Option<bool> {
+        self.courier.is_another_in_touch()
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

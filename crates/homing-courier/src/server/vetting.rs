@@ -90,7 +90,7 @@ impl Courier {
     }
 
     /// Whether the balancers hear another backend that reads the ledger. `None` if they do not answer.
-    pub fn is_another_well(&self) -> Option<bool> {
+    pub fn is_another_in_touch(&self) -> Option<bool> {
         self.0.vetting.server()?.does_another_read_ledger()
     }
 

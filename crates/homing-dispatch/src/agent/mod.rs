@@ -61,7 +61,7 @@ pub trait Host {
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
     /// Whether the balancers hear another backend that is not impaired, if they answer.
-    fn is_another_well(&self) -> Option<bool>;
+    fn is_another_in_touch(&self) -> Option<bool>;
     /// Sends to one other backend, or to all, this one included. The message may be lost.
     fn send(&mut self, to: Option<BackendId>, message: &Message);
     fn answer(&mut self, reply: Option<&str>, answer: Answer);
@@ -406,7 +406,8 @@ impl<H: Host> Agent<H> {
 
     fn review(&mut self, now: Duration) {
         self.review_at = now + REVIEW;
-        self.lease.hear_balancers(now, self.host.is_another_well());
+        self.lease
+            .hear_balancers(now, self.host.is_another_in_touch());
         self.expire_revocations(now);
         self.roster.expire(now);
         self.review_news(now);

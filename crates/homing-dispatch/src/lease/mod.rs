@@ -268,8 +268,8 @@ impl Lease {
     }
 
     /// Takes what the balancers say of the other backends, if they answer. Call it several times a second.
-    pub fn hear_balancers(&mut self, now: Duration, is_another_well: Option<bool>) {
-        is_another_well.inspect(|&it| self.word.hear_balancers(now, it));
+    pub fn hear_balancers(&mut self, now: Duration, is_another_in_touch: Option<bool>) {
+        is_another_in_touch.inspect(|&it| self.word.hear_balancers(now, it));
     }
 
     /// Until when drivers may be served.

@@ -40,8 +40,8 @@ impl Word {
         self.word_at = self.word_at.max(is_in_touch.then_some(at));
     }
 
-    pub fn hear_balancers(&mut self, now: Duration, is_another_well: bool) {
-        if !is_another_well && now < after(self.sure_at, UNMISSED) {
+    pub fn hear_balancers(&mut self, now: Duration, is_another_in_touch: bool) {
+        if !is_another_in_touch && now < after(self.sure_at, UNMISSED) {
             (self.sure_at, self.outage_at) = (Some(now), Some(now));
         }
     }

@@ -69,7 +69,7 @@ pub struct SimulatedHost {
     pub sessions: BTreeMap<String, Session>,
     pub revoked: BTreeMap<String, u64>,
     pub is_connected: bool,
-    pub is_another_well: Option<bool>,
+    pub is_another_in_touch: Option<bool>,
     pub unix_micros: u64,
     pub outputs: Vec<Output>,
     /// The ends of leases that wait for NATS.
@@ -159,8 +159,8 @@ impl Host for SimulatedHost {
         self.is_connected
     }
 
-    fn is_another_well(&self) -> Option<bool> {
-        self.is_another_well
+    fn is_another_in_touch(&self) -> Option<bool> {
+        self.is_another_in_touch
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

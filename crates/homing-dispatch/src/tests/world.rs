@@ -250,12 +250,12 @@ impl World {
 
     fn run_backend(&mut self, id: BackendId) {
         let now = self.now;
-        let is_another_well = self
+        let is_another_in_touch = self
             .backends
             .values()
             .any(|it| it.id != id && it.is_well(now));
         let backend = self.backends.get_mut(&id).expect("it runs");
-        backend.agent.host.is_another_well = Some(is_another_well);
+        backend.agent.host.is_another_in_touch = Some(is_another_in_touch);
         backend.agent.host.unix_micros += STEP.as_micros() as u64;
         if backend
             .stalled_at

@@ -1,6 +1,5 @@
 """A backend that serves only a gateway must tell an outage of the ledger from a cut, as others do."""
 
-import sqlite3
 import time
 
 from faults.kit.fleets import echoes, open_tunnel
@@ -12,7 +11,7 @@ from rig.process import HOMING
 
 @case()
 def outage_holds_a_gateway_only_backend(control: bool) -> None:
-    """The folder's ledger is locked under a backend with only `[forward]`. In the control that has `[courier]` too."""
+    """The store's folder vanishes under a backend with only `[forward]`. In the control that has `[courier]` too."""
     forward = f'forward.to="{gateway.serve(gateway.Echo)}"'
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, ["backend.weight=0"])
     backend = fleet.backend(
@@ -21,9 +20,8 @@ def outage_holds_a_gateway_only_backend(control: bool) -> None:
     wait_ready(backend.start())
     open_tunnel(fleet, 8000, "van-7")
     need(until(lambda: echoes(8000), 30), "there is no tunnel")
-    (file,) = (backend.folder / "photos").resolve().rglob("*.sqlite")
-    lock = sqlite3.connect(file, timeout=30)
-    lock.execute("BEGIN EXCLUSIVE")
+    (backend.folder / "photos").resolve().rename("away")
     time.sleep(12)
-    need("cannot renew" in backend.process.log(), "the ledger still works")
+    log = backend.process.log()
+    need("cannot renew" in log and "renewed again" not in log, "the ledger still works")
     expect(echoes(8000), "an outage of the ledger stops a tunnel")
