@@ -11,7 +11,7 @@ Most costs below are counted from the code. The figures are from single runs of 
 |---|---|---|
 | [Proof after the write](proof-after-the-write.md) | A receipt takes three more round trips: a shared read of the ledger, two shared GETs, and a HEAD. The fleet writes about 4 marks a second under load, and one in 15 s when idle. Each round trip to the ledger has a timer. | The median receipt on MinIO went from 13 to 19 ms. `e2e/slow.py` stored 46, 3,931 and 5,056 photos, against 48, 5,338 and 5,315. |
 | [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | An upload of 1 MB to an `http://` service with no key took 7.2 ms of CPU, against 4.6. By `tcp://` it takes 2.2. |
-| [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. | No |
+| [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. A lease's renewal takes each worker's lock once. | No |
 | [One identity for each update](one-identity-for-each-update.md) | An update with a key that is read at once takes a read and a commit of the ledger. `backed-up` takes a round trip to the phone. | No |
 | [One order for items](one-order-for-items.md) | A photo that follows another has a long heading, and the phone sets priorities more often. | No |
 | [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. | No |
@@ -26,7 +26,9 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - A backend takes up to 2 s to join its store, or 8 s if it is the first upgraded one or a dead backend's lease is still held.
 - A backend that is refused as a clone of a folder with its own ledger needs a restart. A standby that dies with `fsync` off must be unlisted, and a pooler in transaction mode is refused.
 - A backend with no `[dispatch]` that starts in an outage of the ledger admits nobody. One that is paused for over 10 s in such an outage needs a peer or the ledger before it serves again.
-- If a fleet has a backend with no ledger, the others hold their sessions throughout an outage of the ledger. That is a regression.
+- A cut-off backend holds its phones while no other is ready. In an outage of the ledger, [a balancer's pause](bugs/balancers-pause-stops-the-fleet-in-an-outage.md), [a backend's short pause](bugs/short-pause-holds-a-backend-for-a-whole-outage.md) or [its restart](bugs/holding-backend-takes-new-phones-in-an-outage.md) stops sessions that a895c637 served.
+- The fixes also brought five other open bugs. [A recovered store can be refused](bugs/recovered-store-is-called-a-copy.md), [`recover` takes an imported folder](bugs/recover-takes-an-imported-folder.md), and [a second import sets a photo aside](bugs/second-import-sets-a-migrated-photo-aside.md).
+  [An upgraded app can drop an update](bugs/upgraded-app-drops-a-keyed-update.md), and [a kept update supersedes one that was `offline`](bugs/kept-update-swallows-an-offline-one.md).
 - A clock that is wrongly stepped ahead now ends open sessions, and so does the withdrawal of a JWT key.
 - After a split, the first part's earlier events need the new part. That is the price of giving them their bodies.
 - An item that the store refuses holds up the later items of its delivery. A delivery with rival photos and no receipt waits for the operator's choice.
@@ -37,14 +39,14 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 
 ## Formats
 
-The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, and after it.
+The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, and after it. Mixed fleets served through an outage of 18 s, in a trial that is not in CI.
 
 | Where | Change |
 |---|---|
 | The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`. A forgotten photo leaves two rows. |
 | The store | There are new objects under `v2/marks/`. A move into PostgreSQL deletes the folder's SQLite files. |
 | The phone's folder | Its memory of updates has checksums. |
-| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. A forwarded update has 4 more bytes. |
+| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Every heartbeat has one more, for who reads the ledger. A forwarded update has 4 more bytes. |
 
 ## What was run
 
@@ -64,7 +66,7 @@ The transport's and the items' long runs came before the last fixes.
 The recorder's `pair-cut-off`, `short-drains` and `chaos` passed once each, the last two with a checker that dates a refusal by the backend's log.
 
 The audit's `faults --full` ran once, at c2d6c7b0, and failed 4 checks of 40. A ready balancer lost a packet, a drain took 10.6 s, and an old epoch's IDs came 10.7 s after a rotation, which were all known.
-The fourth counted 53 ended sessions against P3. Those that it printed were closed with "forwarding needs a client certificate". That looks like the new rule that a reload closes the sessions that it shuts out, but was not traced.
+The fourth counted 53 ended sessions against P3. Those that it printed were closed with "forwarding needs a client certificate". The story begins to demand certificates that no phone has, so that looks like the new rule that a reload closes the sessions that it shuts out, but was not traced.
 
 ## Tried and not fixed
 

@@ -11,6 +11,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that is unready for lack of JWT keys is still given new sessions, and turns each away](backend-without-jwt-keys-takes-sessions.md)
 - [Once 8,000 small items wait for their events, a ledger behind a link of 100 Mbit/s never publishes another photo's event](backlog-of-events-never-fits-one-request.md)
 - [One driver's wrongly signed JWTs freeze a worker for over 20 s, until the fleet declares it dead](bad-renewals-freeze-a-worker.md)
+- [In an outage of the ledger, 20 s with no balancer's answer stops every session until the ledger returns](balancers-pause-stops-the-fleet-in-an-outage.md)
 - [A phone cannot reach a bridge whose front speaks TLS 1.2 under the fleet's own root](bridge-behind-tls-1-2-is-unreachable.md)
 - [A full bridge whose admin port has idle connections runs out of descriptors, spins, and leaves new connections waiting](bridge-spins-without-descriptors.md)
 - [Behind a leaf node, `homing check` fails settings that work, and can advise a harmful change](check-asks-the-leafs-jetstream.md)
@@ -23,6 +24,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing connect --service` resets a connection that has waited 10 s for one of the session's 64 streams](connect-resets-its-65th-connection.md)
 - [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
+- [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
+- [A backend that is cut off together with one balancer takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-zone-serves-a-revoked-driver.md)
+- [A deletion by age leaves a later copy of the erased photo, and `recover` gives that a receipt](delete-by-age-leaves-a-repeats-copy.md)
 - [When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's](denied-drivers-items-stop-all-photo-events.md)
 - [If NATS denies `homing.quiet.*`, a driver who has once been silent has no more arrivals announced by that backend](denied-quiet-holds-up-arrivals.md)
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
@@ -37,14 +41,17 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [While PostgreSQL's data disk is full, no photo gets a receipt, but backends call their store ready and `check` passes](full-ledger-leaves-the-store-ready.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A gRPC call with binary metadata resets its connection to an `http://` service, with the other calls on it](grpc-binary-metadata-resets-the-channel.md)
+- [In an outage of the ledger, a backend that admits nobody gets its full share of new phones, and keeps them, while another serves](holding-backend-takes-new-phones-in-an-outage.md)
 - [If the bridges' own name lists two and the first hangs, phones never try the second](hung-bridge-hides-the-next-address.md)
 - [Closed uploads to a hung service use up a session's streams, and then no photo, item or other service's stream can begin](hung-service-blocks-every-item.md)
 - [One driver makes a backend hold 1.9 GB, by beginning items that have many short headers](items-headers-take-gigabytes.md)
+- [A plain update that was `offline` can never be delivered, once a later update is kept](kept-update-swallows-an-offline-one.md)
 - [On a very slow link to NATS, one driver's large ping stops every driver's pings for as long as the link is slow](large-ping-on-a-slow-link-stops-all-events.md)
 - [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A stream of the same name in another domain makes the phone discard a ping that the named stream would take](leafs-namesake-stream-discards-a-ping.md)
 - [The ledger's `password_file` is accepted though every user can read it](ledgers-password-file-may-be-open-to-all.md)
+- [A photo that one import missed and the next mended outlives its deletion, and displaces its successor](mended-photo-outlives-its-deletion-in-a-move.md)
 - [With two regions, a move to a network whose DNS names the other region ends the session](move-to-a-network-of-another-region-ends-the-session.md)
 - [One move ends a living session if the new network's resolver names the other region](move-to-another-regions-resolver-ends-the-session.md)
 - [A move to an IPv6-only interface misses P8, and takes 5.5 s to reach a bridge](move-to-nat64-waits-on-ipv4.md)
@@ -60,24 +67,31 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A captive portal's DNS answer replaces the fleet's address on the working network, so `homing connect` opens no more sessions](portals-answer-replaces-a-working-address.md)
 - [A quiet phone on TCP tries UDP every 20 s, where the manual says 16](quiet-phone-retries-udp-late.md)
 - [A backend whose subscriptions NATS refused for `max_subs` takes no updates after the limit is raised, while it says that it is ready and connected](raised-subscription-limit-leaves-a-backend-deaf.md)
+- [`recover` joins a fleet's ledger to another store's folder, if the fleet once imported that folder](recover-takes-an-imported-folder.md)
+- [After `recover` from a store's backup, backends call the recovered store a copy, and give no receipts](recovered-store-is-called-a-copy.md)
 - [A good renewed certificate is never loaded if a SIGHUP is refused, for any other cause, within 10 s of its installation](refused-reload-loses-a-renewal.md)
+- [A clone that replaced a running backend's folder still takes over when the good backend restarts](remounted-clone-takes-over-at-a-restart.md)
 - [A JWT under a new key that `set_token` gives in good time is ignored, so the session and its streams end when the old one expires](renewal-under-a-new-key-is-lost.md)
 - [A running backend loads a renewed certificate that lacks its intermediate, and no new phone can connect](renewal-without-its-intermediate-is-loaded.md)
 - [A renewed `.creds` file is never read, so backends lose NATS when the old JWT expires, while `homing check` passes](renewed-nats-credentials-are-never-read.md)
 - [A photo that the bucket's disk has damaged is not mended by a repeat, which is refused without end and leaves another copy each time](repeat-cannot-mend-a-rotten-photo.md)
 - [A repeated deletion misses a photo that was restored from a copy](repeated-deletion-misses-a-restored-photo.md)
+- [After a restore of both store and ledger, the manual's steps still erase a photo that was sent again](resent-photo-is-erased-after-a-whole-restore.md)
 - [If an app restarts while the stream is away, the stream keeps its newer pings before its older ones](restarted-apps-pings-are-saved-out-of-order.md)
 - [A restore by one mark goes unseen](restore-by-one-mark-goes-unseen.md)
 - [A backend that runs through `pg_restore` can panic, and then stays ready but never publishes a photo's event again](restore-from-a-dump-panics-running-backends.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [One unreadable piece keeps a slow photo from its receipt, though the phone has the whole photo and the store takes writes](rotten-piece-holds-its-photo-for-good.md)
+- [A migrated photo that one import missed is set aside by the next, though the folder has it whole again](second-import-sets-a-migrated-photo-aside.md)
 - [If the name lists two regions, a session whose UDP is blocked goes to the other region's bridge, and ends](session-takes-the-other-regions-bridge.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [A pause of 7.5 s early in an outage of the ledger holds a backend's sessions for the whole outage, and they are never moved](short-pause-holds-a-backend-for-a-whole-outage.md)
 - [If a ledger's host name has several addresses and the first falls silent, backends never try the others](silent-address-hides-the-new-primary.md)
 - [While the resolver is silent about one service's name, drivers cannot reach other services that have names](silent-name-blocks-other-services.md)
 - [After a SIGHUP during an outage of DNS, a node ignores SIGTERM for 10 s for each name in `fleet.balancers`](silent-resolver-holds-up-a-stop.md)
 - [A backend behind a queue of over 3 s is reset as silent while the balancer is passing on its answers](slow-backend-is-reset-while-it-serves.md)
 - [On an IPv6-only network whose DNS64 answers AAAA over 50 ms after A, the client never connects](slow-dns64-keeps-a-phone-off-nat64.md)
+- [In an upgrade, a stale snapshot is still taken for the store if the latest events are all small items](stale-clone-passes-behind-small-items.md)
 - [When UDP fails in mid-session, a slow or unreachable proxy keeps the session off the bridge for up to two minutes](stale-proxy-keeps-a-session-off-the-bridge.md)
 - [After a secret is retired, a running backend accepts the first stage's file, goes back to the retired secret, and loses every session while it says `ready`](stale-secret-file-cuts-a-backend-off.md)
 - [Requests to a service that has stopped reading pile up in the backend's sockets, far past its memory budget](stalled-service-fills-the-kernel.md)
@@ -87,6 +101,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A NATS server with `handshake_first` cannot be reached](tls-first-nats-is-unreachable.md)
 - [A phone on a slow link loses every session at once if a kept update waits and its JWT has about 988 to 1,002 bytes](token-of-one-length-breaks-every-session.md)
 - [Behind the manual's HAProxy recipe, two draining bridges shut out new phones although other bridges are ready](two-draining-bridges-shut-phones-out.md)
+- [After an app's upgrade, a keyed update is answered `read` and never shown, if an earlier plain one had its sequence](upgraded-app-drops-a-keyed-update.md)
 - [A rolling upgrade by the manual stalls at step 4, with all receipts stopped, because no new backend can become ready there](upgraded-backend-is-never-ready-in-its-step.md)
 - [An idle forwarded connection stays open after its service's machine has vanished, though the client asked for TCP keep-alive](vanished-service-is-never-noticed.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
@@ -147,6 +162,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
+- [A backend without a ledger hides an outage](backend-without-a-ledger-hides-an-outage.md)
 - [A backend without dispatch admitted a revoked driver](backend-without-dispatch-admits-a-revoked-driver.md)
 - [A backend without NATS stops every `kept`](backend-without-nats-stops-kept.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
@@ -283,6 +299,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An expired issuer still admitted clients](expired-issuer-still-admits-clients.md)
 - [A refused `create` stopped the fleet's receipts](failed-create-stops-the-fleets-receipts.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
+- [A failed store hides a cut from the ledger](failed-store-hides-a-cut-from-the-ledger.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
 - [A far region never reached the ledger](far-region-never-reaches-the-ledger.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
@@ -468,6 +485,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An `openStream()` that waited for a stream stayed with the draining session, and failed with it](open-stream-waits-on-a-draining-session.md)
 - [A restart with the store's path spelt another way accepted an old store](other-spelling-forgets-the-store.md)
 - [Another stream's answer settled the pings of a stream that was away](other-stream-answers-for-a-lost-one.md)
+- [An outage of the ledger holds a backend that serves only a gateway](outage-holds-a-gateway-only-backend.md)
 - [After a long outage, a session sends one packet every 2 s for minutes](outage-leaves-a-crawl.md)
 - [A store in a lower layer of overlayfs was refused from its first photo](overlay-store-is-refused.md)
 - [A driver's own renewed JWT is called a stranger's](own-renewed-jwt-is-called-a-strangers.md)

@@ -2,6 +2,6 @@
 
 **Found by** a reading of the limits that the manual stated.
 
-Programs that use the crate `object_store` cannot list all of `v1/` in a bucket, because that key has a tab. They can list `v1/photos/`. [Moving a ledger](../moving-a-ledger.md) and [reconciling copies](../reconciling-copies.md) say what cannot be fixed.
+Programs that use the crate `object_store` cannot list all of `v1/` in a bucket, because that key has a tab. They can list `v1/photos/`. [Moving a ledger](../moving-a-ledger.md) has the argument.
 
 **Open.** The case `fence-spoils-other-programs-listings` shows it, as an expected failure.

@@ -1,0 +1,19 @@
+# A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts
+
+**Found by** the independent test of the fixes to the fleet and to revocations.
+
+**Kind:** security. **It takes** one ordinary fault.
+
+**Promise.** Two regions have one roll for revocations. docs/dispatch.md, of a backend named in `lapsed`: "One that is cut off holds its traffic by itself".
+
+**Steps.** Two fleets share a ledger, a store, a token key and NATS. The east loses the ledger and NATS. The west stays ready, and answers `revoked`. 20 s later the driver uses a named service in the east.
+
+**Expected:** held or refused. **Got:** both the old session and a new one reach the service.
+
+**How often.** Every run. Never if the east keeps NATS. **a895c637:** has it too.
+
+**Cause.** `Courier::is_another_well` (homing-courier/src/server/vetting.rs) asks only this region's balancers, which know nothing of the other's backends. `Word::hear_balancers` (homing-dispatch/src/lease/word.rs) concludes that "nobody can commit a revocation". No router can hide this, unlike `cut_off_zone_serves_a_revoked_driver`.
+
+**Fix.** A region cannot tell this from the loss of the other region with the ledger, so the promises for revocations and for outages conflict here. Either hold when the balancers account for too little of the last roll, or state the exception in dispatch.md, promises.md and deployment.md.
+
+**Open.** It has no case yet.

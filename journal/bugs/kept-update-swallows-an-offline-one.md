@@ -1,0 +1,18 @@
+# A plain update that was `offline` can never be delivered, once a later update is kept
+
+**Found by** the independent test of the later fixes to the store and to updates.
+
+**Kind:** regression, with no false answer. **It takes** plain use.
+
+The promise, in docs/dispatch.md: after `offline`, "Push again when the driver arrives".
+
+Steps: Ann is away. The plain update 1 is `offline`, and update 2, of the key `shift`, is `kept`. She arrives, and the dispatcher pushes update 1 again.
+
+Expected: `read`. Got: `superseded`, since kept updates go out on arrival, before a dispatcher can act. In the control the kept one has another sender. **a895c637 shows both.**
+By the same rule, a dispatcher whose keyed sequences run above its plain ones loses every plain update.
+
+Cause: cab0a5fe makes any confirmed kept update overtake all of its sender's lower plain ones (`Memory::recall`). It added that to docs/away.md, so it is deliberate, and the changelog has a step for it.
+
+Fix: narrow it to tries that are known to be replaced.
+
+**Open.** It has no case yet.

@@ -1,0 +1,18 @@
+# A clone that replaced a running backend's folder still takes over when the good backend restarts
+
+**Found by** the independent test of the later fixes to the store and to updates.
+
+**Kind:** lost data. **It takes** a wrong mount and a restart.
+
+The promise, P10: two different items of one ID never both get receipts. No receipt comes from a copy.
+
+Steps: two backends serve a folder that has its own ledger. The second's path is turned to a snapshot, which it refuses. The first restarts.
+
+Expected: the clone stays refused. Got: it serves, another photo gets the same delivery's receipt, and the real store is refused. In the control the second has the clone from its start.
+a895c637 does not refuse the clone at all, so the case breaks there.
+
+Cause: `has_moved` keeps `is_clone` from being set (`hold_device` in crates/homing-store/src/proof/joining.rs). The restarted good backend does set it, so it is the one that is shut out for good.
+
+Fix: let `has_moved` excuse a refusal only for a few looks.
+
+**Open.** It has no case yet.
