@@ -107,10 +107,17 @@ impl Pass {
         };
         let chain = || (self.session).with_connection(|it| it.client_chain().to_vec());
         let now_s = host::unix_time();
-        if now_s > known.until_s || known.issuers != applications.issuers {
-            known.until_s = applications.issuers.vouch(&chain(), now_s)?;
+        // Settings that ask for no certificate distrust no issuer. But services are still told of
+        // this one, so it must stay within a revocation's reach.
+        let escapes_revocation = known.guard.is_some() && applications.warden.is_none();
+        let issuers = match applications.issuers.is_empty() && !escapes_revocation {
+            true => known.issuers.clone(),
+            false => applications.issuers.clone(),
+        };
+        if now_s > known.until_s || known.issuers != issuers {
+            known.until_s = issuers.vouch(&chain(), now_s)?;
         }
-        known.issuers = applications.issuers.clone();
+        known.issuers = issuers;
 
         let Some(warden) = &applications.warden else {
             known.guard = None;

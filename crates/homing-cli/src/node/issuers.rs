@@ -21,6 +21,10 @@ impl Issuers {
         Ok(Self(roots.into_iter().zip(expiries).collect()))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// If a client's chain is good now, gives the last second for which that is sure to hold.
     pub fn vouch(&self, chain: &[CertificateDer<'_>], now_s: u64) -> Result<u64, &'static str> {
         let shown = expiries(chain).map_err(|_| UNREADABLE)?;

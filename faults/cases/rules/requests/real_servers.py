@@ -81,7 +81,7 @@ def by_http3(fleet: Fleet, name: str) -> Ask:
 
 
 def clients(services: dict[str, str], is_signed: bool = False) -> dict[str, list[Ask]]:
-    """Ann's and Bob's, for each service. HTTP/3 leads to the one named `python`."""
+    """Ann's and Bob's, for each service. HTTP/3 leads to the first."""
     key = Path("api.key").absolute()
     key.touch(0o600)
     key.write_text(KEY + "\n")
@@ -90,7 +90,7 @@ def clients(services: dict[str, str], is_signed: bool = False) -> dict[str, list
         f'services.{name}="http://{it}{query}"' for name, it in services.items()
     ]
     settings += [
-        f'http3.to="{services["python"]}"',
+        f'http3.to="{next(iter(services.values()))}"',
         *[f'http3.key_file="{key}"'] * is_signed,
     ]
     fleet, ports = (

@@ -1,0 +1,13 @@
+# A reload that admitted more clients closed good sessions
+
+**Found by** the independent review of the gateways' fixes. No release had it.
+
+**How it showed.** After a reload set `forward.anonymous` or removed `[forward]`, each session that had shown a certificate was closed, with its tunnels and HTTP/3 responses.
+
+**Cause.** Such settings have no issuers, and [judging sessions again](../who-may-be-served.md) took that for distrust of every issuer.
+
+**Fix.** Under them a session is judged by the issuers that last vouched for it. Skipping the judgement would be simpler, but services are still told of its certificate, so that must still expire and be revocable.
+
+**Test.** The fault case `wider-reload-closes-good-sessions`. `wider-reload-closes-good-sessions-without-a-courier` shows the part that is open.
+
+**Cost.** Removing `[forward]` is no way to distrust an issuer. A backend with no courier still closes these sessions if the reload ends its following of revocations, and a handshake that spans the reload is refused.
