@@ -166,7 +166,11 @@ impl Health {
 
     /// Waits until small items may go to the ledger.
     pub async fn label(&self) -> String {
-        until_some(&self.label).await
+        tokio::select! {
+            biased;
+            store = self.usable() => store.label,
+            label = until_some(&self.label) => label,
+        }
     }
 
     pub async fn until_well(&self) {
