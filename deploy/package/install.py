@@ -149,8 +149,11 @@ class Container(Server):
             it["mountPath"]: Path(pod["metadata"]["name"], it["name"])
             for it in spec["volumeMounts"]
         }
+        writable = {
+            it["mountPath"] for it in spec["volumeMounts"] if not it.get("readOnly")
+        }
         for inside, outside in (mounts | {"/etc/hosts": Path("hosts")}).items():
-            options = ["bind", "rw" if outside.name == "state" else "ro"]
+            options = ["bind", "rw" if inside in writable else "ro"]
             config["mounts"].append(
                 {
                     "destination": inside,
