@@ -13,6 +13,6 @@ So no command tried gives its small item, though its SQLite file is still there.
 
 Cause: `is_folder_of_first_receipt` (crates/homing-store/src/tools/create.rs) assumes that "no other store has its keys". An import keeps keys and times, so its source has them.
 
-Fix: prove more than one key, as that the folder's own ledger has no receipt that this one lacks.
+Fix: the folder must also hold the ledger that its label names, and the database must know each of that ledger's receipts, by its time or by its barred key. That costs one reading of the folder's ledger.
 
-**Open.** It has no case yet.
+The case is `recover-takes-an-imported-folder`. By the code, an imported folder that has given no receipt since its import still passes for a backup.

@@ -14,4 +14,4 @@ Cause: `Taking::prepare` (crates/homing-store/src/tools/take.rs) now records the
 
 Fix: a source whose receipt has the row's key and time is a `Bearer::Backup`.
 
-**Open.** It has no case yet.
+The case is `second-import-sets-a-migrated-photo-aside`. The fix costs one comparison.

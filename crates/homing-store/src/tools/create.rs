@@ -9,13 +9,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{
-    AcceptLoss, Error, Head, Import, IsSealed, List, LoseEvents, Part, Photo, ReadHead, Refusal,
-    Seal, SetSite, SetState, State,
+    AcceptLoss, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part, Photo, ReadBar,
+    ReadHead, Refusal, Seal, SetSite, SetState, State,
 };
 
 use super::earlier::{self, Found};
 use super::rebuild::Loss;
-use super::{AT_ONCE, places};
+use super::{AT_ONCE, Selection, places};
 use crate::PhotoStore;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
@@ -105,7 +105,8 @@ impl PhotoStore {
                 if store.take_over_own_ledger(id).await?.is_none()
                     && head.is_none_or(|it| !it.id.succeeds(id))
                     && store.has_receipts().await?
-                    && !store.is_folder_of_first_receipt().await? =>
+                    && !(store.is_folder_of_first_receipt().await?
+                        && store.knows_receipts_of_own_ledger(id).await?) =>
             {
                 return Err(io::Error::other(
                     "the ledger has another store's receipts: correct courier.ledger or courier.photos, or name an empty database",
@@ -162,7 +163,7 @@ impl Inner {
         }
     }
 
-    /// The ID of a ledger that the last release moved does not name its predecessor, but no other store has its keys.
+    /// The ID of a ledger that the last release moved does not name its predecessor, but its folder has its keys.
     async fn is_folder_of_first_receipt(&self) -> io::Result<bool> {
         let (head, rows) = self.run(&(ReadHead, List::default())).await?;
         let is_folder =
@@ -173,6 +174,28 @@ impl Inner {
             Some(first) => Ok(self.digest(&first.key).await?.is_some()),
             None => Ok(false),
         }
+    }
+
+    /// An imported folder has this ledger's keys too, so its own ledger must have no receipt that would be lost.
+    async fn knows_receipts_of_own_ledger(&self, id: LedgerId) -> io::Result<bool> {
+        let Some(own) = self.with_own_ledger()? else {
+            return Ok(false);
+        };
+        if own.0.head().await?.is_none_or(|it| it.id != id) {
+            return Ok(false);
+        }
+        let is_known = |theirs: Photo| async move {
+            let row = self.row(&theirs.driver, &theirs.item).await?;
+            io::Result::Ok(
+                row.is_some_and(|it| it.at_us == theirs.at_us)
+                    || self.run(&ReadBar(theirs.photo_key())).await?.is_some(),
+            )
+        };
+        let known = own.0.rows(&Selection::default()).map_ok(is_known);
+        known
+            .try_buffer_unordered(AT_ONCE)
+            .try_all(future::ready)
+            .await
     }
 
     /// A ledger that has receipts takes a store with no label of its own only if that is the same

@@ -14,7 +14,7 @@ const MOVED: &str = "v1/ledger-has-moved";
 
 impl Inner {
     /// This folder with its own ledger, if it has one and the settings name a database.
-    fn with_own_ledger(&self) -> io::Result<Option<PhotoStore>> {
+    pub(super) fn with_own_ledger(&self) -> io::Result<Option<PhotoStore>> {
         let folder = self
             .shelf
             .folder()

@@ -244,11 +244,12 @@ impl Taking<'_> {
         let Some(digest) = photo.digest.filter(|_| !photo.erased) else {
             return Ok(Imported::Present);
         };
-        let bearer =
-            match photo.key == row.key && (self.source.is_own || self.source.label.is_none()) {
-                true => Bearer::Backup,
-                false => Bearer::Other,
-            };
+        let bearer = match photo.key == row.key
+            && (photo.at_us == row.at_us || self.source.is_own || self.source.label.is_none())
+        {
+            true => Bearer::Backup,
+            false => Bearer::Other,
+        };
         match reconcile(self.store, row, photo, bearer, async {
             Ok(Some(bytes.clone()))
         })
