@@ -15,6 +15,8 @@ Two such backends both hang. Restarting one after the dead lease has lapsed free
 Cause: `recover` clears the mark, and leaves the leases. Any holder that is not joining sets `is_beside_unmarked` for good (crates/homing-store/src/proof/joining.rs), and `find_newest_photos` then demands the very photo that `recover` has named as missing.
 By the code, a gateway-only backend's lease would do the same at every start.
 
-Fix: demand only photos that are newer than the label.
+**Fix.** A backend demands only photos that are newer than the label, which `recover` writes anew.
 
-**Open.** It has no case yet.
+**Still open.** On a file system that keeps no time of birth, the label has no date, so the newest photo is still demanded. The rule also compares the store's clock with that of the receipts.
+
+**Test.** The case `recovered-store-is-called-a-copy`.

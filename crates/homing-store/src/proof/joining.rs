@@ -139,7 +139,7 @@ impl Joining {
         // Until the first mark, only the photos show how old a snapshot is.
         ask.is_beside_unmarked = record.mark.is_none() && (ask.is_beside_unmarked || !is_alone);
         if none_serves && ask.is_beside_unmarked {
-            find_newest_photos(inner).await?;
+            find_newest_photos(inner, store).await?;
         }
         if record.is_asked && none_serves && inner.write_mark(store, sighting).await? {
             return Ok(());
@@ -179,9 +179,11 @@ impl Joining {
     }
 }
 
-async fn find_newest_photos(inner: &Inner) -> Result<(), Trouble> {
+/// A photo from before the label may be one whose loss `recover` has accepted.
+async fn find_newest_photos(inner: &Inner, store: &Accepted) -> Result<(), Trouble> {
     for part in 0..inner.ledger.parts() {
         if let Some(photo) = inner.ledger.run_on(part, &ReadNewestPhoto).await?
+            && !store.written.is_after(photo.at_us)
             && !inner.shelf.holds(&photo.key, photo.bytes).await?
         {
             return Err(Mismatch::Copy.into());
