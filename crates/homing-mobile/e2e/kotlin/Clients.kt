@@ -40,11 +40,13 @@ fun OkHttpClient.fetch(url: String, upload: ByteArray? = null): ByteArray {
 
 private fun rest(sockets: SocketFactory, root: String, driver: String): Exchange {
     val client = httpClient(sockets)
+    // A request with a body is the last on its connection to an `http://` service, so those have their own.
+    val uploader = if (root.startsWith("https")) client else httpClient(sockets)
     val first = client.fetch("$root/who").decodeToString()
     check(first.startsWith("$driver on ")) { first }
     return { number ->
         val body = Random(number).nextBytes(100_000)
-        client.fetch("$root/files/of$driver", body)
+        uploader.fetch("$root/files/of$driver", body)
         check(client.fetch("$root/files/of$driver").contentEquals(body) && client.fetch("$root/who").decodeToString() == first)
     }
 }

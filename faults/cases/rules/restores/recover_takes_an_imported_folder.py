@@ -1,0 +1,42 @@
+"""A fleet has once imported a depot's folder. `recover` is then run with the fleet's ledger and the depot's folder."""
+
+from pathlib import Path
+
+from faults.kit.tools import Site
+from rig.case import case, expect, need
+from rig.postgres import Ledger
+
+
+@case()
+def recover_takes_an_imported_folder(control: bool) -> None:
+    """In the control the depot has since begun a new folder."""
+    depot = Site()
+    depot.store("ann", "first", b"porch")
+    depot.stop()
+    Path("store").mkdir()
+    ledger = f"--set=courier.ledger={Ledger().url()}"
+    store = f"--set=courier.photos={Path('store').absolute()}"
+    depot.photos("create", ledger, store)
+    depot.photos("import", depot.folder, ledger, store)
+    if control:
+        depot.folder.rename("other")
+        depot.photos("create")
+    depot.start()
+    depot.store("ann", "second", b"shed")
+    depot.store_item("second", "status", b"delivered")
+    depot.stop()
+    need(depot.read("ann", "second", "status") == b"delivered", "it is not stored")
+
+    done = depot.photos("recover", ledger, check=False)
+    refuses = depot.photos("verify", ledger, store, check=False).returncode == 2
+    # The operator sees the slip, and tries both remedies with the depot's own settings.
+    depot.photos("create", check=False)
+    depot.photos("recover", check=False)
+    reads = [
+        depot.photos("read", "ann", "second", "status", *more, check=False).stdout
+        for more in ([], [ledger])
+    ]
+    expect(
+        done.returncode == 2 and "delivered" in reads and not refuses,
+        f"recover exits with {done.returncode}; the depot's small item reads as {reads}; the fleet's own store is refused: {refuses}",
+    )

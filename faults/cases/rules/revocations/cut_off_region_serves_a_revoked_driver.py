@@ -1,0 +1,53 @@
+"""A region that is cut from the shared ledger and NATS must not take that for an outage of the ledger."""
+
+import shutil
+import time
+from pathlib import Path
+
+from faults.kit.fleets import NATS, Dispatcher, echoes
+from rig import config, gateway
+from rig.case import case, expect, need, say
+from rig.fleet import PUBLIC, Fleet, setting, wait_ready
+from rig.nats import Nats
+from rig.network import cut_tcp
+from rig.postgres import Ledger
+from rig.process import HOMING, Process
+
+
+@case()
+def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
+    """The east loses the ledger and NATS, which are in the west. In the control it loses only the ledger."""
+    Nats().start()
+    ledger, folder = Ledger(), Path("store").absolute()
+    east = Fleet(ledger=ledger, folder=folder)
+    west = Fleet(name="west", ledger=ledger, folder=folder)
+    shutil.copy(east.home / "token.key", west.home)
+    service = f'services.api="tcp://{gateway.serve(gateway.Echo)}"'
+    east.start(1, 1, PUBLIC, HOMING, [service, 'dispatch.nats="nats://127.0.2.1:4222"'])
+    west.balancer().start()
+    other = west.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
+    config.put(other.config, "courier.ledger", ledger.url(2))
+    wait_ready(other.start())
+    Path("token").write_text(east.token())
+
+    def connect(port: int) -> None:
+        place = "--name", "localhost", "--listen", f"127.0.0.1:{port}", "--ca", east.ca
+        proof = "--service", "api", "--token-file", "token"
+        process = Process("connect", HOMING, "connect", PUBLIC, *place, *proof)
+        need(process.line(60), "homing connect did not start")
+
+    connect(8000)
+    need(echoes(8000), "the service is not reached")
+    ledger.cut_off(1)
+    if not control:
+        cut_tcp([4222], "127.0.2.1")
+    Dispatcher().revoke("ann")
+    time.sleep(20)
+    say([it.get("/ready") for it in east.nodes + west.nodes])
+    need(other.is_ready(), "the west is not well")
+    connect(8001)
+    served = echoes(8000), echoes(8001)
+    expect(
+        not any(served),
+        f"20 s after `revoked`, the old and a new session reach the service: {served}",
+    )
