@@ -5,7 +5,6 @@
 
 mod arrivals;
 mod courier;
-mod descriptor;
 mod error;
 mod item;
 mod link;

@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::IntoRawFd;
+use std::os::fd::{IntoRawFd, OwnedFd};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,11 +13,14 @@ use homing::quic::Inflow;
 use homing::{RecvStream, SendStream, StreamError};
 use homing_courier::{CourierClient, Name, ServiceCode};
 use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
+use tokio::net::UnixStream;
 use tokio::sync::SetOnce;
 
 use crate::HomingError;
-use crate::descriptor::{relay, socket_pair};
 use crate::runtime::RUNTIME;
+
+const RELAY_BYTES: usize = 64 << 10;
 
 /// One thread may read while another writes. A timeout of 0 is none. Releasing it resets the connection.
 #[derive(uniffi::Object)]
@@ -92,13 +95,17 @@ impl ServiceSocket {
         self.input.end();
     }
 
-    /// Hands a connected socket over to the descriptor of a TCP connection on loopback, which the
-    /// caller must close. There a failure reads as a reset.
+    /// Hands a connected socket over to the descriptor of a Unix socket, which has no address, and
+    /// which the caller must close. There a failure reads as an end, so use a protocol that has frames.
     pub fn detach_descriptor(&self) -> Result<i32, HomingError> {
         let halves = self.input.end().zip(self.output.end());
         let (recv, send) = halves.ok_or(HomingError::StreamEnded)?;
-        let (near, far) = socket_pair().map_err(HomingError::invalid)?;
-        RUNTIME.spawn(relay(near, recv, send));
+        let (mut near, far) = socket_pair().map_err(HomingError::invalid)?;
+        RUNTIME.spawn(async move {
+            let stream = &mut tokio::io::join(recv, send);
+            tokio::io::copy_bidirectional_with_sizes(&mut near, stream, RELAY_BYTES, RELAY_BYTES)
+                .await
+        });
         Ok(far.into_raw_fd())
     }
 }
@@ -119,6 +126,14 @@ impl ServiceSocket {
             input,
         }
     }
+}
+
+/// `socket2` turns off `SIGPIPE` on Apple's systems, where it would end the app.
+fn socket_pair() -> io::Result<(UnixStream, Socket)> {
+    let (near, far) = Socket::pair(Domain::UNIX, Type::STREAM, None)?;
+    near.set_nonblocking(true)?;
+    let _entered = RUNTIME.enter();
+    Ok((UnixStream::from_std(OwnedFd::from(near).into())?, far))
 }
 
 impl<S> Half<S> {
