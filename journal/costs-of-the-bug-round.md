@@ -16,7 +16,7 @@ Most costs below are counted from the code. The figures are from single runs of 
 | [One order for items](one-order-for-items.md) | A photo that follows another has a long heading, and the phone sets priorities more often. | No |
 | [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. | No |
 | [Silent sessions](liveness.md) | The second session pings every 0.9 s while the first is silent. Without doubts, a close under loss can be slower. | On the virtual clock, the slowest of 60 took 34.8 s at 15% loss. |
-| Bytes before an end | A worker keeps up to 4,096 closed sessions, without buffers and outside its memory count. A relay's reset is a round trip later, or 1 s if its receiver is stalled. A detached descriptor's failure is 250 ms late. | No |
+| Bytes before an end | A worker keeps up to 4,096 closed sessions, without buffers and outside its memory count. A relay's reset is a round trip later, or 1 s if its receiver is stalled. | No |
 | [Members beyond a cut](members-beyond-a-cut.md) | A handshake that is passed to another balancer takes one more hop. Commands ask every balancer. | No |
 
 The benchmarks that would show these are `bench/store`, `bench/gateway` with `--routes named-http,named-http2,http3`, `bench/dispatch`, `bench/uploads` and `scenarios/pelican-slice.toml`.

@@ -5,6 +5,18 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
+- [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
+- [A reload to another login service keeps the old issuer's sessions while the new URL is down](changed-issuer-keeps-its-sessions.md)
+- [`homing check` passes a gateway whose ledger does not exist, and which then serves nobody](check-passes-a-gateway-with-no-ledger.md)
+- [Half of Jetty's answer to a POST arrives as a whole 200](cut-off-answer-to-a-post-looks-whole.md)
+- [A backend with only `[forward]` follows the unused ledger that `homing init` left, and serves revoked drivers](gateway-follows-a-leftover-ledger.md)
+- [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
+- [A CSV with no request line in it is refused, in all three versions of HTTP](plain-table-is-refused-as-a-request.md)
+- [After a reload with a new signing key, an open stream's new requests still have the old key's signature](reload-leaves-open-streams-on-the-old-key.md)
+- [After `revoked`, the HTTP/3 gateway still delivers the driver's upload, under its certificate](revoked-drivers-http3-upload-goes-on.md)
+- [One driver adds headers to another's signed request and shortens its body, and the signature stays good](signed-request-carries-anothers-headers.md)
+- [A large answer loses its end if the service leaves the request's body unread](unread-body-cuts-off-a-large-answer.md)
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [While any one part of a split ledger is away, no driver of any part gets a receipt](absent-part-stops-every-drivers-photos.md)
 - [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
@@ -261,7 +273,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`delete` left photos that were set aside](delete-leaves-photos-that-were-set-aside.md)
 - [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
 - [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
-- [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
 - [A healthy balancer stands aside for good if its route to phones has no gateway](device-route-keeps-a-balancer-aside.md)
 - [A phone that dials while one balancer has failed waits for seconds](dial-behind-failed-balancer.md)
 - [With direct return for the IPv4 address, every reply to an IPv6 phone is dropped](direct-return-other-address.md)

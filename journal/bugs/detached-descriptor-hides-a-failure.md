@@ -1,11 +1,10 @@
 # A failure reads as an end on Swift's detached descriptor
 
-Status: fixed
+**Found by** a reading of the manual, which stated it as a limit against "a cut-off transfer never looks whole".
 
-The manual stated this limit, though it also promises that a cut-off transfer never looks whole.
+**Cause.** The descriptor is a Unix socket, which has no portable way to report a reset.
 
-**Cause.** The descriptor was a Unix socket, which has no reset on Apple's systems.
+**What was tried.** A TCP connection on loopback reported the reset in a unit test. But it needs a listener for a moment, and a loopback that is up.
+The Swift app's check in `homing-mobile/e2e/services.py` takes loopback down, and its MQTT client stopped, so that change was undone.
 
-**Fix.** It is a TCP connection on loopback, which is reset unless the service's bytes end well. Its listener lasts for one `accept`, and takes only our own connection. A failure comes 250 ms late, so that the bytes before it arrive. It was tested only on Linux.
-
-**Test.** `the_application_reads_the_bytes_and_then_their_true_ending` in homing-mobile.
+**Open.** It has no case yet.

@@ -1,0 +1,19 @@
+# A CSV with no request line in it is refused, in all three versions of HTTP
+
+**Found by** the independent test of the fixes to the gateways.
+
+Kind: a broken feature. Takes: plain use, with no key. **a895c637 does not have it** (played once).
+
+Promise: G3. gateways.md lists what is refused, and this is none: it has no "request line".
+
+Steps: post `date,ms,protocol\n2027/01/09,84,HTTP/1.1\n` to Node, which reads every body.
+
+Expected it to arrive. The HTTP/1 and HTTP/2 connections are reset, and HTTP/3 gives 400.
+
+It showed in 3 of 3 runs at 7fbf524d. The control, whose date has dashes: 0 of 2.
+
+Cause: `smuggling.rs::Head::read` takes any line that has a slash and ends in `HTTP/x.y` for a request line, though it has no method and no blank. `Forgeries::end` then refuses the body unless an empty line follows.
+
+Fix, untried: ask for a token, a blank, a target and a blank. Mend it together with `body_takes_the_next_drivers_identity`, where the same test errs the other way.
+
+**Open.** The case of this name is an expected failure.
