@@ -10,8 +10,10 @@ Steps: an app of a895c637 reads the plain update 1, `eta`. It is upgraded. Updat
 
 Expected: it is shown. Got: `read`, and nothing is shown. In the control the app was new all along. **A regression:** a895c637 shows it.
 
-Cause: the released log has no digests, and `Memory::recall` (crates/homing-courier/src/protocol/phone/memory.rs) takes a missing digest for an equal one. Each of the last 1,024 plain updates so swallows a kept one.
+Cause: the released log has no digests, and `Memory::recall` (crates/homing-courier/src/protocol/phone/memory.rs) took a missing digest for an equal one. Each of the last 1,024 plain updates so swallowed a kept one.
 
-Fix: take a missing digest for a different one, which at worst repeats an update as a895c637 did.
+**Fix.** A missing digest differs from every digest, so an update from before the upgrade is known by its ID alone.
 
-**Open.** It has no case yet.
+**Cost.** If such an update is retried in another order, it is shown again, as in a895c637.
+
+**Test.** `faults/run upgraded-app-drops-a-keyed-update`, and `an_update_with_no_digest_is_known_by_its_id_alone` in homing-courier.

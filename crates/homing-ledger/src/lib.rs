@@ -6,7 +6,7 @@
 //!
 //! | Concern | Operations |
 //! |---|---|
-//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`] |
+//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`] |
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
@@ -62,7 +62,7 @@ pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetSt
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
-pub use rules::marks::{ReadHolders, ReadNewestPhoto, Remark};
+pub use rules::marks::{ReadHolders, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};
 pub use rules::photos::{
     Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest, Supplant,

@@ -97,11 +97,6 @@ impl Written {
         }
     }
 
-    /// Whether the label is known to be newer than that time.
-    pub fn is_after(self, at_us: u64) -> bool {
-        self.at_us.is_some_and(|it| it > at_us)
-    }
-
     pub fn is(self, other: Self) -> bool {
         let agree = |a: Option<u64>, b| a.zip(b).is_none_or(|(a, b)| a == b);
         self.inode == other.inode

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::Site;
 use crate::script::{Operation, Results, Script, sql};
-use crate::{Photo, Site};
 
 /// Changes [`Site::label_written`] in an open ledger that still has the site `old`. Says whether it did.
 #[derive(Clone, Debug)]
@@ -48,29 +48,5 @@ impl Operation for ReadHolders {
     fn read(&self, results: &mut Results) -> Vec<u64> {
         let latest = BTreeMap::from_iter(results.rows().map(|mut it| (it.bytes(), it.wide())));
         latest.into_values().collect()
-    }
-}
-
-/// The newest photo that should be in the store, among those of a part's last events.
-#[derive(Clone, Copy, Debug)]
-pub struct ReadNewestPhoto;
-
-impl Operation for ReadNewestPhoto {
-    type Output = Option<Photo>;
-
-    fn write(&self, script: &mut Script) {
-        sql!(
-            script,
-            "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras FROM (
-                 SELECT * FROM (SELECT driver, delivery FROM pending ORDER BY id DESC LIMIT 256) AS waiting
-                 UNION ALL
-                 SELECT * FROM (SELECT driver, delivery FROM events ORDER BY number DESC LIMIT 256) AS numbered
-             ) AS recent JOIN photos USING (driver, delivery)"
-        );
-    }
-
-    fn read(&self, results: &mut Results) -> Option<Photo> {
-        let photos = results.rows().map(Photo::from_row);
-        (photos.filter(|it| !it.erased && it.body().is_none())).max_by_key(|it| it.at_us)
     }
 }

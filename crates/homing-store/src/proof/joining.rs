@@ -7,7 +7,7 @@
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
-use homing_ledger::{ReadHead, ReadHolders, ReadNewestPhoto};
+use homing_ledger::{ReadHead, ReadHolders};
 use tokio::time::Instant;
 
 use super::devices;
@@ -44,8 +44,6 @@ struct Ask {
     quiet: (u64, Instant),
     /// The number of the latest mark when this backend told the ledger of its ask.
     told_at: Option<u64>,
-    /// Backends that write no marks may have served meanwhile.
-    is_beside_unmarked: bool,
 }
 
 impl Joining {
@@ -136,11 +134,6 @@ impl Joining {
         };
         let is_alone = inner.ledger.run(&ReadHolders).await?.iter().all(is_joining);
         let none_serves = is_alone || ask.quiet.1.elapsed() >= PATIENCE;
-        // Until the first mark, only the photos show how old a snapshot is.
-        ask.is_beside_unmarked = record.mark.is_none() && (ask.is_beside_unmarked || !is_alone);
-        if none_serves && ask.is_beside_unmarked {
-            find_newest_photos(inner, store).await?;
-        }
         if record.is_asked && none_serves && inner.write_mark(store, sighting).await? {
             return Ok(());
         }
@@ -171,25 +164,11 @@ impl Joining {
                     object,
                     quiet: (record.number(), Instant::now()),
                     told_at: None,
-                    is_beside_unmarked: false,
                 });
                 ask.tell(inner, label).await.map(|()| ask)
             }
         }
     }
-}
-
-/// A photo from before the label may be one whose loss `recover` has accepted.
-async fn find_newest_photos(inner: &Inner, store: &Accepted) -> Result<(), Trouble> {
-    for part in 0..inner.ledger.parts() {
-        if let Some(photo) = inner.ledger.run_on(part, &ReadNewestPhoto).await?
-            && !store.written.is_after(photo.at_us)
-            && !inner.shelf.holds(&photo.key, photo.bytes).await?
-        {
-            return Err(Mismatch::Copy.into());
-        }
-    }
-    Ok(())
 }
 
 impl Ask {

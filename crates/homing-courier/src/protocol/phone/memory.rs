@@ -61,11 +61,8 @@ impl Memory {
             one.sender == other.sender && one.sequence > other.sequence
         };
         let is_same = |it: &HandedOver| {
-            let has_same_bytes = it
-                .digest
-                .zip(label.digest)
-                .is_none_or(|(one, other)| one == other);
-            it.id == label.id || it.identity == label.identity && has_same_bytes
+            // A log of a895c637 has no digests, so its updates are known by their IDs alone.
+            it.id == label.id || it.identity == label.identity && it.digest == label.digest
         };
         let (mut is_overtaken, mut is_doubtful) = (false, false);
         for (place, it) in self.older.iter().chain(&self.latest).enumerate() {
@@ -104,6 +101,16 @@ mod tests {
         (1..=10_000).for_each(|it| _ = memory.remember(HandedOver::confirmed(plain(it, 0))));
         assert_eq!(memory.recall(plain(0, 5)), Some(UpdateOutcome::Read));
         assert_eq!(memory.older.len(), REMEMBERED_SENDERS);
+    }
+
+    #[test]
+    fn an_update_with_no_digest_is_known_by_its_id_alone() {
+        let (mut memory, mut label) = (Memory::default(), plain(0, 1));
+        memory.remember(HandedOver::confirmed(label));
+        label.digest = Some(7);
+        assert_eq!(memory.recall(label), Some(UpdateOutcome::Read));
+        (label.id, label.is_kept) = (plain(1, 1).id, true);
+        assert_eq!(memory.recall(label), None);
     }
 
     #[test]
