@@ -16,4 +16,4 @@
 
 **Fix.** Backends that have heard each other say `has_roll: false` throughout have missed nothing: let that renew `sure_at`. And when the balancers say that no backend serves or is well, let those that were once caught up merge lists and go on.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

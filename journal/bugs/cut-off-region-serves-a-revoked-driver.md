@@ -16,4 +16,4 @@
 
 **Fix.** A region cannot tell this from the loss of the other region with the ledger, so the promises for revocations and for outages conflict here. Either hold when the balancers account for too little of the last roll, or state the exception in dispatch.md, promises.md and deployment.md.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

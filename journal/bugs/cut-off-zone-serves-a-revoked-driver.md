@@ -16,4 +16,4 @@
 
 **Fix.** Count a report of an outage only from a balancer with a quorum, and count relayed and lost workers as possibly well. For regions, compare with the last roll: an outage needs all, or most, of its backends to be reported impaired.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -14,4 +14,4 @@ Cause: `erase_copy` (crates/homing-store/src/tools/delete.rs) now compares diges
 
 Fix: spare a later write of the same bytes only if the row's own object was already gone before this deletion.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -16,4 +16,4 @@
 
 **Fix.** Tell the balancers "holds" apart from "impaired". Place sessions there last, and empty it while any other serves.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

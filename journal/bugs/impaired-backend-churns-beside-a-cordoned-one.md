@@ -11,3 +11,5 @@
 **Tests.** The case of this name.
 
 **Cost.** A cordoned backend serves while every other is impaired. Drain one that must never serve.
+
+**Still open.** The phone now moves once, but its photo gets no receipt in 35 s while its first session stays open. That is not traced, and the case is an expected failure.

@@ -15,4 +15,4 @@ Cause: cab0a5fe makes any confirmed kept update overtake all of its sender's low
 
 Fix: narrow it to tries that are known to be replaced.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -14,4 +14,4 @@ Cause: since 168f7272 the first import records the receipt with no bytes, so the
 
 Fix: mend under the source's key, if the row has that key.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -20,3 +20,5 @@ By the code, a gateway-only backend's lease would do the same at every start.
 **Still open.** On a file system that keeps no time of birth, the label has no date, so the newest photo is still demanded. The rule also compares the store's clock with that of the receipts.
 
 **Test.** The case `recovered-store-is-called-a-copy`.
+
+**The final fix.** That comparison failed with a store whose clock is behind, so a joining backend now demands no photo at all.

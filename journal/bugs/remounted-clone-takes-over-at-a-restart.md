@@ -15,4 +15,4 @@ Cause: `has_moved` keeps `is_clone` from being set (`hold_device` in crates/homi
 
 Fix: let `has_moved` excuse a refusal only for a few looks.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -12,4 +12,4 @@ Expected: the photo stays. Got: no byte is left, and `recover` exits with 0. In 
 
 Cause: in a copy `since_s` is `u64::MAX`, so `rebuild` keeps the old row. Its `verify` mends that row, with the old time, and the next one clears the resent write as a spare. The deletion then selects the row.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -16,4 +16,4 @@
 
 **Fix.** As for `balancers_pause_stops_the_fleet_in_an_outage`, or have balancers say for how long no backend has been well. Failing that, a backend that holds must send its phones to those that serve: see `holding_backend_takes_new_phones_in_an_outage`.
 
-**Open.** It has no case yet.
+**Open.** The case of this name is an expected failure.

@@ -11,3 +11,5 @@
 **Cost.** A real store that has lost its newest photo is refused by upgraded backends until another photo comes, or the upgrade ends.
 
 **Test.** The case `upgrade-gives-the-fleet-to-a-stale-clone`.
+
+**Open again.** The demand for the newest photo was undone. It refused a restored store that the operator had accepted, as `unheard-step-stops-a-restored-fleet` showed. The case is an expected failure.
