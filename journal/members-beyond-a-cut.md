@@ -15,7 +15,7 @@ Keys need nothing new, since the relay already reports what its workers use. The
 
 ## Which incarnation a cut-off worker issues
 
-A verdict needs 11.5 s of silence from an incarnation that the balancers knew of throughout. So an incarnation that is under 10.5 s old is under none.
+A verdict needs 11.5 s of silence from an incarnation that the balancers knew of throughout. A balancer that is cut off with the worker goes on claiming a quorum for 2 s, which the first version forgot. So an incarnation that is under 8.5 s old, counted from the last such claim, is under none.
 
 | Option | Verdict |
 |---|---|

@@ -14,6 +14,8 @@
 
 **Cause.** `is_spent` refuses one origin at four fifths (crates/homing-quic/src/listener/admission.rs:92), but `serving_state` says `Full` only at the limit (crates/homing-fleet/src/worker/control.rs:277). Being under its share, the worker is then favoured.
 
-**Fix.** Report `full` from the point at which any origin is refused.
+**Fix.** A worker says `full` by the same rule that refuses, applied to the origin with the most sessions. Saying it at four fifths whatever the origins would have taken a fifth of every fleet's room.
 
-**Open.** The case `backend-behind-a-proxy-refuses-while-ready` shows it, as an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** One more lookup for a first packet from an address that has a session.

@@ -16,6 +16,8 @@
 
 **Elsewhere.** An overloaded worker's own queue can reach 3 s, so this may be why a session once broke under a CPU quota. Not run.
 
-**Fix.** Let a late probe or echo vouch for the worker as of the time that it names. That is safe against replays.
+**Fix.** A probe that comes home late vouches for its worker as of the time that it left. That is safe against replays, and cannot put off the verdict on a dead worker.
 
-**Open.** The case `slow-backend-is-reset-while-it-serves` shows it, as an expected failure.
+**Tests.** The case of this name, and `a_worker_whose_answers_are_seconds_late_is_not_silent`, with round trips of up to 8 s.
+
+**Cost.** None. A round trip of over 11 s is still a silence, since no answer can then show that the worker ran within one.

@@ -32,8 +32,10 @@ pub const SLOW_ROUTER: Duration = Duration::from_millis(10_300);
 /// The silence that draws resets. It is well over the 8 s pause that sessions survive. With its ballot
 /// it is over in 12 s, which leaves a phone 3 s to be told within 15 s.
 pub const SILENCE: Duration = Duration::from_millis(11_500);
-/// A worker that has had no answer for this long may have had its phones reset meanwhile.
-pub const MAYBE_RESET: Duration = Duration::from_millis(10_500);
+/// A worker that has had no quorum's answer for this long may have had its phones reset meanwhile. A balancer
+/// that is cut off with it claims a quorum for [`UNHEARD`] more, and the last second allows for heartbeats.
+pub const MAYBE_RESET: Duration =
+    (SILENCE.saturating_sub(UNHEARD)).saturating_sub(Duration::from_secs(1));
 /// How long the phones of a lost worker may go on using its IDs: over their idle timeout.
 pub const PHONE_MEMORY: Duration = Duration::from_secs(200);
 /// How long a silent balancer's address is still tried, and a death is remembered at the least.

@@ -251,7 +251,7 @@ impl Balancer {
         }
     }
 
-    /// A probe that has come home shows that its worker has run since it left.
+    /// A probe that has come home shows that its worker has run since it left. Only a prompt one shows a way to it.
     pub(super) fn hear_probe(&mut self, now: Time, datagram: &[u8]) {
         if let Ok((header, payload)) = Header::open(&self.node.keys.tunnel, datagram)
             && let (Kind::Probe, Some(probe)) = (header.kind, Probe::parse(payload))
@@ -259,9 +259,15 @@ impl Balancer {
             && probe.stamp.run == self.node.stamp(now).run
             && let [_, way @ .., worker] = &probe.path[..]
             && let Some(worker) = self.config.range.compress(*worker)
-            && now - Time::from_micros(probe.stamp.micros) <= FRESH
         {
-            self.hear_by(now, worker, way, Time::from_micros(probe.stamp.micros));
+            let sent = Time::from_micros(probe.stamp.micros);
+            if now - sent <= FRESH {
+                self.hear_by(now, worker, way, sent);
+            } else if let Some(member) = self.members.by_address.get_mut(&worker)
+                && let Some(search) = &mut member.search
+            {
+                self.changed |= search.vouch(sent);
+            }
         }
     }
 

@@ -292,7 +292,7 @@ impl Worker {
     }
 
     fn serving_state(&self) -> State {
-        if self.listener.stats().sessions >= self.server.max_sessions as u64 {
+        if self.listener.lacks_room() {
             State::Full
         } else if self.impairment.is_on() {
             State::Impaired

@@ -107,3 +107,36 @@ fn a_relayed_workers_old_report_holds_no_key_for_good() {
     assert_eq!(rig.balancers[0].core.rotate(rig.now), Ok(7));
     rig.assert_flowing();
 }
+
+#[test]
+fn a_session_that_begins_just_as_a_verdict_is_carried_is_not_under_it() {
+    let mut rig = Rig::busy(3, 2, 6);
+    rig.cut_off([balancer(2), worker(1)]);
+    rig.until(secs(13), "it is condemned", |rig| {
+        (rig.events.iter()).any(|it| it.1 == Event::Silent(worker(1)))
+    });
+    let phone = rig.phones.len();
+    rig.only_balancer = Some(2);
+    rig.connect(1);
+    assert_eq!(rig.phones[phone].owner, Some(1));
+    rig.only_balancer = Some(0);
+    rig.run(ms(900));
+    rig.heal();
+    rig.run(secs(5));
+    assert_eq!(rig.phones[phone].session.close_reason(), None);
+}
+
+#[test]
+fn a_worker_whose_answers_are_seconds_late_is_not_silent() {
+    for round_trip in [3200, 5000, 8000] {
+        let mut rig = Rig::busy(1, 1, 3);
+        for step in (0..=round_trip).step_by(200) {
+            rig.queue = ms(step / 2);
+            rig.run(ms(200));
+        }
+        rig.run(secs(30));
+        rig.queue = ms(1);
+        rig.run(secs(20));
+        rig.assert_flowing();
+    }
+}

@@ -40,6 +40,16 @@ const DISPLACED_PART: usize = 4;
 const MIN_FIRST_ID: usize = 8;
 
 impl<I: IdIssuer + ?Sized> Listener<I> {
+    /// Whether it has so many sessions that it refuses some address. Behind a proxy that is every phone's.
+    pub fn lacks_room(&self) -> bool {
+        let taken = self.stats().sessions as usize;
+        is_spent(self.largest_share(), taken, self.config.max_sessions)
+    }
+
+    fn largest_share(&self) -> usize {
+        self.largest.map_or(0, |it| self.sessions.held(it))
+    }
+
     /// The session to pass an Initial packet to, or `None` if it got a Retry or waits in the lobby.
     pub(super) fn admit(
         &mut self,
@@ -73,7 +83,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if let Some(rtt) = proven.filter(|_| !self.has_place_for(origin, proven)) {
             self.make_place_for(now, origin, rtt);
         }
-        let sessions = self.sessions.held(origin) + self.proven_handshakes.held(origin);
+        let established = self.sessions.held(origin);
+        if established > 0 && established > self.largest_share() {
+            self.largest = Some(origin);
+        }
+        let sessions = established + self.proven_handshakes.held(origin);
         // Addresses that may be forged get half of the handshakes that the memory budget affords.
         let most_unproven = self
             .config

@@ -162,6 +162,8 @@ pub struct Listener<I: ?Sized> {
     unproven: usize,
     proven_handshakes: Shares,
     sessions: Shares,
+    /// The origin with the most sessions, as of each origin's last try to open one.
+    largest: Option<Origin>,
     lobby: Option<Lobby>,
     first_tries: FirstTries,
     ledger: Ledger,
@@ -201,6 +203,7 @@ impl<I: IdIssuer> Listener<I> {
             handshakes: HashMap::new(),
             unproven: 0,
             proven_handshakes: Shares::default(),
+            largest: None,
             sessions: Shares::default(),
             lobby: None,
             first_tries: FirstTries::new(rng.next_u64()),
