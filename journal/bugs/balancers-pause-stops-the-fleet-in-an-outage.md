@@ -14,6 +14,8 @@
 
 **Cause.** crates/homing-dispatch/src/lease/word.rs, `hear_balancers`: the report of an outage counts only while `sure_at` is under `UNMISSED` (10 s) old. Without the balancers' answers, `serves_until` passes after 3 + 4 s. `Agent::heartbeat` then says `caught_up: false`, so the backends stop renewing each other's `sure_at` too. Once all have expired, none can be the first to serve. By reading, that is about 17 s with NATS, and 13 s without it or for a lone backend. A network failure that takes both the ledger and the balancers, and heals for the balancers first, does the same to a fleet of any size.
 
-**Fix.** Backends that have heard each other say `has_roll: false` throughout have missed nothing: let that renew `sure_at`. And when the balancers say that no backend serves or is well, let those that were once caught up merge lists and go on.
+**Fix.** Balancers [say for how long nobody has read the ledger](../knowing-who-is-revoked.md), so one answer covers any gap before it.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name, and the stories in dispatch's `tests/outages.rs`.
+
+**Cost.** A few bytes in each heartbeat.

@@ -14,6 +14,8 @@
 
 **Cause.** `Courier::is_another_well` (homing-courier/src/server/vetting.rs) asks only this region's balancers, which know nothing of the other's backends. `Word::hear_balancers` (homing-dispatch/src/lease/word.rs) concludes that "nobody can commit a revocation". No router can hide this, unlike `cut_off_zone_serves_a_revoked_driver`.
 
-**Fix.** A region cannot tell this from the loss of the other region with the ledger, so the promises for revocations and for outages conflict here. Either hold when the balancers account for too little of the last roll, or state the exception in dispatch.md, promises.md and deployment.md.
+**Fix.** Heartbeats over NATS name their fleet. A backend that knows of another region and has lost NATS takes no report of an outage. One that keeps a NATS server of its own goes on, and [no fix can be had for that](../knowing-who-is-revoked.md#two-regions).
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name, and `a_region_serves_through_an_outage_unless_it_has_lost_nats_too`.
+
+**Cost.** With two regions, an outage of both the ledger and NATS holds named services too.

@@ -14,6 +14,8 @@
 
 **Cause.** `Heartbeat::hear_answer` (homing-fleet/src/worker/heartbeat.rs) takes the count of others from any balancer that `is_fit()`, which includes one with no quorum. `Members::totals` counts only workers that it reaches directly. So `others.workers` is 0, and `Courier::is_another_well` (homing-courier/src/server/vetting.rs) reads "I hear nobody" as "all are impaired". See also `cut_off_region_serves_a_revoked_driver`.
 
-**Fix.** Count a report of an outage only from a balancer with a quorum, and count relayed and lost workers as possibly well. For regions, compare with the last roll: an outage needs all, or most, of its backends to be reported impaired.
+**Fix.** A balancer with no quorum [reports an outage only while it reaches every worker that it knows of](../knowing-who-is-revoked.md).
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name, and `a_balancer_with_no_quorum_speaks_for_the_fleet_only_while_it_reaches_every_worker`.
+
+**Cost.** A fleet that loses its quorum, a backend's machine and the ledger together holds its sessions until one of them returns.

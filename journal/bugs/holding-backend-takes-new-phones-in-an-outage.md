@@ -14,6 +14,8 @@
 
 **Cause.** A backend that holds and one that serves through the outage are both just `Impaired`, so `Member::offer` (homing-fleet/src/balancer/offer.rs) ranks them alike. `Comparison::look` (homing-courier/src/standing.rs) and `shed_sessions` send phones away only if others are ready. Placement favours workers under their share, so in a loaded fleet the restarted one should get more than its share. `CourierService::serve` (homing-cli/src/node/courier.rs) closes an unvetted session after 5 s only with `[dispatch]`, so without it the phone never dials again.
 
-**Fix.** Tell the balancers "holds" apart from "impaired". Place sessions there last, and empty it while any other serves.
+**Fix.** A heartbeat says whether its backend holds. Balancers place sessions there last, and tell it that those which still admit sessions are ready, so it empties by the usual rule. A new session that has waited 5 s is closed with or without `[dispatch]`, for the sake of released balancers.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name, and `a_backend_that_holds_gives_its_phones_to_impaired_ones`.
+
+**Cost.** A byte in each heartbeat.

@@ -14,6 +14,8 @@
 
 **Cause.** crates/homing-dispatch/src/lease/word.rs. The others look well for `IN_TOUCH` (5 s), and a report of an outage counts only within `UNMISSED` (10 s) of the last read. A backend that misses seconds 5 to 10, by a pause or a cut from its balancers, never takes one again. Without NATS (no table, or down too) no peer can catch it up. `Comparison::look` in homing-courier/src/standing.rs sends phones away only to *ready* backends, and in an outage there are none.
 
-**Fix.** As for `balancers_pause_stops_the_fleet_in_an_outage`, or have balancers say for how long no backend has been well. Failing that, a backend that holds must send its phones to those that serve: see `holding_backend_takes_new_phones_in_an_outage`.
+**Fix.** That of [the balancers' pause](balancers-pause-stops-the-fleet-in-an-outage.md).
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name, and the planted fault `PauseCountsAsAMissedRead`.
+
+**Cost.** None.

@@ -53,13 +53,15 @@ impl Standing {
     }
 
     pub(crate) fn reviewer(self) -> impl FnMut(Condition) -> Option<Outlook> + Send {
-        let (mut comparison, mut switches) = (Comparison::default(), (false, false));
+        let (mut comparison, mut switches) = (Comparison::default(), (false, false, false));
         move |store| {
             let server = self.server.upgrade()?;
             let (others, courier) = (server.others(), self.courier.get());
-            let store = match courier.is_none_or(Courier::is_serving) {
-                true => store,
-                false => Condition::Failing,
+            let is_holding = !courier.is_none_or(Courier::is_serving);
+            let store = if is_holding {
+                Condition::Failing
+            } else {
+                store
             };
             let left_out_of = match comparison.look(store, others) {
                 true => Some("the photo store"),
@@ -72,7 +74,9 @@ impl Standing {
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }
-            if std::mem::replace(&mut switches, (is_impaired, is_emptying)) != switches {
+            if std::mem::replace(&mut switches, (is_impaired, is_emptying, is_holding)) != switches
+            {
+                server.set_holding(is_holding);
                 server.set_impaired(is_impaired);
                 server.set_emptying(is_emptying);
             }

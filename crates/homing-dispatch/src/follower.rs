@@ -84,7 +84,7 @@ impl Follower {
                     () = sleep_until(started + due) => None,
                 };
                 let now = started.elapsed();
-                lease.hear_balancers(now, courier.is_another_in_touch());
+                lease.hear_balancers(now, courier.ledger_unread_for());
                 let news = match outcome {
                     Some(Outcome::Renewed(renewed)) => lease.renewed(now, renewed).to_enforce,
                     Some(Outcome::Mended(revoked)) => Vec::from_iter(lease.mended(now, revoked)),

@@ -9,7 +9,9 @@ use homing_ledger::{Lease, Revocation};
 use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
 use crate::lease::Query;
-use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since, Verdict};
+use crate::message::{
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Verdict,
+};
 use crate::outbox::Letter;
 use crate::queries::{Queries, enforce};
 use crate::service::Shared;
@@ -81,8 +83,12 @@ impl Host for Link {
         self.shared.client.is_connected()
     }
 
-    fn is_another_in_touch(&self) -> Option<bool> {
-        self.courier.is_another_in_touch()
+    fn ledger_unread_for(&self) -> Option<std::time::Duration> {
+        self.courier.ledger_unread_for()
+    }
+
+    fn fleet(&self) -> FleetName {
+        FleetName(self.courier.fleet_fingerprints())
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

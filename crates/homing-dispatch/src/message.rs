@@ -63,12 +63,13 @@ pub enum Message {
 }
 
 impl Message {
-    /// A request's [`Journey`] follows the message, where a backend that knows of none ignores it.
+    /// A request's [`Journey`] or a heartbeat's fleet follows the message, where a backend that knows of none ignores it.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let encoded = match self {
             Self::Route(push) | Self::Deliver(push) => {
                 postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
             }
+            Self::Heartbeat(beat) => postcard::to_allocvec(&(FORMAT, from, self, &beat.fleet)),
             _ => postcard::to_allocvec(&(FORMAT, from, self)),
         };
         encoded.expect("a Vec takes any write")
@@ -79,6 +80,8 @@ impl Message {
             postcard::take_from_bytes(bytes.strip_prefix(&FORMAT)?).ok()?;
         if let Self::Route(push) | Self::Deliver(push) = &mut message {
             push.journey = postcard::from_bytes(rest).unwrap_or_default();
+        } else if let Self::Heartbeat(beat) = &mut message {
+            beat.fleet = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
@@ -98,6 +101,18 @@ pub struct Heartbeat {
     pub caught_up: bool,
     /// The ledger answers it, so it can say `offline`.
     pub has_roll: bool,
+    #[serde(skip)]
+    pub fleet: FleetName,
+}
+
+/// The fingerprints of a fleet's one or two secrets. Released backends give none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FleetName(pub Vec<[u8; 4]>);
+
+impl FleetName {
+    pub fn differs_from(&self, other: &Self) -> bool {
+        !self.0.is_empty() && !other.0.is_empty() && !self.0.iter().any(|it| other.0.contains(it))
+    }
 }
 
 /// What a [`Push`] asks for.

@@ -12,6 +12,7 @@ pub mod bridge;
 mod epoch;
 mod event;
 mod keys;
+mod last_read;
 mod message;
 mod node;
 

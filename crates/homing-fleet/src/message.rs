@@ -80,8 +80,12 @@ pub(crate) struct BackendBeat {
     /// No balancer but this one answers the backend.
     pub has_no_other: bool,
     pub zone: Option<Zone>,
+    /// Since this backend last read the ledger, if it ever has.
     #[serde(deserialize_with = "unless_absent")]
-    pub reads_ledger: bool,
+    pub ledger_unread_ms: Option<u32>,
+    /// It is so impaired that it admits nobody.
+    #[serde(deserialize_with = "unless_absent")]
+    pub is_holding: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,9 +125,12 @@ pub(crate) struct BalancerBeat {
     pub answer: Option<Answer>,
     #[serde(deserialize_with = "unless_absent")]
     pub offer: Offer,
-    /// With an answer: a backend other than that one reads the ledger.
+    /// Since a backend that it hears last read the ledger. An answer also counts those that its peers hear.
     #[serde(deserialize_with = "unless_absent")]
-    pub hears_reader: bool,
+    pub ledger_unread_ms: Option<u32>,
+    /// How many workers it reaches by any way, and how many it knows of.
+    #[serde(deserialize_with = "unless_absent")]
+    pub workers_reached: (u32, u32),
 }
 
 /// The best sort of worker that a balancer can give a new session to, from the worst up. A full worker
@@ -135,6 +142,7 @@ pub(crate) enum Offer {
     UnheardAndImpaired,
     Unheard,
     Full,
+    Holding,
     CordonedAndImpaired,
     Impaired,
     Cordoned,

@@ -189,11 +189,11 @@ impl CourierSlot {
 impl CourierService {
     pub fn serve(&self, session: Session) {
         let courier = self.courier.clone();
-        let Some(dispatch) = self.dispatch.clone().filter(|it| !it.is_caught_up()) else {
+        if courier.is_serving() {
             return drop(tokio::spawn(courier.serve(session)));
-        };
+        }
         tokio::spawn(async move {
-            match tokio::time::timeout(PATIENCE, dispatch.caught_up()).await {
+            match tokio::time::timeout(PATIENCE, courier.serving()).await {
                 Ok(()) => courier.serve(session).await,
                 Err(_) => session.close(REFUSED, UNVETTED),
             }

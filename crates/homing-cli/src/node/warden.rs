@@ -62,9 +62,10 @@ impl Warden {
 
     async fn impair(self: Arc<Self>) -> Option<()> {
         loop {
-            self.server()
-                .upgrade()?
-                .set_impaired(!self.courier.is_in_touch());
+            let server = self.server().upgrade()?;
+            server.set_holding(!self.courier.is_serving());
+            server.set_impaired(!self.courier.is_in_touch());
+            drop(server);
             tokio::time::sleep(REVIEW_EVERY).await;
         }
     }
@@ -81,7 +82,10 @@ impl Warden {
     /// Lets go of the server, and then of the sessions, which by then have another warden or need none.
     pub fn retire(self: Arc<Self>) {
         let server = std::mem::take(&mut *self.server()).upgrade();
-        server.inspect(|it| it.set_impaired(false));
+        if let Some(server) = server {
+            server.set_holding(false);
+            server.set_impaired(false);
+        }
         tokio::spawn(async move {
             self.stop().await;
             self.follower.set_hold(Hold::Never);

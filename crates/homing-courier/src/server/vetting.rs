@@ -3,6 +3,7 @@
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use homing::Server;
 use tokio::sync::Notify;
@@ -89,18 +90,31 @@ impl Courier {
         self.0.vetting.server.get_or_init(|| Arc::downgrade(server));
     }
 
-    /// Whether the balancers hear another backend that reads the ledger. `None` if they do not answer.
-    pub fn is_another_in_touch(&self) -> Option<bool> {
-        self.0.vetting.server()?.does_another_read_ledger()
+    /// One renewal may be slow, so a backend counts as reading the ledger for this long after a read.
+    pub const IN_TOUCH: Duration = Duration::from_secs(5);
+
+    /// The fingerprints of its fleet's secrets, by which backends of two regions tell each other apart.
+    pub fn fleet_fingerprints(&self) -> Vec<[u8; 4]> {
+        let report = self.0.vetting.server().and_then(|it| it.reports().pop());
+        let secrets = report
+            .into_iter()
+            .flat_map(|it| it.secrets.new.into_iter().chain([it.secrets.old]));
+        secrets.map(|it| it.0).collect()
     }
 
-    /// Says until when this backend counts as reading the ledger, and has its server tell the fleet.
-    /// `None`, as at the start, sets no limit and tells the fleet nothing.
+    /// As [`Server::ledger_unread_for`].
+    pub fn ledger_unread_for(&self) -> Option<Duration> {
+        self.0.vetting.server()?.ledger_unread_for()
+    }
+
+    /// Takes the time [`Self::IN_TOUCH`] after this backend's last read of the ledger, and has its server
+    /// tell the fleet if that is yet to come. `None`, as at the start, sets no limit.
     pub fn set_in_touch_until(&self, until: Option<Instant>) {
         if self.0.vetting.in_touch.set(until)
             && let Some((until, server)) = until.zip(self.0.vetting.server())
+            && until > Instant::now()
         {
-            server.set_reads_ledger_for(until - Instant::now());
+            server.note_ledger_read((until - Self::IN_TOUCH).into_std());
         }
     }
 

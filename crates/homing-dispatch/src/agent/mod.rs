@@ -12,6 +12,7 @@ mod leaseless;
 mod mailboxes;
 mod pauses;
 mod ranks;
+mod regions;
 mod revoking;
 mod roster;
 mod updates;
@@ -28,12 +29,13 @@ use self::keeping::Keeping;
 use self::leaseless::Leaseless;
 use self::pauses::Pauses;
 use self::ranks::Outranked;
+use self::regions::Regions;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
 use crate::lease::{Lease, Query, Reach, couriers, listeners};
 use crate::message::{
-    Answer, BackendId, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
+    Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
 };
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
@@ -60,8 +62,9 @@ pub trait Host {
     fn ledger_parts(&self) -> usize;
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
-    /// Whether the balancers hear another backend that is not impaired, if they answer.
-    fn is_another_in_touch(&self) -> Option<bool>;
+    /// For how long no backend of this fleet has read the ledger, if the balancers can say.
+    fn ledger_unread_for(&self) -> Option<Duration>;
+    fn fleet(&self) -> FleetName;
     /// Sends to one other backend, or to all, this one included. The message may be lost.
     fn send(&mut self, to: Option<BackendId>, message: &Message);
     fn answer(&mut self, reply: Option<&str>, answer: Answer);
@@ -86,6 +89,7 @@ pub struct Agent<H> {
     lease: Lease,
     roster: Roster,
     leaseless: Leaseless,
+    regions: Regions,
     hints: Hints,
     calls: Calls,
     revoking: Revoking,
@@ -137,6 +141,7 @@ impl<H: Host> Agent<H> {
             lease: Lease::new(id, name, true),
             roster: Roster::new(id),
             leaseless: Leaseless::default(),
+            regions: Regions::default(),
             hints: Hints::default(),
             calls: Calls::default(),
             revoking: Revoking::default(),
@@ -348,6 +353,7 @@ impl<H: Host> Agent<H> {
             return self.pauses.hear_echo(now, heartbeat.sent_at);
         }
         (self.leaseless).hear(now, from, heartbeat, self.lease.last_roll());
+        self.regions.hear(now, from, &heartbeat.fleet);
         if self.roster.hear(now, from, heartbeat) {
             self.send(from, Message::Heartbeat(self.heartbeat(now)));
             let gone = self.gone();
@@ -385,11 +391,13 @@ impl<H: Host> Agent<H> {
             revocations: self.lease.revocations.digest(),
             caught_up: now < self.lease.serves_until(),
             has_roll: self.lease.recent_roll(now).is_some() && now < self.in_touch_until(),
+            fleet: self.regions.own.clone(),
         }
     }
 
     fn beat(&mut self, now: Duration) {
         self.heartbeat_at = now + self.heartbeat_interval();
+        self.regions.own = self.host.fleet();
         let heartbeat = self.heartbeat(now);
         self.roster.hear(now, self.id, &heartbeat);
         self.host.send(None, &Message::Heartbeat(heartbeat));
@@ -406,8 +414,7 @@ impl<H: Host> Agent<H> {
 
     fn review(&mut self, now: Duration) {
         self.review_at = now + REVIEW;
-        self.lease
-            .hear_balancers(now, self.host.is_another_in_touch());
+        self.review_word(now);
         self.expire_revocations(now);
         self.roster.expire(now);
         self.review_news(now);
@@ -421,6 +428,16 @@ impl<H: Host> Agent<H> {
                 self.send(silent, Message::Filler(vec![0; FILLER_BYTES].into()));
             }
         }
+    }
+
+    fn review_word(&mut self, now: Duration) {
+        // The server starts after the agent, and the others should know its region before it is ready.
+        if self.regions.own.0.is_empty() && !self.host.fleet().0.is_empty() {
+            self.heartbeat_at = now;
+        }
+        (self.regions).review(now, self.lease.recent_roll(now), self.lease.is_deaf(now));
+        let unread_for = self.host.ledger_unread_for();
+        (self.lease).hear_balancers(now, unread_for.filter(|_| !self.regions.is_cut_off(now)));
     }
 
     fn tell_new_keepers(&mut self) {

@@ -42,9 +42,9 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 const MAX_MENDING: usize = 16;
 
 /// The note of a backend that serves only gateways. Any other's is its [`Reach`].
-const GATEWAY: u16 = 3;
-/// The note of a backend that hears no call, and so takes no mailbox to be up to date.
 /// Released backends read its low byte, which says that it has no connection.
+const GATEWAY: u16 = 0x200;
+/// The note of a backend that hears no call, and so takes no mailbox to be up to date. Its low byte is the same.
 const DEAF: u16 = 0x100;
 
 /// The backends of the roll that drivers' phones can reach.
@@ -267,9 +267,9 @@ impl Lease {
         self.word.matched(at, is_in_touch);
     }
 
-    /// Takes what the balancers say of the other backends, if they answer. Call it several times a second.
-    pub fn hear_balancers(&mut self, now: Duration, is_another_in_touch: Option<bool>) {
-        is_another_in_touch.inspect(|&it| self.word.hear_balancers(now, it));
+    /// Takes the balancers' word of how long the ledger has gone unread. Call it several times a second.
+    pub fn hear_balancers(&mut self, now: Duration, unread_for: Option<Duration>) {
+        self.word.hear_balancers(now, unread_for);
     }
 
     /// Until when drivers may be served.
@@ -319,6 +319,11 @@ impl Lease {
     pub fn set_heard(&mut self, now: Duration, heard: usize) {
         self.reach
             .set(now, Reach::of(heard, self.roll.members.len()));
+    }
+
+    /// Whether it has had no NATS for longer than a reconnection takes.
+    pub fn is_deaf(&self, now: Duration) -> bool {
+        self.reach.is_deaf(now)
     }
 
     pub fn reach(&self) -> Reach {

@@ -2,17 +2,16 @@
 //!
 //! It does for a term after each *word*: the ledger's whole list, read there or matched with that of
 //! a backend that has just read it. Without word it goes on only while its balancers keep saying that
-//! no other backend reads the ledger, since nobody can then commit a revocation. `journal/knowing-who-is-revoked.md`
-//! gives the reasons.
+//! no backend reads the ledger, and that none has since it last served, since nobody can then have
+//! committed a revocation. `journal/knowing-who-is-revoked.md` gives the reasons.
 
 use std::time::Duration;
 
-use super::{QUIET, RENEW_EVERY, RENEWAL_LIMIT, TERM};
+use homing_courier::Courier;
 
-/// A lease cannot lapse sooner, so no revocation is confirmed without its holder in this time.
-const UNMISSED: Duration = TERM.saturating_add(QUIET);
-/// One renewal may be slow, but an outage must show well within the others' term.
-const IN_TOUCH: Duration = RENEWAL_LIMIT.saturating_add(QUIET);
+use super::{RENEW_EVERY, RENEWAL_LIMIT, TERM};
+
+const IN_TOUCH: Duration = Courier::IN_TOUCH;
 /// When an outage ends, a backend has time to give up one renewal and make the next.
 const RETURN: Duration = RENEWAL_LIMIT.saturating_add(RENEW_EVERY);
 
@@ -24,8 +23,10 @@ pub struct Word {
     word_at: Option<Duration>,
     /// Up to then it has missed nothing.
     sure_at: Option<Duration>,
-    /// When the balancers last said that no other backend reads the ledger, while it was sure.
+    /// When the balancers last said that no backend reads the ledger, while it was sure.
     outage_at: Option<Duration>,
+    /// They say so now, sure or not.
+    is_outage: bool,
 }
 
 impl Word {
@@ -34,14 +35,19 @@ impl Word {
         self.matched(at, true);
     }
 
-    /// A backend that serves has had the same list since `at`.
+    /// A backend that serves has had the same list since `at`. While others read the ledger, one that
+    /// does not may itself be behind.
     pub fn matched(&mut self, at: Duration, is_in_touch: bool) {
-        self.sure_at = self.sure_at.max(Some(at));
+        self.sure_at = self
+            .sure_at
+            .max((is_in_touch || self.is_outage).then_some(at));
         self.word_at = self.word_at.max(is_in_touch.then_some(at));
     }
 
-    pub fn hear_balancers(&mut self, now: Duration, is_another_in_touch: bool) {
-        if !is_another_in_touch && now < after(self.sure_at, UNMISSED) {
+    pub fn hear_balancers(&mut self, now: Duration, unread_for: Option<Duration>) {
+        let outage = unread_for.filter(|&it| it >= IN_TOUCH);
+        self.is_outage = outage.is_some();
+        if outage.is_some_and(|it| now.saturating_sub(it) < after(self.sure_at, TERM)) {
             (self.sure_at, self.outage_at) = (Some(now), Some(now));
         }
     }

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_courier::UpdateOutcome;
+use homing_courier::{Courier, UpdateOutcome};
 use homing_ledger::{Announced, Lease, Revocation, Revoke};
 
 use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Outcome, Query};
-use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since, Verdict, mix};
+use crate::message::{
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Verdict, mix,
+};
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
 pub const TOKEN_EXPIRY_S: u64 = 1000;
@@ -29,6 +31,8 @@ pub struct Backend {
     /// Which part of a split NATS it is in. Dispatchers are in part 0.
     pub nats_part: u8,
     pub has_ledger: bool,
+    /// A planted fault tells it that another read the ledger then.
+    pub false_read_at: Option<Duration>,
     /// What NATS has written to it during its pause, and when that filled its socket.
     pub unread_bytes: usize,
     pub stalled_at: Option<Duration>,
@@ -69,7 +73,8 @@ pub struct SimulatedHost {
     pub sessions: BTreeMap<String, Session>,
     pub revoked: BTreeMap<String, u64>,
     pub is_connected: bool,
-    pub is_another_in_touch: Option<bool>,
+    pub ledger_unread_for: Option<Duration>,
+    pub fleet: FleetName,
     pub unix_micros: u64,
     pub outputs: Vec<Output>,
     /// The ends of leases that wait for NATS.
@@ -89,9 +94,10 @@ impl Backend {
         self.pause.is_none() && self.clock(now) < self.agent.serves_until()
     }
 
-    /// What the balancers would say of it.
-    pub fn is_well(&self, now: Duration) -> bool {
-        self.pause.is_none() && self.clock(now) < self.agent.in_touch_until()
+    /// When it last read the ledger, as it would tell the balancers.
+    pub fn read_at(&self, now: Duration) -> Option<Duration> {
+        let read_at = self.agent.in_touch_until().checked_sub(Courier::IN_TOUCH)?;
+        now.checked_sub(self.clock(now) - read_at)
     }
 
     pub fn take(&mut self, now: Duration, input: Input) {
@@ -159,8 +165,12 @@ impl Host for SimulatedHost {
         self.is_connected
     }
 
-    fn is_another_in_touch(&self) -> Option<bool> {
-        self.is_another_in_touch
+    fn ledger_unread_for(&self) -> Option<Duration> {
+        self.ledger_unread_for
+    }
+
+    fn fleet(&self) -> FleetName {
+        self.fleet.clone()
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {

@@ -16,6 +16,10 @@ type Backends = BTreeMap<BackendId, Backend>;
 const TERM: Duration = Duration::from_secs(8);
 /// A shorter outage may look like one slow answer.
 const SLOW_ANSWER: Duration = Duration::from_secs(3);
+/// The balancers call a backend well for this long after it has read the ledger.
+const WELL: Duration = Duration::from_secs(5);
+/// A backend has acted on its balancers' word within this time.
+const LOOK: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -73,8 +77,10 @@ pub struct Checker {
     renewed: BTreeMap<BackendId, Duration>,
     /// Since when each backend that has served drivers has run without a pause.
     running: BTreeMap<BackendId, Duration>,
-    /// When each was last paused.
-    paused: BTreeMap<BackendId, Duration>,
+    /// When NATS had last joined each, for long enough, to one that the ledger answers.
+    told: BTreeMap<BackendId, Duration>,
+    /// When each last had no balancer, and so no traffic.
+    unrouted: BTreeMap<BackendId, Duration>,
     /// When NATS last failed to join each backend to one that the ledger answers.
     alone: BTreeMap<BackendId, Duration>,
 }
@@ -281,9 +287,17 @@ impl Checker {
             if is_lossy || part(backend).is_none() || !backends.values().any(tells) {
                 self.alone.insert(backend.id, now);
             }
-            let missed_at = heard_at(backend) + SLOW_ANSWER / 2;
+            if self
+                .alone
+                .get(&backend.id)
+                .is_none_or(|&at| now >= at + SLOW_ANSWER)
+            {
+                self.told.insert(backend.id, now);
+            }
+            if backend.agent.host.ledger_unread_for.is_none() {
+                self.unrouted.insert(backend.id, now);
+            }
             if backend.pause.is_some() {
-                self.paused.insert(backend.id, now);
                 self.running
                     .entry(backend.id)
                     .and_modify(|since| *since = now);
@@ -295,16 +309,12 @@ impl Checker {
                     .running
                     .get(&backend.id)
                     .is_none_or(|&since| now < since + TERM);
-                // One that was away while the ledger may have changed waits for word of it.
-                let was_away =
-                    missed_at < self.up_at || Some(&missed_at) < self.paused.get(&backend.id);
-                let is_cut_off = was_away
-                    && self
-                        .alone
-                        .get(&backend.id)
-                        .is_some_and(|&at| now < at + SLOW_ANSWER);
+                let is_unrouted = self
+                    .unrouted
+                    .get(&backend.id)
+                    .is_some_and(|&at| now < at + LOOK);
                 self.require(
-                    is_waking || is_cut_off,
+                    is_waking || is_unrouted || self.is_left_behind(now, backend.id),
                     Rule::ServesThroughAnOutage,
                     now,
                     backend.id,
@@ -312,6 +322,14 @@ impl Checker {
             }
         }
         self.check_sessions(now, backends);
+    }
+
+    /// Whether it has gone a term without word, which may have been slow to come, while another was well.
+    fn is_left_behind(&self, now: Duration, backend: BackendId) -> bool {
+        let word_at = self.heard_ledger.get(&backend).max(self.told.get(&backend));
+        let term_ends = word_at.map_or(Duration::ZERO, |&at| at + TERM - SLOW_ANSWER);
+        let mut others = self.heard_ledger.iter().filter(|it| *it.0 != backend);
+        now >= term_ends && others.any(|(_, &at)| at >= term_ends || now < at + WELL + LOOK)
     }
 
     fn check_sessions(&mut self, now: Duration, backends: &Backends) {

@@ -5,6 +5,7 @@
 mod backend;
 mod checker;
 mod kept;
+mod outages;
 mod stories;
 mod world;
 
@@ -38,6 +39,7 @@ pub enum Planted {
     UpdateIsNotKept,
     CallsCarryNoNews,
     HidesAFullSession,
+    PauseCountsAsAMissedRead,
 }
 
 #[test]
@@ -80,6 +82,10 @@ fn each_planted_fault_breaks_its_rule() {
         (Planted::UpdateIsNotKept, Rule::KeptIsCommitted),
         (Planted::CallsCarryNoNews, Rule::KeptOnceAndInOrder),
         (Planted::HidesAFullSession, Rule::KeptIsShown),
+        (
+            Planted::PauseCountsAsAMissedRead,
+            Rule::ServesThroughAnOutage,
+        ),
     ] {
         let is_caught = |&seed: &u64| {
             play(seed, Some(planted))

@@ -33,6 +33,9 @@ pub struct World {
     pub backends: BTreeMap<BackendId, Backend>,
     pub ledger: Model,
     pub is_ledger_up: bool,
+    pub are_balancers_up: bool,
+    /// When a backend last read the ledger, as the balancers know it.
+    read_at: Option<Duration>,
     /// The share of messages, queries and updates that are lost or late.
     pub loss: f64,
     pub checker: Checker,
@@ -67,6 +70,8 @@ impl World {
             backends: BTreeMap::new(),
             ledger: Model::open(LedgerId([1; 16]), "label"),
             is_ledger_up: true,
+            are_balancers_up: true,
+            read_at: None,
             loss: 0.0,
             checker: Checker::default(),
             kept: KeptUpdates::default(),
@@ -104,6 +109,7 @@ impl World {
             pause: None,
             nats_part: 0,
             has_ledger: true,
+            false_read_at: None,
             unread_bytes: 0,
             stalled_at: None,
         };
@@ -250,12 +256,14 @@ impl World {
 
     fn run_backend(&mut self, id: BackendId) {
         let now = self.now;
-        let is_another_in_touch = self
-            .backends
-            .values()
-            .any(|it| it.id != id && it.is_well(now));
         let backend = self.backends.get_mut(&id).expect("it runs");
-        backend.agent.host.is_another_in_touch = Some(is_another_in_touch);
+        self.read_at = self.read_at.max(backend.read_at(now));
+        if self.planted == Some(Planted::PauseCountsAsAMissedRead) && backend.pause.is_some() {
+            backend.false_read_at = Some(now);
+        }
+        let read_at = self.read_at.max(backend.false_read_at);
+        let unread_for = read_at.map_or(Duration::MAX, |it| now - it);
+        backend.agent.host.ledger_unread_for = self.are_balancers_up.then_some(unread_for);
         backend.agent.host.unix_micros += STEP.as_micros() as u64;
         if backend
             .stalled_at

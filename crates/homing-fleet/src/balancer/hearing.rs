@@ -90,9 +90,9 @@ impl Balancer {
         let sent = process.date(now, message.stamp.micros);
         let is_fresh = self.node.admit(now, sender, message, &mut process.contact);
         let (contact, takers) = (process.contact, process.takers);
-        let hears_reader = self.totals.readers > process.readers;
         if is_fresh {
             process.speaker = Some(sender);
+            self.members.last_read.hear(sent, beat.ledger_unread_ms);
         }
         let mut answer = Answer {
             can_route: true,
@@ -100,6 +100,11 @@ impl Balancer {
             others: self.totals.takers.without(takers),
             ready: self.totals.ready,
         };
+        if beat.is_holding {
+            // Beside one that admits nobody, these are as good as ready.
+            answer.others.ready += self.totals.limping;
+            answer.others.impaired = answer.others.impaired.saturating_sub(self.totals.limping);
+        }
         for news in &beat.workers {
             let address = SocketAddr::new(sender.ip(), news.port);
             let (worker, named) = (
@@ -133,8 +138,9 @@ impl Balancer {
         self.learn(now, &beat.news);
         let is_starting = beat.workers.iter().any(|it| it.state == State::Starting);
         let balancers = self.gossip(is_starting);
+        let last_read = (self.members.last_read).max(self.members.last_read_elsewhere);
         let beat = Body::Balancer(BalancerBeat {
-            hears_reader,
+            ledger_unread_ms: last_read.age_ms(now),
             ..self.beat(now, balancers, Some(answer))
         });
         self.node.send(now, sender, contact.stamp, beat);
@@ -188,7 +194,9 @@ impl Balancer {
         }
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
-        (member.zone, member.reads_ledger) = (beat.zone, beat.reads_ledger);
+        member.zone = beat.zone;
+        self.changed |=
+            std::mem::replace(&mut member.is_holding, beat.is_holding) != beat.is_holding;
         self.changed |=
             std::mem::replace(&mut member.takes_bundles, news.takes_bundles) != news.takes_bundles;
         let before = member.report.replace(report);
@@ -305,6 +313,8 @@ impl Balancer {
         match &message.body {
             Body::Balancer(beat) => {
                 self.learn(now, &beat.news);
+                let asked = Time::from_micros(message.echo.micros);
+                (self.members.last_read_elsewhere).hear(asked, beat.ledger_unread_ms);
                 self.knows_epoch |= beat.report.state.has_caught_up();
             }
             Body::Inquiry(lives) => self.testify(now, sender, lives),
@@ -357,7 +367,11 @@ impl Balancer {
             takes_bundles: self.config.takes_bundles,
             answer,
             offer: self.offer,
-            hears_reader: false,
+            ledger_unread_ms: self.members.last_read.age_ms(now),
+            workers_reached: (
+                self.totals.heard + self.totals.relayed,
+                self.totals.heard + self.totals.unheard,
+            ),
         }
     }
 

@@ -12,6 +12,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::search::Search;
 use super::verdict::Ballot;
+use crate::last_read::LastRead;
 use crate::message::{Progress, WorkerNews};
 use crate::node::Contact;
 use crate::share::Pool;
@@ -38,6 +39,9 @@ pub(super) struct Members {
     /// The owners that IDs name by another range than this balancer's. In IPv6, which bits of an
     /// address an ID holds depends on the length of the network's prefix.
     pub aliases: BTreeMap<Owner, Alias>,
+    /// By the backends' own word, and by the other balancers'.
+    pub last_read: LastRead,
+    pub last_read_elsewhere: LastRead,
 }
 
 #[derive(Default)]
@@ -51,8 +55,6 @@ pub(super) struct Process {
     clock: (u64, Time),
     /// As of the last count.
     pub takers: Takers,
-    /// Its part of [`Totals::readers`].
-    pub readers: u32,
 }
 
 impl Process {
@@ -80,7 +82,7 @@ pub(super) struct Member {
     pub run: Option<u64>,
     pub report: Option<Report>,
     pub is_impaired: bool,
-    pub reads_ledger: bool,
+    pub is_holding: bool,
     pub takes_bundles: bool,
     pub zone: Option<Zone>,
     /// By that report, no other balancer answers it.
@@ -118,8 +120,11 @@ pub(super) struct Life {
 pub(super) struct Totals {
     /// The workers that have reported, and are reached directly.
     pub heard: u32,
-    /// Those of them whose backends read the ledger.
-    pub readers: u32,
+    /// Those of them that are impaired, and still admit sessions.
+    pub limping: u32,
+    /// The other workers that have reported, and those of them that a relay reaches.
+    pub unheard: u32,
+    pub relayed: u32,
     pub takers: Takers,
     pub ready: Pool,
     pub oldest_epoch: Option<u32>,
@@ -282,7 +287,7 @@ impl Members {
         let mut totals = Totals::default();
         self.processes
             .values_mut()
-            .for_each(|it| (it.takers, it.readers) = (Takers::default(), 0));
+            .for_each(|it| it.takers = Takers::default());
         for member in self.by_address.values() {
             let (Some(report), Some(run)) = (member.report, member.run) else {
                 continue;
@@ -294,15 +299,17 @@ impl Members {
                 .min();
             if member.is_direct() {
                 totals.heard += 1;
-                totals.readers += u32::from(member.reads_ledger);
+                totals.limping += u32::from(report.state == State::Impaired && !member.is_holding);
                 if report.state == State::Ready {
                     totals.ready.add(&report);
                 }
                 totals.takers.count(report.state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
                     process.takers.count(report.state, member.is_impaired);
-                    process.readers += u32::from(member.reads_ledger);
                 }
+            } else {
+                totals.unheard += 1;
+                totals.relayed += u32::from(member.relay().is_some());
             }
         }
         totals

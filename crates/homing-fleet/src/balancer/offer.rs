@@ -17,6 +17,7 @@ impl Member {
     fn offer(&self, report: &Report) -> Offer {
         match (self.is_direct(), report.state, report.weight) {
             (true, State::Ready, 1..) => Offer::Ready,
+            (true, State::Impaired, _) if self.is_holding => Offer::Holding,
             (true, State::Impaired, 1..) => Offer::Impaired,
             (true, State::Ready, 0) => Offer::Cordoned,
             (true, State::Impaired, 0) => Offer::CordonedAndImpaired,

@@ -65,7 +65,8 @@ fn largest() -> Vec<Message> {
             workers: vec![worker; PAGE],
             has_no_other: true,
             zone: Some(Zone::named("a")),
-            reads_ledger: true,
+            ledger_unread_ms: Some(u32::MAX),
+            is_holding: true,
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -92,7 +93,8 @@ fn largest() -> Vec<Message> {
                 },
             }),
             offer: Offer::Ready,
-            hears_reader: true,
+            ledger_unread_ms: Some(u32::MAX),
+            workers_reached: (u32::MAX, u32::MAX),
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {
@@ -128,22 +130,22 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
 fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
     let is_beat = |it: &Message| matches!(it.body, Body::Balancer(_));
     let sealed = (largest().into_iter().find(is_beat).unwrap()).seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 2]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 17]).unwrap();
     let Body::Balancer(beat) = earlier.body else {
         panic!("{earlier:?}")
     };
     assert!(beat.offer == Offer::Nothing && beat.answer.is_some());
-    assert!(!beat.hears_reader);
+    assert!(beat.ledger_unread_ms.is_none() && beat.workers_reached == (0, 0));
 }
 
 #[test]
 fn a_backend_of_a_release_that_did_not_speak_of_the_ledger_is_no_reader() {
     let sealed = largest()[0].seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 1]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 7]).unwrap();
     let Body::Backend(beat) = earlier.body else {
         panic!("{earlier:?}")
     };
-    assert!(!beat.reads_ledger && beat.zone.is_some());
+    assert!(beat.ledger_unread_ms.is_none() && !beat.is_holding && beat.zone.is_some());
 }
 
 #[test]

@@ -38,7 +38,8 @@ pub(super) struct Heartbeat {
     /// When the last heartbeat left that a balancer with a quorum has answered.
     pub vouched: Time,
     pub zone: Option<Zone>,
-    pub reads_ledger_until: Time,
+    pub reads: super::reads::Reads,
+    pub is_holding: bool,
     pub packing: super::packing::Packing,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
@@ -50,8 +51,6 @@ pub(super) struct Heartbeat {
     dead: Vec<u32>,
     /// A recent answer from the balancer that reaches the most workers, and when it came.
     counted: Option<(Time, Answer)>,
-    /// By that answer, another backend reads the ledger.
-    counted_reader: bool,
 }
 
 struct Post {
@@ -75,8 +74,6 @@ pub(super) struct Known {
     new_secret: Option<Fingerprint>,
     /// How many balancers it heard then, if they were a quorum.
     quorum_heard: Option<usize>,
-    /// It heard another backend then that reads the ledger.
-    hears_reader: bool,
     /// When the first heartbeat that is still unanswered was sent.
     asked: Option<Time>,
     added: Time,
@@ -120,8 +117,8 @@ impl Heartbeat {
             posts: Vec::new(),
             dead: Vec::new(),
             counted: None,
-            counted_reader: false,
-            reads_ledger_until: Time::ZERO,
+            reads: Default::default(),
+            is_holding: false,
             zone: None,
         };
         remembered.iter().for_each(|it| heartbeat.hear_of(now, *it));
@@ -199,13 +196,6 @@ impl Heartbeat {
 
     pub fn others(&self, now: Time) -> Option<Takers> {
         self.count(now).map(|it| it.others)
-    }
-
-    /// One balancer's word is enough, since the rest may be cut from the reader.
-    pub fn does_another_read_ledger(&self, now: Time) -> Option<bool> {
-        self.count(now)?;
-        let mut answering = self.balancers.values().filter(|it| !it.is_quiet(now));
-        Some(self.counted_reader || answering.any(|it| it.hears_reader))
     }
 
     pub fn ready_pool(&self, now: Time) -> Option<Pool> {
@@ -326,7 +316,7 @@ impl Heartbeat {
         // A balancer that speaks unasked may not hear this backend.
         let Some(answer) = &beat.answer else { return };
         known.asked = None;
-        known.hears_reader = beat.hears_reader;
+        self.reads.hear(asked, beat);
         known.new_secret = beat.report.secrets.new;
         let before = known.answer.replace((state, answer.can_route));
         if !answer.can_route && before.is_none_or(|(_, could)| could) {
@@ -349,7 +339,6 @@ impl Heartbeat {
         };
         if state.is_fit() && self.counted.as_ref().is_none_or(gives_way) {
             self.counted = Some((now, answer.clone()));
-            self.counted_reader = beat.hears_reader;
         }
     }
 
@@ -457,7 +446,8 @@ impl Heartbeat {
             workers: posts.iter().map(as_it_stands).collect(),
             has_no_other: false,
             zone: self.zone,
-            reads_ledger: now < self.reads_ledger_until,
+            ledger_unread_ms: self.reads.own.age_ms(now),
+            is_holding: self.is_holding,
         };
         self.posts.chunks(PAGE).map(page).collect()
     }

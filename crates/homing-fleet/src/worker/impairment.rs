@@ -63,14 +63,20 @@ impl Worker {
         self.heartbeat().others(now)
     }
 
-    /// Has the whole backend say until then that it reads the ledger, impaired or not.
-    pub fn set_reads_ledger_until(&mut self, until: Time) {
-        self.heartbeat().reads_ledger_until = until;
+    /// An impaired backend that holds admits nobody, so to it any that admits sessions counts as ready.
+    pub fn set_holding(&mut self, holding: bool) {
+        self.heartbeat().is_holding = holding;
     }
 
-    /// Whether a balancer hears another backend say so. `None` when [`Self::others`] is.
-    pub fn does_another_read_ledger(&self, now: Time) -> Option<bool> {
-        self.heartbeat().does_another_read_ledger(now)
+    /// Has the whole backend say that it read the ledger this long ago.
+    pub fn note_ledger_read(&mut self, now: Time, ago: Duration) {
+        (self.heartbeat().reads.own).hear(now, ago.as_millis().try_into().ok());
+    }
+
+    /// For how long no backend had read the ledger, when a balancer last spoke for the whole fleet.
+    /// `None` if that was over 3 s ago.
+    pub fn ledger_unread_for(&self, now: Time) -> Option<Duration> {
+        self.heartbeat().reads.unread_for(now)
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {

@@ -10,6 +10,7 @@ mod issuer;
 
 mod links;
 mod packing;
+mod reads;
 
 mod operator;
 mod queues;

@@ -189,18 +189,25 @@ impl Server {
         }
     }
 
-    /// Tells the fleet, for this long from now, that this backend reads the ledger of revocations.
-    pub fn set_reads_ledger_for(&self, span: Duration) {
+    /// Says whether an impaired backend admits nobody. To it, any that admits sessions then counts as ready.
+    pub fn set_holding(&self, holding: bool) {
         self.workers
-            .each_member(|worker, now| worker.set_reads_ledger_until(now + span));
+            .each_member(|worker, _| worker.set_holding(holding));
     }
 
-    /// Whether a balancer hears another backend say so. `None` when [`Self::others`] is.
-    pub fn does_another_read_ledger(&self) -> Option<bool> {
+    /// Tells the fleet that this backend read the ledger of revocations then.
+    pub fn note_ledger_read(&self, at: std::time::Instant) {
+        self.workers
+            .each_member(|worker, now| worker.note_ledger_read(now, at.elapsed()));
+    }
+
+    /// For how long no backend of the fleet has read the ledger. `None` unless a balancer has said so
+    /// in the last 3 s, which had a quorum or reached every worker.
+    pub fn ledger_unread_for(&self) -> Option<Duration> {
         let hub = &self.workers.hubs[0];
         match &hub.state.lock().core.engine {
-            Engine::Member(worker) => worker.does_another_read_ledger(hub.clock.now()),
-            Engine::Alone(_) => Some(false),
+            Engine::Member(worker) => worker.ledger_unread_for(hub.clock.now()),
+            Engine::Alone(_) => Some(Duration::MAX),
         }
     }
 
