@@ -12,4 +12,4 @@
 
 **Cost.** A cordoned backend serves while every other is impaired. Drain one that must never serve.
 
-**Still open.** The phone now moves once, but its photo gets no receipt in 35 s while its first session stays open. That is not traced, and the case is an expected failure.
+**A second cause.** The phone then moved once, but had just begun its photo again on the old session, whose backend now held its traffic. A held session takes no bytes, so there was no item to refuse. A backend that sends its phones away now closes the sessions that it holds, and every release of the client repeats their items.

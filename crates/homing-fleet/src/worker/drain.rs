@@ -268,7 +268,7 @@ impl Worker {
         open.map(|(id, _)| id)
     }
 
-    fn close_drained(&mut self, now: Time, id: SessionId) {
+    pub(super) fn close_drained(&mut self, now: Time, id: SessionId) {
         // If its phone misses the close, only these secrets can reset it.
         let secrets: Vec<_> = self.secrets_of_ids().collect();
         let until = now + self.server.transport.idle_timeout;

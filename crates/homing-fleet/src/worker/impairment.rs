@@ -96,7 +96,11 @@ impl Worker {
         let count = (STEP.as_micros() / gap.as_micros()).max(1) as usize;
         let mut deadline = self.impairment.deadline;
         for id in left.split_off(left.len().saturating_sub(count)) {
-            self.send_away(now, id, now >= deadline);
+            // A held session can finish nothing, and its phone would wait there for its receipts.
+            match self.listener.session_mut(id).is_some_and(|it| it.is_shut()) {
+                true => self.close_drained(now, id),
+                false => self.send_away(now, id, now >= deadline),
+            }
         }
         let wait = if left.is_empty() {
             deadline = deadline.min(now + GRACE);
