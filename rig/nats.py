@@ -14,6 +14,7 @@ from rig import network
 from rig.case import need, until
 from rig.process import ROOT, Server
 
+OLD = "nats-server"
 RECENT = ROOT / ".tools/nats/bin/nats-server"
 
 
@@ -27,7 +28,7 @@ class Nats(Server):
         jetstream: bool = False,
         host: str = "127.0.0.1",
         enter: Sequence[str] = (),
-        program: str | Path = "nats-server",
+        program: str | Path = RECENT,
     ) -> None:
         name, self.host, self.jetstream = f"n{number}", host, jetstream
         self.port, self.route_port = (

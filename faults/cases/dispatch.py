@@ -14,7 +14,8 @@ from nats.aio.client import Client
 
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
-from rig.process import HOMING, ROOT, Probe, Process
+from rig.nats import OLD, RECENT, Nats
+from rig.process import HOMING, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"
@@ -237,10 +238,19 @@ def copy_outlives_its_backend(control: bool) -> None:
 @case()
 def hung_backend_swallows_requests(control: bool) -> None:
     """One of two backends is paused under a trickle of requests, and forty are sent 15 s later. In the control both run."""
+    pause_a_backend(control, RECENT)
 
+
+@case()
+def old_nats_keeps_a_hung_backend(control: bool) -> None:
+    """The same on NATS 2.9."""
+    pause_a_backend(control, OLD)
+
+
+def pause_a_backend(control: bool, program: str | Path) -> None:
     async def story() -> None:
-        settings = str(ROOT / "deploy/nats.conf")
-        fleet, dispatcher = await start("-c", settings, backends=2)
+        Nats(program=program).start()
+        fleet, dispatcher = await join(backends=2)
         # A malformed request is answered by whichever backend takes it.
         headers = {"Homing-Sequence": "none"}
         answered = 'homing_dispatch_answers_total{result="invalid"}'

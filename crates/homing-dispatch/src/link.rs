@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use homing_courier::Courier;
 use homing_ledger::{Lease, Revocation};
@@ -146,6 +147,10 @@ impl Host for Link {
 
     fn announce_again(&mut self, lease: u64) {
         self.shared.events.announce_again(&self.courier, lease);
+    }
+
+    fn repeat_arrivals(&mut self, within: Duration) {
+        self.shared.events.repeat_arrivals(&self.courier, within);
     }
 
     fn announce_end(&mut self, lease: &Lease) {

@@ -58,8 +58,8 @@ pub enum Message {
     Former(Vec<BackendId>),
     /// From a keeper, with each heartbeat: these drivers have newer sessions on other backends.
     Outranked(Vec<String>),
-    /// To a backend that has fallen silent, so that NATS finds out whether it reads.
-    Filler(Bytes),
+    /// Backends of a895c637 send padding under this number.
+    Unused,
 }
 
 impl Message {

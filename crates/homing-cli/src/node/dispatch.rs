@@ -1,8 +1,8 @@
 //! The settings of a backend's link to NATS.
 
 use std::io;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -17,8 +17,6 @@ use crate::config::{self, Config};
 use crate::{files, pem};
 
 const LOG_IN_LIMIT: Duration = Duration::from_secs(10);
-/// NATS's default. Pings with their headers, and pages of drivers, are made to fit it.
-const LEAST_MAX_PAYLOAD: usize = 1 << 20;
 
 /// Reads every file that `[dispatch]` names, so that a fault shows now and not at each dial.
 pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
@@ -30,7 +28,7 @@ pub fn settings(config: &Config, table: &config::Dispatch) -> Result<Settings> {
     Ok(Settings {
         servers: servers.clone(),
         access: Access {
-            login,
+            login: Arc::new(move || Ok(login())),
             demands_tls: has_files || servers.iter().any(ServerAddr::demands_tls),
             tls: Arc::new(move || tls().map_err(|error| io::Error::other(format!("{error:#}")))),
         },
@@ -44,12 +42,7 @@ pub async fn try_servers(config: &Config, table: &config::Dispatch) -> Result<Ve
     let settings = settings(config, table)?;
     let tries = settings.servers.iter().map(async |server| {
         let cause = match timeout(LOG_IN_LIMIT, settings.access.try_server(server)).await {
-            Ok(Ok(LEAST_MAX_PAYLOAD..)) => return None,
-            Ok(Ok(bytes)) => {
-                return Some(format!(
-                    "{server} would refuse large pings, since its max_payload is {bytes}: set that to 1MB or more"
-                ));
-            }
+            Ok(Ok(fault)) => return fault.map(|it| format!("{server} {it}")),
             Ok(Err(error)) => error.to_string(),
             Err(_) => "no answer".into(),
         };
@@ -94,11 +87,8 @@ fn tls(
     })
 }
 
-fn log_in(config: &Config, table: &config::Dispatch) -> Result<Login> {
-    let secret = |path: &PathBuf| -> Result<String> {
-        let file = files::read_secret(&config.origin.path(path))?;
-        Ok(str::from_utf8(files::unmarked(&file))?.trim().to_owned())
-    };
+/// Gives a function that reads the files anew at each call.
+fn log_in(config: &Config, table: &config::Dispatch) -> Result<impl Fn() -> Login + use<>> {
     let is_token = |url: &ServerAddr| url.user.is_some() && table.password_file.is_none();
     if (table.nats.0.iter()).any(|url| url.password.is_some() || is_token(url)) {
         let fault = || {
@@ -112,22 +102,41 @@ fn log_in(config: &Config, table: &config::Dispatch) -> Result<Login> {
             .expect_private("dispatch.nats")
             .with_context(fault)?;
     }
-    if let Some(path) = &table.credentials {
-        let login = secret(path).and_then(|text| Ok(Login::from_credentials(&text)?));
-        return login.with_context(|| config.origin.at("dispatch.credentials"));
-    }
-    let with_user = table.nats.0.iter().find(|url| url.user.is_some());
-    let user = with_user.and_then(|url| url.user.clone());
-    let password = match &table.password_file {
-        Some(path) => {
-            Some(secret(path).with_context(|| config.origin.at("dispatch.password_file"))?)
+    let origin = &config.origin;
+    let file = |path: &Option<PathBuf>, key| Some((origin.path(path.as_ref()?), origin.at(key)));
+    let credentials = file(&table.credentials, "dispatch.credentials");
+    let password_file = file(&table.password_file, "dispatch.password_file");
+    let with_user = table.nats.0.iter().find(|url| url.user.is_some()).cloned();
+    let read = move || {
+        if let Some((path, at)) = &credentials {
+            let login = secret(path).and_then(|text| Ok(Login::from_credentials(&text)?));
+            return login.with_context(|| at.clone());
         }
-        None => with_user.and_then(|url| url.password.clone()),
+        let user = with_user.as_ref().and_then(|url| url.user.clone());
+        let password = match &password_file {
+            Some((path, at)) => Some(secret(path).with_context(|| at.clone())?),
+            None => with_user.as_ref().and_then(|url| url.password.clone()),
+        };
+        // As in other NATS clients, either of the two by itself is a token.
+        Ok(match (user, password) {
+            (Some(user), Some(password)) => Login::Password { user, password },
+            (Some(token), None) | (None, Some(token)) => Login::Token(token),
+            (None, None) => Login::Anonymous,
+        })
     };
-    // As in other NATS clients, either of the two by itself is a token.
-    Ok(match (user, password) {
-        (Some(user), Some(password)) => Login::Password { user, password },
-        (Some(token), None) | (None, Some(token)) => Login::Token(token),
-        (None, None) => Login::Anonymous,
+    let last = Mutex::new(read()?);
+    Ok(move || {
+        let outcome = read();
+        let mut last = last.lock().unwrap_or_else(PoisonError::into_inner);
+        match outcome {
+            Ok(login) => *last = login,
+            Err(error) => tracing::warn!("keeping the last login to NATS: {error:#}"),
+        }
+        last.clone()
     })
+}
+
+fn secret(path: &Path) -> Result<String> {
+    let file = files::read_secret(path)?;
+    Ok(str::from_utf8(files::unmarked(&file))?.trim().to_owned())
 }

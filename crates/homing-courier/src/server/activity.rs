@@ -17,7 +17,7 @@ pub struct Activity {
 }
 
 /// One session of a driver with this backend.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Visit {
     pub session: ConnectionId,
     /// When its token was accepted, in Unix microseconds.

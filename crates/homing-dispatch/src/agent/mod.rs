@@ -6,6 +6,7 @@
 
 mod calls;
 mod former;
+mod gaps;
 mod hints;
 mod keeping;
 mod leaseless;
@@ -24,6 +25,7 @@ use homing_ledger::{Revocation, Roll};
 
 use self::calls::{Call, Calls};
 use self::former::Former;
+use self::gaps::Gaps;
 use self::hints::Hints;
 use self::keeping::Keeping;
 use self::leaseless::Leaseless;
@@ -47,8 +49,6 @@ const REVIEW: Duration = Duration::from_millis(100);
 /// How long a new backend waits for a NATS that no other backend has.
 const FIRST_DIAL: Duration = Duration::from_secs(2);
 const SWEEP: Duration = Duration::from_secs(60);
-/// A silent backend is sent this much at each review.
-const FILLER_BYTES: usize = 480 << 10;
 
 /// The backend that an agent runs in.
 pub trait Host {
@@ -79,6 +79,8 @@ pub trait Host {
     fn enforce(&mut self, revocation: &Revocation);
     /// Publishes `arrived` for every session here, under this new lease.
     fn announce_again(&mut self, lease: u64);
+    /// Publishes `arrived` for every session whose latest was only sent, and within this time.
+    fn repeat_arrivals(&mut self, within: Duration);
     /// Publishes `gone`, and calls [`Agent::announced`] once its next owner has it.
     fn announce_end(&mut self, lease: &homing_ledger::Lease);
 }
@@ -90,6 +92,7 @@ pub struct Agent<H> {
     roster: Roster,
     leaseless: Leaseless,
     regions: Regions,
+    gaps: Gaps,
     hints: Hints,
     calls: Calls,
     revoking: Revoking,
@@ -142,6 +145,7 @@ impl<H: Host> Agent<H> {
             roster: Roster::new(id),
             leaseless: Leaseless::default(),
             regions: Regions::default(),
+            gaps: Gaps::default(),
             hints: Hints::default(),
             calls: Calls::default(),
             revoking: Revoking::default(),
@@ -203,7 +207,7 @@ impl<H: Host> Agent<H> {
     /// NATS has a new connection, and whatever was sent before may have been lost.
     pub fn reconnected(&mut self) {
         (self.told, self.heartbeat_at) = ([None; SHARDS], Duration::ZERO);
-        self.roster.forget_silent();
+        self.gaps.reconnected(self.id);
     }
 
     /// NATS has said that nobody listens for this backend. `reply` is that of the update which was lost.
@@ -254,7 +258,7 @@ impl<H: Host> Agent<H> {
 
     fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
         match message {
-            Message::Heartbeat(_) | Message::Filler(_) => {}
+            Message::Heartbeat(_) | Message::Unused => {}
             Message::Route(push) => self.route(now, push),
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
@@ -348,6 +352,7 @@ impl<H: Host> Agent<H> {
     }
 
     fn hear_heartbeat(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat) {
+        self.gaps.hear(now, from, heartbeat);
         if from == self.id {
             self.echo_at = Some(heartbeat.sent_at);
             return self.pauses.hear_echo(now, heartbeat.sent_at);
@@ -406,9 +411,10 @@ impl<H: Host> Agent<H> {
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;
             self.review_mailboxes(now);
+            self.gaps.sweep(now);
             let (roster, own) = (&self.roster, self.id);
             (self.hints)
-                .retain(|driver, place| roster.keeper(driver) == own && roster.contains(place));
+                .retain(|driver, place| roster.keeper(driver) == own && roster.may_reach(place));
         }
     }
 
@@ -416,18 +422,17 @@ impl<H: Host> Agent<H> {
         self.review_at = now + REVIEW;
         self.review_word(now);
         self.expire_revocations(now);
-        self.roster.expire(now);
+        let roll = self.lease.recent_roll(now);
+        (self.roster).expire(now, |id| {
+            roll.is_some_and(|it| it.members.contains_key(&id.0))
+        });
         self.review_news(now);
+        if let Some(within) = self.gaps.take(now) {
+            self.host.repeat_arrivals(within);
+        }
         self.tell_new_keepers();
         let is_connected = self.host.is_connected();
         (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());
-        // NATS gives a hung backend its share of all requests until a write to it stalls. So one of
-        // the others fills its socket. `journal/hung-backends.md` has the alternatives.
-        if is_connected && self.pauses.is_clear(now) {
-            for silent in self.roster.next_to_fill() {
-                self.send(silent, Message::Filler(vec![0; FILLER_BYTES].into()));
-            }
-        }
     }
 
     fn review_word(&mut self, now: Duration) {

@@ -25,7 +25,7 @@ impl<H: Host> Agent<H> {
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
         let places = self.hints.places(&push.driver);
-        push.others = places.filter(|&id| self.roster.contains(id)).collect();
+        push.others = places.filter(|&id| self.roster.may_reach(id)).collect();
         if let Some(newest) = push.others.pop() {
             self.forward(now, newest, Message::Deliver, push);
         } else if self.lease.recent_roll(now).is_none()

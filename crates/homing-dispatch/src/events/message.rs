@@ -29,6 +29,7 @@ pub enum Class {
     Pings,
     Sessions,
     Photos,
+    Silences,
 }
 
 #[derive(Debug)]
@@ -57,20 +58,21 @@ impl Kind {
     pub fn class(self) -> Class {
         match self {
             Self::Ping => Class::Pings,
-            Self::Arrived | Self::Departed | Self::Gone | Self::Quiet => Class::Sessions,
+            Self::Arrived | Self::Departed | Self::Gone => Class::Sessions,
+            Self::Quiet => Class::Silences,
             Self::Photo => Class::Photos,
         }
     }
 }
 
 impl Class {
-    pub const ALL: [Self; 3] = [Self::Pings, Self::Sessions, Self::Photos];
+    pub const ALL: [Self; 4] = [Self::Pings, Self::Sessions, Self::Photos, Self::Silences];
 
     /// How much of it a backend holds. Pings can also wait on their phones, and photos' events in
     /// the ledger, but an arrival has nowhere else.
     pub fn limit_bytes(self) -> usize {
         match self {
-            Self::Pings | Self::Photos => 16 << 20,
+            Self::Pings | Self::Photos | Self::Silences => 16 << 20,
             Self::Sessions => 64 << 20,
         }
     }

@@ -13,6 +13,7 @@ mod streams;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -63,12 +64,14 @@ struct State {
     announced: Vec<Announced>,
     /// The number of this backend's latest lease, or 0.
     lease: u64,
+    /// When each session's arrival was last sent with no stream to save it, until its departure is.
+    sent_arrivals: HashMap<Visit, Duration>,
 }
 
 /// Who is told of an event's fate.
 enum Source {
     Phone(PingTicket),
-    Backend,
+    Session(Kind, Visit),
     /// A part of the ledger, and the event's number there.
     Ledger(usize, u64),
     Roll(Announced),
@@ -96,6 +99,7 @@ impl Events {
             published: Vec::new(),
             announced: Vec::new(),
             lease: 0,
+            sent_arrivals: HashMap::new(),
         };
         Arc::new(Self {
             backend,
@@ -119,8 +123,11 @@ impl Events {
     }
 
     fn admits(&self, driver: &Name) -> bool {
-        let state = self.state.lock();
-        state.queue.has_room_for(Class::Sessions, driver)
+        self.has_room_for(Class::Sessions, driver)
+    }
+
+    fn has_room_for(&self, class: Class, driver: &Name) -> bool {
+        self.state.lock().queue.has_room_for(class, driver)
     }
 
     /// Runs on a session's own thread, and never waits for NATS.
@@ -144,18 +151,31 @@ impl Events {
         // While this is held, no session that is present can announce its departure.
         let state = &mut self.state.lock();
         state.lease = lease;
-        for (driver, visit) in courier.present() {
+        self.repeat(state, courier.present());
+    }
+
+    /// The same for those that NATS may have lost within this time.
+    pub fn repeat_arrivals(&self, courier: &Courier, within: Duration) {
+        let (state, since) = (&mut self.state.lock(), self.now().saturating_sub(within));
+        let mut sessions = courier.present();
+        sessions.retain(|(_, visit)| state.sent_arrivals.get(visit) >= Some(&since));
+        self.repeat(state, sessions);
+    }
+
+    fn repeat(&self, state: &mut State, sessions: Vec<(Name, Visit)>) {
+        for (driver, visit) in sessions {
             let is_coming = state.queue.has_untried(Kind::Arrived, &driver);
             if !is_coming || state.queue.has_room_for(Class::Sessions, &driver) {
+                state.sent_arrivals.remove(&visit);
                 let body = json!({"again": true});
                 self.announce(state, Kind::Arrived, (&driver, &visit), body);
             }
         }
     }
 
-    /// Announces each silence of a driver's phone once, unless that would take the room of arrivals.
+    /// Announces each silence of a driver's phone once, if there is room.
     pub fn announce_silence(&self, courier: &Courier, driver: &Name) {
-        if self.room(Class::Sessions) > Class::Sessions.limit_bytes() / 2
+        if self.has_room_for(Class::Silences, driver)
             && let Some(presence) = courier.take_new_silence(driver)
         {
             let (state, body) = (&mut self.state.lock(), self.describe(&presence));
@@ -210,7 +230,9 @@ impl Events {
         body["number"] = number.into();
         let id = format_args!("{}-{}-{number}", self.backend, kind.name());
         let message = Message::new(kind, driver.clone(), id, body.to_string().as_bytes().into());
-        state.queue.add(self.now(), message, Source::Backend);
+        state
+            .queue
+            .add(self.now(), message, Source::Session(kind, *visit));
         self.added.notify_one();
     }
 
@@ -316,6 +338,10 @@ impl Events {
             match *source {
                 Source::Ledger(part, number) => state.published.push((part, number)),
                 Source::Roll(end) => state.announced.push(end),
+                Source::Session(Kind::Arrived, visit) if *fate == Fate::Sent => {
+                    state.sent_arrivals.insert(visit, self.now());
+                }
+                Source::Session(Kind::Departed, visit) => _ = state.sent_arrivals.remove(&visit),
                 _ => {}
             }
         }
@@ -328,7 +354,7 @@ impl Events {
                     Fate::Sent => PingOutcome::Sent,
                     Fate::Refused => PingOutcome::Refused,
                 }),
-                Source::Backend | Source::Ledger(..) | Source::Roll(_) => {}
+                Source::Session(..) | Source::Ledger(..) | Source::Roll(_) => {}
                 #[cfg(test)]
                 Source::Simulated(phone) => drop(phone.send(fate)),
             }

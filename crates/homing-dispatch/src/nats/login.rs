@@ -2,12 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::BytesMut;
+use futures_util::future::{Either, select};
 use nkeys::KeyPair;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,23 +17,33 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::ClientConfig;
+use tokio_rustls::rustls::{self, ClientConfig};
 
 use super::servers::{ServerAddr, Target};
 use super::wire::{self, Info, Op};
 
 /// For each of a server's addresses.
 const LIMIT: Duration = Duration::from_secs(2);
+/// A server that has said nothing for this long may be waiting for TLS.
+const GREETING: Duration = Duration::from_millis(300);
 
 /// How a backend gets in to NATS.
 pub struct Access {
-    pub login: Login,
+    pub login: Fresh<Login>,
     /// Otherwise TLS is used where a server demands it.
     pub demands_tls: bool,
-    /// It is called at each dial, so a renewed certificate needs no restart.
-    pub tls: Arc<dyn Fn() -> io::Result<ClientConfig> + Send + Sync>,
+    pub tls: Fresh<ClientConfig>,
 }
 
+/// It is called at each dial, so a renewed file needs no restart.
+type Fresh<T> = Arc<dyn Fn() -> io::Result<T> + Send + Sync>;
+
+async fn read<T: Send + 'static>(source: &Fresh<T>) -> io::Result<T> {
+    let source = Arc::clone(source);
+    spawn_blocking(move || source()).await?
+}
+
+#[derive(Clone)]
 pub enum Login {
     Anonymous,
     Token(String),
@@ -69,21 +81,17 @@ pub struct Connection {
 
 impl Access {
     /// Logs in, and hangs up.
-    /// It gives the server's `max_payload`.
-    pub async fn try_server(&self, server: &ServerAddr) -> io::Result<usize> {
+    /// It says why the server is unfit, if it is.
+    pub async fn try_server(&self, server: &ServerAddr) -> io::Result<Option<String>> {
         let connection = self.dial(&server.target, "homing check").await?;
-        Ok(connection.info.max_payload)
+        Ok(connection.info.fault())
     }
 
     /// `name` is what the server's operator sees of this client.
     pub(super) async fn dial(&self, target: &Target, name: &str) -> io::Result<Connection> {
         let mut outcome = Err(io::Error::other("the name has no address"));
         for address in lookup_host((target.host.as_str(), target.port)).await? {
-            let attempt = async {
-                let socket = TcpStream::connect(address).await?;
-                socket.set_nodelay(true)?;
-                self.log_in(Box::new(socket), target, name).await
-            };
+            let attempt = self.dial_at(address, target, name);
             outcome = (timeout(LIMIT, attempt).await)
                 .unwrap_or_else(|_| Err(io::Error::other("no answer")));
             if outcome.is_ok() {
@@ -93,9 +101,37 @@ impl Access {
         outcome
     }
 
+    /// A server with `handshake_first` says nothing before TLS. Neither does a slow one, so both ways are tried.
+    async fn dial_at(
+        &self,
+        address: SocketAddr,
+        target: &Target,
+        name: &str,
+    ) -> io::Result<Connection> {
+        let socket = connect(address).await?;
+        let is_mute = (self.demands_tls || target.demands_tls)
+            && timeout(GREETING, socket.peek(&mut [0])).await.is_err();
+        let usual = self.log_in(Box::new(socket), false, target, name);
+        if !is_mute {
+            return usual.await;
+        }
+        let tls_first = async {
+            let socket = self
+                .secure(Box::new(connect(address).await?), target)
+                .await?;
+            io::Result::Ok(self.log_in(socket, true, target, name).await)
+        };
+        match select(pin!(usual), pin!(tls_first)).await {
+            Either::Left((outcome, _)) | Either::Right((Ok(outcome), _)) => outcome,
+            Either::Right((Err(error), _)) if is_bad_certificate(&error) => Err(error),
+            Either::Right((Err(_), usual)) => usual.await,
+        }
+    }
+
     async fn log_in(
         &self,
         mut socket: Box<dyn Socket>,
+        is_secure: bool,
         target: &Target,
         name: &str,
     ) -> io::Result<Connection> {
@@ -104,7 +140,7 @@ impl Access {
             return Err(io::Error::other("the server did not introduce itself"));
         };
         let has_tls = self.demands_tls || target.demands_tls || info.tls_required;
-        if has_tls {
+        if has_tls && !is_secure {
             if !info.tls_required && !info.tls_available {
                 return Err(io::Error::other("the server does not offer TLS"));
             }
@@ -127,7 +163,7 @@ impl Access {
             "headers": true,
             "no_responders": true,
         });
-        match &self.login {
+        match read(&self.login).await? {
             Login::Anonymous => {}
             Login::Token(token) => hello["auth_token"] = json!(token),
             Login::Password { user, password } => {
@@ -139,10 +175,12 @@ impl Access {
                     (json!(jwt), json!(URL_SAFE_NO_PAD.encode(signature)));
             }
         }
-        say(&mut socket, &format!("CONNECT {hello}\r\nPING\r\n")).await?;
-        loop {
+        // The account's own limits follow the first pong.
+        say(&mut socket, &format!("CONNECT {hello}\r\nPING\r\nPING\r\n")).await?;
+        let mut pongs = 0;
+        while pongs < 2 {
             match next(&mut socket, &mut unread).await? {
-                Op::Pong => break,
+                Op::Pong => pongs += 1,
                 Op::Ping => say(&mut socket, "PONG\r\n").await?,
                 Op::Info(later) => info = later,
                 Op::Error(error) => return Err(io::Error::other(error.to_lowercase())),
@@ -165,10 +203,20 @@ impl Access {
         let nameless = || io::Error::other("no name is known for its certificate");
         let name = target.tls_name.clone().ok_or_else(nameless)?;
         let name = name.try_into().map_err(io::Error::other)?;
-        let make = Arc::clone(&self.tls);
-        let connector = TlsConnector::from(Arc::new(spawn_blocking(move || make()).await??));
+        let connector = TlsConnector::from(Arc::new(read(&self.tls).await?));
         Ok(Box::new(connector.connect(name, socket).await?))
     }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+fn is_bad_certificate(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(rustls::Error::InvalidCertificate(_)))
 }
 
 async fn say(socket: &mut dyn Socket, lines: &str) -> io::Result<()> {

@@ -26,6 +26,8 @@ pub use self::wire::{Headers, Info, Message, Outgoing};
 
 /// Publishing waits while this much has yet to be written.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// On a slow link, a ping can wait too long behind a message of more than this.
+const LARGE_BYTES: usize = 8 << 10;
 /// Messages that a subscriber has yet to take. More are dropped.
 const MAX_UNTAKEN: usize = 16_384;
 /// Far more than a batch's subjects take. Beyond it, the whole batch is in doubt.
@@ -55,6 +57,10 @@ struct State {
     /// How many pings have been written on this connection, and how many answered.
     pings: u64,
     pongs: u64,
+    /// The ping that follows the latest large message.
+    after_large: u64,
+    /// A connection fell silent behind a large message, and none has passed promptly since.
+    may_be_slow: bool,
     /// The subjects that the server has refused since the latest batch began, and their size.
     denied_subjects: (HashSet<String>, usize),
     unsent: BytesMut,
@@ -68,7 +74,7 @@ struct State {
 struct Subscription {
     /// Its subject and any group, until it is drained.
     interest: Option<String>,
-    /// The server has refused or ended it, for lack of a permission.
+    /// The server has refused or ended it, for lack of a permission or of room.
     is_refused: bool,
     messages: mpsc::Sender<Message>,
 }
@@ -142,6 +148,9 @@ impl Client {
             tracing::warn!(error, "cannot publish to NATS");
             state.oversized += u64::from(error == wire::OVERSIZED);
             return false;
+        }
+        if message.payload.len() > LARGE_BYTES {
+            state.after_large = state.pings + 1;
         }
         self.0.filled.notify_one();
         true

@@ -18,6 +18,8 @@ use super::{Client, Info, MAX_DENIED_BYTES, MAX_UNSENT_BYTES, State};
 const PING_EVERY: Duration = Duration::from_millis(700);
 /// It is left if it is still silent after so many.
 const MAX_PINGS: u32 = 2;
+/// Or after so many, behind a large message on a link that may be slow.
+const MAX_SLOW_PINGS: u32 = 16;
 /// A server does not say when a permission is back, so a refused subscription is tried this often.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 
@@ -70,6 +72,9 @@ impl Client {
     ) -> io::Error {
         learn(&connection.info);
         let leave = self.0.leave.notified();
+        if let Some(fault) = connection.info.fault() {
+            hear(Event::Trouble(format!("the server {fault}")));
+        }
         self.begin(connection.info);
         hear(Event::Connected);
         let (reader, writer) = tokio::io::split(connection.socket);
@@ -102,6 +107,7 @@ impl Client {
         let mut state = self.0.state.lock();
         state.info = Some(info);
         (state.has_pong, state.pings, state.pongs) = (false, 0, 0);
+        state.after_large = 0;
         state.connections += 1;
         self.subscribe_again(&mut state, true);
     }
@@ -163,7 +169,10 @@ impl Client {
             let mut state = self.0.state.lock();
             let Ok(op) = op else {
                 pings += 1;
-                if pings > MAX_PINGS {
+                let is_behind_large = state.pongs < state.after_large;
+                let is_patient = is_behind_large && state.may_be_slow;
+                if pings > MAX_SLOW_PINGS || pings > MAX_PINGS && !is_patient {
+                    state.may_be_slow |= is_behind_large;
                     return Err(io::Error::other("the server is silent"));
                 }
                 self.ping(&mut state);
@@ -182,8 +191,9 @@ impl Client {
                     self.command(&mut state, "PONG");
                 }
                 Op::Pong => {
-                    pings = pings.saturating_sub(1);
                     state.pongs = state.pings.min(state.pongs + 1);
+                    state.may_be_slow &= pings > 0 || state.pongs != state.after_large;
+                    pings = pings.min(MAX_PINGS).saturating_sub(1);
                     self.0.emptied.notify_waiters();
                 }
                 Op::Info(info) => {
@@ -203,6 +213,11 @@ impl Client {
 impl State {
     /// Takes any error that the server sends.
     fn note_denial(&mut self, error: &str) {
+        // This one does not say which it has refused.
+        if error.eq_ignore_ascii_case("maximum subscriptions exceeded") {
+            self.denied += 1;
+            (self.subscriptions.values_mut()).for_each(|it| it.is_refused = true);
+        }
         let Some(denial) = error.strip_prefix("Permissions Violation for ") else {
             return;
         };

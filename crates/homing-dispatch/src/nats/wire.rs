@@ -12,6 +12,8 @@ use serde::Deserialize;
 
 pub const OVERSIZED: &str = "a message is over the server's max_payload: set that to 1MB or more";
 
+/// NATS's default. Pings with their headers, and pages of drivers, are made to fit it.
+const LEAST_MAX_PAYLOAD: usize = 1 << 20;
 /// Far above a server's own limits. The longest line is a large cluster's list of servers.
 const MAX_LINE_BYTES: usize = 1 << 20;
 const MAX_MESSAGE_BYTES: usize = 128 << 20;
@@ -29,6 +31,16 @@ pub struct Info {
     pub tls_required: bool,
     pub tls_available: bool,
     pub nonce: String,
+}
+
+impl Info {
+    /// Why the server is unfit, if it is.
+    pub fn fault(&self) -> Option<String> {
+        let bytes = self.max_payload;
+        (bytes < LEAST_MAX_PAYLOAD).then(|| {
+            format!("would refuse large pings, since its max_payload is {bytes}: set that to 1MB or more")
+        })
+    }
 }
 
 #[derive(Debug, PartialEq)]

@@ -33,9 +33,8 @@ pub struct Backend {
     pub has_ledger: bool,
     /// A planted fault tells it that another read the ledger then.
     pub false_read_at: Option<Duration>,
-    /// What NATS has written to it during its pause, and when that filled its socket.
-    pub unread_bytes: usize,
-    pub stalled_at: Option<Duration>,
+    /// NATS has dropped it during its pause.
+    pub is_dropped: bool,
 }
 
 pub enum Input {
@@ -212,6 +211,9 @@ impl Host for SimulatedHost {
             self.outputs.push(Output::AnnounceAgain);
         }
     }
+
+    /// No arrival is lost here.
+    fn repeat_arrivals(&mut self, _: Duration) {}
 
     fn announce_end(&mut self, lease: &Lease) {
         if self.planted != Some(Planted::AnnouncesNoEnd) {

@@ -23,9 +23,8 @@ use crate::message::{BackendId, KeptTry, Message, Push, Since, Verdict, mix};
 
 pub const STEP: Duration = Duration::from_millis(10);
 const READ_PATIENCE: Duration = Duration::from_secs(5);
-/// NATS drops a client once its socket has held this much for this long.
-const SOCKET_BYTES: usize = 6 << 20;
-const WRITE_DEADLINE: Duration = Duration::from_secs(2);
+/// With `deploy/nats.conf`, NATS drops a client at most this long after it last answered a ping.
+const STALE: Duration = Duration::from_secs(6);
 
 pub struct World {
     pub now: Duration,
@@ -110,8 +109,7 @@ impl World {
             nats_part: 0,
             has_ledger: true,
             false_read_at: None,
-            unread_bytes: 0,
-            stalled_at: None,
+            is_dropped: false,
         };
         self.backends.insert(id, backend);
         id
@@ -265,21 +263,15 @@ impl World {
         let unread_for = read_at.map_or(Duration::MAX, |it| now - it);
         backend.agent.host.ledger_unread_for = self.are_balancers_up.then_some(unread_for);
         backend.agent.host.unix_micros += STEP.as_micros() as u64;
-        if backend
-            .stalled_at
-            .is_some_and(|at| now >= at + WRITE_DEADLINE)
-        {
-            backend.agent.host.is_connected = false;
+        if backend.pause.is_some_and(|(at, _)| now >= at + STALE) {
+            backend.is_dropped |= std::mem::take(&mut backend.agent.host.is_connected);
         }
         if backend.pause.is_some_and(|(_, until)| now < until) {
             return;
         }
-        if backend.pause.take().is_some() {
-            backend.unread_bytes = 0;
-            if backend.stalled_at.take().is_some() {
-                backend.agent.host.is_connected = true;
-                backend.agent.reconnected();
-            }
+        if backend.pause.take().is_some() && std::mem::take(&mut backend.is_dropped) {
+            backend.agent.host.is_connected = true;
+            backend.agent.reconnected();
         }
         if backend.inbox.is_empty() && backend.clock(now) < backend.due_at {
             return;
@@ -345,9 +337,9 @@ impl World {
                 Message::Route(push) | Message::Deliver(push) => push.clone(),
                 _ => Push::default(),
             };
-            return self.post(from, Input::NoResponders(absent, lost), 0);
+            return self.post(from, Input::NoResponders(absent, lost));
         }
-        let (bytes, weight) = match message {
+        let bytes = match message {
             &Message::Call {
                 number,
                 ref drivers,
@@ -356,23 +348,19 @@ impl World {
             } if self.planted == Some(Planted::CallsCarryNoNews) => {
                 let (drivers, revocations, mailboxes) =
                     (drivers.clone(), revocations.clone(), Vec::new());
-                (
-                    Message::Call {
-                        number,
-                        drivers,
-                        revocations,
-                        mailboxes,
-                    }
-                    .encode(from),
-                    0,
-                )
+                Message::Call {
+                    number,
+                    drivers,
+                    revocations,
+                    mailboxes,
+                }
+                .encode(from)
             }
-            Message::Filler(filler) => (Message::Filler([0][..].into()).encode(from), filler.len()),
-            _ => (message.encode(from), 0),
+            _ => message.encode(from),
         };
         for id in to.map_or(listeners, |to| vec![to]) {
             if !self.is_unlucky() {
-                self.post(id, Input::Mail(bytes.clone()), weight);
+                self.post(id, Input::Mail(bytes.clone()));
             }
         }
     }
@@ -386,13 +374,8 @@ impl World {
             .collect()
     }
 
-    fn post(&mut self, to: BackendId, input: Input, bytes: usize) {
+    fn post(&mut self, to: BackendId, input: Input) {
         let (now, delay) = (self.now, STEP * self.rng.u32(0..4));
-        let backend = self.backend(to);
-        backend.unread_bytes += bytes * usize::from(backend.pause.is_some());
-        if backend.unread_bytes > SOCKET_BYTES {
-            backend.stalled_at.get_or_insert(now);
-        }
         let at = self.mail_at.entry(to).or_default();
         *at = (now + delay).max(*at);
         let delay = *at - now;
@@ -457,7 +440,7 @@ impl World {
                 takers.retain(|&id| via.is_none_or(|via| via == id));
                 if let Some(taker) = self.rng.choice(takers) {
                     self.checker.taken(self.now, &input, &self.backends[&taker]);
-                    self.post(taker, input, 0);
+                    self.post(taker, input);
                 }
             }
             Event::Query(from, query, is_awaited) => {
