@@ -119,7 +119,8 @@ impl Dispatch {
             tokio::spawn(unconstrained(letters));
             tokio::spawn(unconstrained(shared.events.clone().publish(has_spare)));
             let (events, own) = (shared.events.clone(), Self(Arc::clone(&shared)));
-            tokio::spawn(events.relay_photos(membership.ledger, move || own.is_connected()));
+            let is_joined = move || own.is_connected() || own.0.events.reaches_its_streams();
+            tokio::spawn(events.relay_photos(membership.ledger, is_joined));
             tokio::spawn(publisher::online(Arc::clone(&shared), courier, asked));
             switchboard.run(moves).await;
             shared.published().await;
@@ -137,9 +138,10 @@ impl Dispatch {
     }
 
     /// Whether NATS has failed for this backend for 10 s, and worked for half of the others. Its
-    /// phones should then be sent to those.
+    /// phones should then be sent to those, unless its side of a cut is the one with the streams.
     pub fn is_left_out(&self) -> bool {
-        self.0.figures.lock().is_left_out
+        let hears_few = self.0.figures.lock().is_left_out;
+        hears_few && !self.0.events.reaches_its_streams()
     }
 
     /// Whether a rolling restart may go on. That is once this backend knows the revocations, and has

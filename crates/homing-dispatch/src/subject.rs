@@ -35,6 +35,18 @@ pub(crate) fn covers(pattern: &str, subject: &str) -> bool {
     tokens.next().is_none()
 }
 
+/// Whether some subject matches both patterns.
+pub(crate) fn overlaps(one: &str, other: &str) -> bool {
+    let (mut one, mut other) = (one.split('.'), other.split('.'));
+    loop {
+        match (one.next(), other.next()) {
+            (None, None) | (Some(">"), Some(_)) | (Some(_), Some(">")) => return true,
+            (Some(one), Some(other)) if one == other || one == "*" || other == "*" => {}
+            _ => return false,
+        }
+    }
+}
+
 /// What all of one fleet's subjects start with.
 #[derive(Clone, Debug, PartialEq, serde::Deserialize)]
 #[serde(try_from = "String")]
@@ -104,6 +116,19 @@ mod tests {
             "*.photo.*",
         ] {
             assert!(!covers(other, "homing.ping.*"), "{other}");
+        }
+    }
+
+    #[test]
+    fn patterns_overlap_if_any_subject_matches_both() {
+        for (one, other, is_shared) in [
+            ("homing.*.*", "homing.update.>", true),
+            ("*.update.ann", "homing.*.*", true),
+            (">", "homing.online", true),
+            ("homing.photo.*", "homing.photos", false),
+            ("homing.update", "homing.update.>", false),
+        ] {
+            assert_eq!([overlaps(one, other), overlaps(other, one)], [is_shared; 2]);
         }
     }
 

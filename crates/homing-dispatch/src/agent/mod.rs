@@ -408,6 +408,10 @@ impl<H: Host> Agent<H> {
         self.host.send(None, &Message::Heartbeat(heartbeat));
         self.tell_new_keepers();
         self.review_ranks(now);
+        // NATS says that it has dropped a backend only to one who writes to it.
+        for late in self.roster.late_keepers() {
+            self.send(late, Message::Here(Vec::new()));
+        }
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP;
             self.review_mailboxes(now);

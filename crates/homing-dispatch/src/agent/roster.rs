@@ -113,6 +113,15 @@ impl Roster {
         self.members.contains_key(&id)
     }
 
+    pub fn late_keepers(&self) -> Vec<BackendId> {
+        Vec::from_iter(
+            self.late
+                .keys()
+                .copied()
+                .filter(|it| self.keepers.contains(it)),
+        )
+    }
+
     /// Whether a message to the backend may arrive, however late.
     pub fn may_reach(&self, id: BackendId) -> bool {
         self.contains(id) || self.late.contains_key(&id)

@@ -1,28 +1,21 @@
 //! Compares the streams that the settings name with what JetStream says of them, for `homing check`.
-//!
-//! Backends never ask this. Only an acknowledgement tells them anything.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
 
+use super::jetstream::{ANSWER_LIMIT, Api, LOSES, REQUESTS, Unanswered, loses};
 use super::message::Kind;
-use super::streams::{self, Streams};
-use crate::nats::{Access, Client, Outgoing, ServerAddr};
-use crate::subject::{Prefix, covers};
+use super::streams::Streams;
+use crate::nats::{Access, Client, ServerAddr};
+use crate::subject::Prefix;
 
-/// JetStream itself waits 4 s for a stream that has no leader.
-const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// Where there is no stream, nothing may answer at all.
 const GLANCE: Duration = Duration::from_secs(1);
-const NO_SUCH_STREAM: u32 = 10059;
-/// A phone that has lost its session repeats pings that are about a minute old.
-const LEAST_DUPLICATE_WINDOW: Duration = Duration::from_secs(120);
+/// Only NATS's system account can read `sync_interval`.
+const SYNC_ADVICE: &str = "NATS can lose what it has acknowledged in a power cut, unless each server has sync_interval: always, which NATS 2.9 lacks and which cannot be read from here";
 
 #[derive(Debug, Default)]
 pub struct StreamReport {
@@ -35,26 +28,6 @@ pub struct StreamReport {
 }
 
 #[derive(Deserialize)]
-struct Info {
-    config: Option<Config>,
-    error: Option<streams::Error>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Config {
-    subjects: Vec<String>,
-    storage: String,
-    retention: String,
-    num_replicas: u32,
-    /// In nanoseconds.
-    duplicate_window: u64,
-    no_ack: bool,
-    sealed: bool,
-    persist_mode: String,
-}
-
-#[derive(Deserialize)]
 struct Account {
     #[serde(default)]
     domain: String,
@@ -63,11 +36,6 @@ struct Account {
 #[derive(Deserialize)]
 struct Names {
     streams: Option<Vec<String>>,
-}
-
-enum Unanswered {
-    Denied,
-    Silence,
 }
 
 impl Streams {
@@ -82,6 +50,7 @@ impl Streams {
         let api = Api {
             client: &client,
             prefix,
+            domain: self.domain(),
         };
         tokio::select! {
             never = run => match never {},
@@ -91,43 +60,45 @@ impl Streams {
 
     async fn ask(&self, api: Api<'_>) -> StreamReport {
         let mut report = StreamReport::default();
-        let mut kinds_of = BTreeMap::<_, Vec<_>>::new();
-        for kind in Kind::ALL {
-            kinds_of.entry(self.of(kind)).or_default().push(kind);
-        }
-        for (name, kinds) in kinds_of {
+        for (name, kinds) in self.kinds_by_name() {
             match name {
                 Some(name) => self.judge(&api, name, &kinds, &mut report).await,
                 None => report.lines.extend(describe_unkept(&api, &kinds).await),
             }
         }
         if Kind::ALL.iter().any(|&it| self.of(it).is_some()) {
-            report.lines.push(sync_advice(&api.client.server().version));
+            report.lines.push(SYNC_ADVICE.into());
+        }
+        for domain in BTreeSet::from(["", api.domain]) {
+            for fault in intrusions(Api { domain, ..api }).await {
+                if !report.faults.contains(&fault) {
+                    report.faults.push(fault);
+                }
+            }
         }
         report
     }
 
     async fn judge(&self, api: &Api<'_>, name: &str, kinds: &[Kind], report: &mut StreamReport) {
-        let call = format!("STREAM.INFO.{name}");
-        let config = match api.ask::<Info>(&call, "", ANSWER_LIMIT).await {
-            Ok(Info {
-                config: Some(config),
-                ..
-            }) => config,
-            Ok(Info { error, .. }) => {
-                let error = error.unwrap_or_default();
-                return match error.err_code {
-                    NO_SUCH_STREAM => (report.faults).push(format!("there is no stream {name}")),
-                    _ => (report.doubts).push(format!("{name}: {}", error.description)),
-                };
+        let config = match api.describe(name).await {
+            Ok(config) => config,
+            Err(Unanswered::NoSuchStream) => {
+                return report.faults.push(format!("there is no stream {name}"));
             }
-            Err(Unanswered::Denied) => {
+            Err(Unanswered::Error(error)) => return report.doubts.push(format!("{name}: {error}")),
+            Err(Unanswered::Denied(subject)) => {
+                (report.faults).extend(loses(None, api.client).then(|| format!("{name} {LOSES}")));
                 return (report.lines).push(format!(
-                    "{name} is not checked, since this user may not publish to $JS.API.{call}"
+                    "{name} is not checked, since this user may not publish to {subject}"
                 ));
             }
             Err(Unanswered::Silence) => {
-                return (report.doubts).push(format!("JetStream gives no answer about {name}"));
+                return report.doubts.push(match api.domain {
+                    "" => format!("JetStream gives no answer about {name}"),
+                    domain => format!(
+                        "JetStream gives no answer about {name} from the domain {domain:?}: mend the way there, or set dispatch.streams.domain to the stream's own"
+                    ),
+                });
             }
         };
         let faults = config.faults(kinds, api.prefix).into_iter();
@@ -145,57 +116,31 @@ impl Streams {
     }
 }
 
-impl Config {
-    fn faults(&self, kinds: &[Kind], prefix: &Prefix) -> Vec<String> {
-        let subjects = kinds.iter().map(|&kind| subjects(prefix, kind));
-        let lacking = subjects.filter(|it| !self.subjects.iter().any(|own| covers(own, it)));
-        let mut faults = Vec::from_iter(lacking.map(|it| format!("lacks the subject {it}")));
-        faults.extend((self.no_ack).then(|| "acknowledges nothing: turn no_ack off".into()));
-        faults.extend((self.sealed).then(|| "is sealed, and takes no message".into()));
-        faults
-    }
-
-    fn risks(&self) -> Vec<&'static str> {
-        let risks = [
-            (
-                self.storage == "memory",
-                "can lose what it has acknowledged when its servers restart: use file storage",
-            ),
-            (
-                self.num_replicas < 3,
-                "can lose what it has acknowledged with one server's disk: use 3 replicas",
-            ),
-            (
-                self.persist_mode == "async",
-                "acknowledges what it has not written: use the default persist_mode",
-            ),
-            (
-                self.retention == "interest",
-                "acknowledges and drops events while it has no consumer: use limits retention",
-            ),
-            (
-                Duration::from_nanos(self.duplicate_window) < LEAST_DUPLICATE_WINDOW,
-                "can keep an event twice: make its duplicate_window 2 minutes or more",
-            ),
-        ];
-        Vec::from_iter(
-            risks
-                .into_iter()
-                .filter_map(|(is, risk)| is.then_some(risk)),
-        )
-    }
+/// The streams that have any of these subjects.
+async fn streams_on(api: &Api<'_>, subject: &str) -> Option<Vec<String>> {
+    let question = json!({"subject": subject}).to_string();
+    let names: Names = api.ask("STREAM.NAMES", &question, GLANCE).await.ok()?;
+    Some(names.streams.unwrap_or_default())
 }
 
-/// Only NATS's system account can read `sync_interval`, so this goes by the server's version.
-fn sync_advice(version: &str) -> String {
-    let mut numbers = version.split('.').map(|it| it.parse::<u32>().unwrap_or(0));
-    if (numbers.next(), numbers.next()) < (Some(2), Some(10)) {
-        format!(
-            "NATS {version} can lose what it has acknowledged in a power cut or when a leader is cut off: use 2.10 or later, with sync_interval: always"
-        )
-    } else {
-        "NATS can lose what it has acknowledged in a power cut, unless each server has sync_interval: always, which cannot be read from here".into()
+/// A stream that no setting names can answer requests too.
+async fn intrusions(api: Api<'_>) -> Vec<String> {
+    let (mut names, mut faults) = (BTreeSet::new(), Vec::new());
+    for request in REQUESTS {
+        let Some(more) = streams_on(&api, &api.prefix.join(request)).await else {
+            break;
+        };
+        names.extend(more);
     }
+    for name in names {
+        let fault = api
+            .describe(&name)
+            .await
+            .ok()
+            .and_then(|it| it.intrusion(api.prefix));
+        faults.extend(fault.map(|it| format!("{} {it}", name.escape_debug())));
+    }
+    faults
 }
 
 async fn describe_unkept(api: &Api<'_>, kinds: &[Kind]) -> Vec<String> {
@@ -204,12 +149,11 @@ async fn describe_unkept(api: &Api<'_>, kinds: &[Kind]) -> Vec<String> {
         list(kinds)
     )];
     for &kind in kinds {
-        let (subject, key) = (subjects(api.prefix, kind), kind.name());
-        let question = json!({"subject": subject}).to_string();
-        let Ok(Names { streams }) = api.ask("STREAM.NAMES", &question, GLANCE).await else {
+        let (subject, key) = (kind.subjects(api.prefix), kind.name());
+        let Some(streams) = streams_on(api, &subject).await else {
             break;
         };
-        lines.extend(streams.into_iter().flatten().map(|name| {
+        lines.extend(streams.into_iter().map(|name| {
             let name = name.escape_debug();
             format!("{name} can miss events of {subject}: name it in dispatch.streams.{key}")
         }));
@@ -217,54 +161,6 @@ async fn describe_unkept(api: &Api<'_>, kinds: &[Kind]) -> Vec<String> {
     lines
 }
 
-fn subjects(prefix: &Prefix, kind: Kind) -> String {
-    prefix.join(format_args!("{}.*", kind.name()))
-}
-
 fn list(kinds: &[Kind]) -> String {
     Vec::from_iter(kinds.iter().map(|it| it.name())).join(", ")
-}
-
-struct Api<'a> {
-    client: &'a Client,
-    prefix: &'a Prefix,
-}
-
-impl Api<'_> {
-    async fn ask<T: DeserializeOwned>(
-        &self,
-        call: &str,
-        body: &str,
-        limit: Duration,
-    ) -> Result<T, Unanswered> {
-        let inbox = (self.prefix).join(format_args!("fleet.check.{:x}", fastrand::u64(..)));
-        let mut answers = self.client.subscribe(&inbox, None);
-        let subject = format!("$JS.API.{call}");
-        let mut question = Outgoing::new(&subject, body.as_bytes());
-        question.reply = Some(&inbox);
-        let exchange = async {
-            while !self.client.is_connected() {
-                sleep(Duration::from_millis(10)).await;
-            }
-            let connection = self.client.connections();
-            let denied = self.client.deliver(connection, &[question]).await;
-            if denied.is_some_and(|it| it.contains(&subject)) {
-                return Err(Unanswered::Denied);
-            }
-            let answer = answers.next().await.ok_or(Unanswered::Silence)?;
-            serde_json::from_slice(&answer.payload).or(Err(Unanswered::Silence))
-        };
-        (timeout(limit, exchange).await).unwrap_or(Err(Unanswered::Silence))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_server_that_cannot_sync_each_write_is_told_from_one_that_can() {
-        assert!(sync_advice("2.9.10").contains("use 2.10 or later"));
-        assert!(sync_advice("2.10.0").contains("unless each server has"));
-    }
 }

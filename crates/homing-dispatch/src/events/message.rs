@@ -55,6 +55,19 @@ impl Kind {
         ["ping", "arrived", "departed", "photo", "gone", "quiet"][self as usize]
     }
 
+    pub fn subjects(self, prefix: &Prefix) -> String {
+        prefix.join(format_args!("{}.*", self.name()))
+    }
+
+    /// What its stream must take. A ping has no such size, since a phone can be told of a refusal.
+    pub fn most_bytes(self) -> Option<usize> {
+        match self {
+            Self::Ping => None,
+            Self::Photo => Some(16 << 10),
+            _ => Some(2 << 10),
+        }
+    }
+
     pub fn class(self) -> Class {
         match self {
             Self::Ping => Class::Pings,

@@ -5,11 +5,13 @@
 
 mod allowance;
 mod check;
+mod jetstream;
 mod message;
 mod photos;
 mod publisher;
 mod queue;
 mod streams;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +33,7 @@ pub use self::check::StreamReport;
 use self::message::{Class, Kind, Message};
 use self::queue::{Fate, Queue};
 pub use self::streams::Streams;
+use self::survey::Survey;
 use crate::message::BackendId;
 use crate::nats::Client;
 use crate::subject::{Prefix, escape};
@@ -53,6 +56,7 @@ pub struct Events {
 
 struct State {
     queue: Queue<Source>,
+    survey: Survey,
     /// The last number that this backend gave to each kind.
     numbers: [u64; Kind::ALL.len()],
     /// How many events have had each fate.
@@ -93,6 +97,7 @@ impl Events {
     pub fn new(backend: BackendId, prefix: Prefix, streams: Streams, client: Client) -> Arc<Self> {
         let state = State {
             queue: Queue::new(|kind| streams.of(kind).is_some()),
+            survey: Survey::of(streams.kinds_by_name().into_keys().flatten()),
             numbers: Default::default(),
             fates: Default::default(),
             declined_pings: 0,

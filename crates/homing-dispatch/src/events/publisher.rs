@@ -27,6 +27,7 @@ impl Events {
         tokio::join!(
             biased;
             self.hear_streams(&inbox),
+            self.survey_streams(),
             self.write_batches(&inbox, has_spare),
             self.warn_of_waits()
         );
@@ -132,10 +133,12 @@ impl Events {
             let Some(tried) = reply.subject.strip_prefix(inbox).and_then(read_try) else {
                 continue;
             };
-            let Some((kind, added_at)) = self.state.lock().queue.find(tried.event) else {
+            let Some((message, added_at)) = self.state.lock().queue.find(tried.event) else {
                 continue;
             };
-            match self.streams.read_reply(kind, &reply.payload) {
+            let (kind, driver) = (message.kind, message.driver.as_str());
+            let answer = self.streams.read_reply(kind, &reply.payload);
+            match answer.and_then(|it| self.weigh(kind, message.size(), it)) {
                 Ok(answer) => {
                     if self.change(|queue| queue.hear(tried, answer)) {
                         self.unblocked.notify_one();
@@ -144,7 +147,7 @@ impl Events {
                 Err(cause) if Instant::now() >= warn_at && self.now() > added_at + WARN_AFTER => {
                     warn_at = Instant::now() + WARN_EVERY;
                     let (kind, stream) = (kind.name(), self.streams.of(kind));
-                    tracing::warn!(kind, stream, cause, "an event is not acknowledged");
+                    tracing::warn!(kind, stream, driver, cause, "an event is not acknowledged");
                 }
                 Err(_) => {}
             }

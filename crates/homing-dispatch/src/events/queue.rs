@@ -35,7 +35,7 @@ pub type Serial = u64;
 pub enum Fate {
     /// Its stream has it.
     Saved,
-    /// It has no stream, and the NATS server has taken it.
+    /// It has no stream that is safe, and the NATS server has taken it.
     Sent,
     /// It is a ping that is too large for the server or for its stream.
     Refused,
@@ -63,6 +63,8 @@ pub enum Manner {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     Kept,
+    /// It has it, but is known to lose such events.
+    Taken,
     TooLarge,
 }
 
@@ -166,7 +168,7 @@ impl<S> Queue<S> {
 
     /// The oldest event's kind, and when it was added.
     pub fn oldest(&self) -> Option<(Kind, Duration)> {
-        self.find(*self.events.keys().next()?)
+        (self.events.values().next()).map(|it| (it.message.kind, it.added_at))
     }
 
     pub fn add(&mut self, now: Duration, message: Message, source: S) {
@@ -295,9 +297,9 @@ impl<S> Queue<S> {
         }
     }
 
-    /// An event's kind, and when it was added, if it is still kept.
-    pub fn find(&self, serial: Serial) -> Option<(Kind, Duration)> {
-        (self.events.get(&serial)).map(|it| (it.message.kind, it.added_at))
+    /// An event, and when it was added, if it is still kept.
+    pub fn find(&self, serial: Serial) -> Option<(Arc<Message>, Duration)> {
+        (self.events.get(&serial)).map(|it| (Arc::clone(&it.message), it.added_at))
     }
 
     /// Takes the answer to any of an event's tries, and says whether that lets another event go.
@@ -306,6 +308,7 @@ impl<S> Queue<S> {
         if (self.events.get(&event)).is_some_and(|it| (1..=it.last_try).contains(&number)) {
             match answer {
                 Answer::Kept => self.settle(event, number, Fate::Saved),
+                Answer::Taken => self.settle(event, number, Fate::Sent),
                 Answer::TooLarge => self.refuse(event),
             }
         }

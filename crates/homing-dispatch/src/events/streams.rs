@@ -1,5 +1,7 @@
 //! The JetStream streams that the settings name, and what counts as a stream's answer.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 
 use super::message::Kind;
@@ -69,6 +71,14 @@ impl Streams {
             Kind::Quiet => &self.quiet,
         };
         name.as_ref().map(|it| it.0.as_str())
+    }
+
+    pub(super) fn kinds_by_name(&self) -> BTreeMap<Option<&str>, Vec<Kind>> {
+        let mut kinds = BTreeMap::<_, Vec<_>>::new();
+        for kind in Kind::ALL {
+            kinds.entry(self.of(kind)).or_default().push(kind);
+        }
+        kinds
     }
 
     pub(super) fn domain(&self) -> &str {

@@ -51,9 +51,13 @@ struct Shared {
 struct State {
     /// Of the server, while there is a connection.
     info: Option<Info>,
+    /// Of the latest server, whose answers may be read after it has gone.
+    is_in_old_cluster: bool,
     connections: u64,
     oversized: u64,
     denied: u64,
+    /// Refused questions to JetStream, which a backend can do without.
+    denied_calls: u64,
     /// How many pings have been written on this connection, and how many answered.
     pings: u64,
     pongs: u64,
@@ -92,6 +96,17 @@ impl Client {
     /// It is empty while there is no connection.
     pub fn server(&self) -> Info {
         self.0.state.lock().info.clone().unwrap_or_default()
+    }
+
+    /// Whether the server is clustered, and is of NATS 2.9 or older.
+    pub fn is_in_old_cluster(&self) -> bool {
+        self.0.state.lock().is_in_old_cluster
+    }
+
+    /// Ends once the server has refused a question to JetStream after this call.
+    pub fn next_denied_call(&self) -> impl Future<Output = ()> {
+        let before = self.0.state.lock().denied_calls;
+        self.until(move |state| state.denied_calls > before)
     }
 
     /// Waits for room. While there is no connection, the message is dropped.

@@ -22,6 +22,7 @@ const MAX_PINGS: u32 = 2;
 const MAX_SLOW_PINGS: u32 = 16;
 /// A server does not say when a permission is back, so a refused subscription is tried this often.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
+const DENIED_CALL: &str = "Permissions Violation for Publish to \"$JS.";
 
 pub enum Event {
     Connected,
@@ -105,6 +106,7 @@ impl Client {
 
     fn begin(&self, info: Info) {
         let mut state = self.0.state.lock();
+        state.is_in_old_cluster = info.is_in_old_cluster();
         state.info = Some(info);
         (state.has_pong, state.pings, state.pongs) = (false, 0, 0);
         state.after_large = 0;
@@ -199,6 +201,10 @@ impl Client {
                 Op::Info(info) => {
                     learn(&info);
                     state.info = Some(info);
+                }
+                Op::Error(error) if error.starts_with(DENIED_CALL) => {
+                    state.denied_calls += 1;
+                    self.0.emptied.notify_waiters();
                 }
                 Op::Error(error) => {
                     state.note_denial(&error);

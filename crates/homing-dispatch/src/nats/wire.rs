@@ -24,6 +24,7 @@ const MAX_MESSAGE_BYTES: usize = 128 << 20;
 pub struct Info {
     pub max_payload: usize,
     pub version: String,
+    pub cluster: String,
     /// It is about to hang up on its clients.
     #[serde(rename = "ldm")]
     pub is_leaving: bool,
@@ -34,6 +35,11 @@ pub struct Info {
 }
 
 impl Info {
+    pub fn is_in_old_cluster(&self) -> bool {
+        let mut numbers = self.version.split('.').map(|it| it.parse().unwrap_or(0));
+        !self.cluster.is_empty() && (numbers.next(), numbers.next()) < (Some(2), Some(10))
+    }
+
     /// Why the server is unfit, if it is.
     pub fn fault(&self) -> Option<String> {
         let bytes = self.max_payload;

@@ -107,6 +107,7 @@ pub async fn serve(cluster: Shared, backend: usize, socket: DuplexStream) {
     };
     let read = async {
         let (mut reader, mut inbox, mut line) = (BufReader::new(reader), 0, String::new());
+        let mut asker = 0;
         loop {
             line.clear();
             reader
@@ -125,6 +126,12 @@ pub async fn serve(cluster: Shared, backend: usize, socket: DuplexStream) {
             match Vec::from_iter(line.split_whitespace())[..] {
                 ["PING"] => answers.send("PONG\r\n".into()).ok()?,
                 ["SUB", subject, id] if subject.contains(".ack.") => inbox = id.parse().ok()?,
+                ["SUB", subject, id] if subject.contains(".check.") => asker = id.parse().ok()?,
+                ["PUB", "$JS.hub.API.STREAM.INFO.E", reply, "0"] => {
+                    let body =
+                        json!({"config": {"max_msg_size": MAX_MESSAGE_IN_STREAM}}).to_string();
+                    _ = answers.send(format!("MSG {reply} {asker} {}\r\n{body}\r\n", body.len()));
+                }
                 ["HPUB", subject, ref reply @ .., head_bytes, bytes] => {
                     let mut all = vec![0; bytes.parse::<usize>().ok()? + 2];
                     assert!(all.len() - 2 <= MAX_PAYLOAD);
