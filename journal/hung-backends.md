@@ -9,7 +9,15 @@ a backend that gets heartbeats and requests. It drops one only when a write to i
 | Subscribe with a limit (`UNSUB sid max`), and keep raising it | A dead man's switch by count, not by time. A limit that is small enough for a quiet fleet runs out in a healthy backend's burst, and those requests get "no responders". Not built |
 | A second queue group | Doubles the cost of every request, and with two copies neither can say that nothing was sent. Not built |
 | Ask the server to drop the client | It needs NATS 2.10 and the system account. Not built |
-| **Fill the socket** | Chosen. Requests were swallowed for 5.0 s, with `deploy/nats.conf` |
+| Fill the socket | Used until 0.3.0. Requests were swallowed for 5.0 s, with `deploy/nats.conf`. But [it broke routes](bugs/filler-breaks-a-nats-route-and-loses-sent-pings.md) |
+| Fill only from the same server | A busy server is where heartbeats are late, so it would still feed a collapse. Not built |
+| Move the others to a new queue group | The hung one then holds a copy of every request, and acts on them when it wakes. Not built |
+| **Leave it to the server's pings** | Chosen. 2.15.1 pings a client that it is sending to. On 2.9.10, half of two backends' requests were still swallowed after 15 s, and a dispatcher must retry them |
+
+A late heartbeat also used to move a backend's shards and void its drivers' hints, so lateness drew lists of drivers and roll calls. Now a backend keeps its place for up to 30 s, until its lease lapses or NATS says that nobody listens.
+NATS says so only to one who writes. Without that, three stories lost an update to a dead keeper, so a late keeper gets one empty message with each heartbeat.
+
+## How the filling worked
 
 When a backend has missed two heartbeats, or its lease lapses, one other backend sends it 480 KiB every 100 ms. That stops when NATS says that nobody listens, when the backend is heard again, or after 15 MiB.
 A backend that was killed costs one such message. One that was only slow reads the filler and drops it, so a wrong guess costs bytes and nothing else.

@@ -12,6 +12,8 @@
 
 **Cause.** It asks `$JS.API`, whatever the domain (crates/homing-dispatch/src/events/check.rs:242).
 
-**Fix.** Ask `$JS.DOMAIN.API`, and list that permission in the manual.
+**Fix.** It asks `$JS.DOMAIN.API` where a domain is set.
 
-**Open.** The case `check-asks-the-leafs-jetstream` shows it, as an expected failure.
+**Cost.** A user with narrow rights needs that subject.
+
+**Test.** `faults/run check-asks-the-leafs-jetstream`.

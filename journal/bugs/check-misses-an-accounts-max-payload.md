@@ -16,6 +16,8 @@
 
 **Elsewhere.** A limit in a user's or an account's JWT comes the same way. That was not run.
 
-**Fix.** Send a second `PING` in `log_in`, and wait for its `PONG`.
+**Fix.** A login sends two `PING`s, and waits for both answers. One function judges the result, for the check and for a backend, which logs it.
 
-**Open.** The case `check-misses-an-accounts-max-payload` shows it, as an expected failure.
+**Cost.** None.
+
+**Test.** `faults/run check-misses-an-accounts-max-payload`.

@@ -16,6 +16,8 @@
 
 **Elsewhere.** `homing.>` also stores all the backends' mail. A stream that no setting names does the same harm.
 
-**Fix.** Report a fault for any stream that overlaps `update`, `updates`, `via`, `presence`, `revoke`, `online`, `photos` or `fleet`, and say so in docs/events.md.
+**Fix.** A stream that acknowledges any subject of requests is a fault, whether or not a setting names it. A backend logs the same of a named one.
 
-**Open.** The case `check-passes-a-stream-that-answers-requests` shows it, as an expected failure.
+**Cost.** The check asks eight more questions.
+
+**Test.** `faults/run check-passes-a-stream-that-answers-requests`.

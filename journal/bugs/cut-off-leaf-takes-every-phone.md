@@ -14,6 +14,10 @@
 
 **Limits and variations.** With no stream, in one run with a cut of 30 s, a subscriber on the hub heard 15 of 31 confirmed pings and 4 of 30 photos' events, even 20 s after the mend. The manual allows *sent* events to be lost in a cut, but here Homing moves them across it by itself. A cluster's server with most of the backends should do the same (not run).
 
-**Fix.** A backend whose streams acknowledge is never left out. One whose events go unacknowledged is not better off, and leads no relay. With no stream the sides may be impossible to tell apart, so say so, or move nobody.
+**Fix.** A backend whose named streams have all answered in the last 8 s keeps its phones, and may publish photos' events.
 
-**Open.** The case `cut-off-leaf-takes-every-phone` shows it, as an expected failure.
+With no stream there is no fix. A backend hears the same two of three fall silent whether dispatch is on its own side of the cut or on theirs, so it still follows the majority. The majority's own phones also stay where they are.
+
+**Cost.** If dispatch is on the other side from the stream, those phones' pings are saved and their updates wait.
+
+**Test.** `faults/run cut-off-leaf-takes-every-phone`.

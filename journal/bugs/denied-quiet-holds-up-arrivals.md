@@ -16,6 +16,8 @@
 
 **Elsewhere.** Departures wait likewise. The waiting events count against the 64 MiB past which the backend turns every new session away.
 
-**Fix.** Give `Quiet` a line of its own. The manual promises it no order with arrivals.
+**Fix.** Silences are a class of their own, with their own lines and room.
 
-**Open.** The case `denied-quiet-holds-up-arrivals` shows it, as an expected failure.
+**Cost.** A backend may hold 16 MiB more.
+
+**Test.** `faults/run denied-quiet-holds-up-arrivals`.

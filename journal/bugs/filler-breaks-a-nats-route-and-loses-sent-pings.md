@@ -16,6 +16,8 @@
 
 **Elsewhere.** The load grows with the number of silent backends, so two regions should meet it on far faster links. journal/depot-at-scale.md has the untraced collapse of NATS, in which filler may have had a part.
 
-**Fix.** Let only a backend on the same NATS server fill, by naming that server in heartbeats. Or put a hung backend out of the queue groups by some means that needs no flood.
+**Fix.** There is no filler. NATS's own pings drop a hung backend, and one that is only late keeps its shards. [The design](../hung-backends.md) has the options.
 
-**Open.** The case `filler-breaks-a-nats-route-and-loses-sent-pings` shows it, as an expected failure.
+**Cost.** NATS 2.9 never pings a busy client, so it gives a hung backend its share of requests until the socket fills. The expected failure `old-nats-keeps-a-hung-backend` shows that.
+
+**Test.** `faults/run filler-breaks-a-nats-route-and-loses-sent-pings`.

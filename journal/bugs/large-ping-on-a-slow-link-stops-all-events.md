@@ -14,6 +14,8 @@
 
 **Limits and variations.** At 200 kbit/s it passed.
 
-**Fix.** Count acknowledged or received bytes as signs of life.
+**Fix.** Once a connection has fallen silent behind a large message, the client waits 12 s behind such messages, until one passes promptly. The kernel's count of acknowledged bytes was not used, since a hung server's kernel acknowledges too.
 
-**Open.** The case `large-ping-on-a-slow-link-stops-all-events` shows it, as an expected failure.
+**Cost.** One redial. A link that cannot carry a message within the server's own limit for pings still cannot carry it.
+
+**Test.** `faults/run large-ping-on-a-slow-link-stops-all-events`.

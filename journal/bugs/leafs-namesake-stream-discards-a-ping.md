@@ -12,6 +12,8 @@
 
 **Cause.** "Too large" is taken before the domain is compared (crates/homing-dispatch/src/events/streams.rs:88). An error reply may carry no domain.
 
-**Fix.** Where a domain is set, let "too large" settle a ping only once the named stream's own limit confirms it, as by `$JS.DOMAIN.API.STREAM.INFO`.
+**Fix.** A refusal never names its domain. So it counts only if the named stream's own `max_msg_size`, which [backends now read](../judging-streams.md), agrees.
 
-**Open.** The case `leafs-namesake-stream-discards-a-ping` shows it, as an expected failure.
+**Cost.** With a domain set and no right to ask, a ping that is really too large waits, and that driver's later ones with it. The log names the remedy.
+
+**Test.** `faults/run leafs-namesake-stream-discards-a-ping`.

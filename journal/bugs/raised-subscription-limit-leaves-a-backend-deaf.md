@@ -16,6 +16,8 @@
 
 **Elsewhere.** A backend adds a subscription for each of up to 64 backends that have gone (agent/former.rs:8), so a limit that fits at first can be reached later.
 
-**Fix.** On that error, ask for all subscriptions again each second, and count it as denied. State how many a backend needs in deploy/nats.conf.
+**Fix.** That error names no subscription, so the client asks for all of them again each second, and counts it as a denial.
 
-**Open.** The case `raised-subscription-limit-leaves-a-backend-deaf` shows it, as an expected failure.
+**Cost.** None.
+
+**Test.** `faults/run raised-subscription-limit-leaves-a-backend-deaf`.

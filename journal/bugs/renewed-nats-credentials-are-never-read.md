@@ -14,6 +14,8 @@
 
 **Limits and variations.** `password_file` is read in the same way (not run).
 
-**Fix.** Read the login at each dial, as with TLS.
+**Fix.** Both files are read at each dial. If one cannot be read, the last login is used, with a warning.
 
-**Open.** The case `renewed-nats-credentials-are-never-read` shows it, as an expected failure.
+**Cost.** None.
+
+**Test.** `faults/run renewed-nats-credentials-are-never-read`.

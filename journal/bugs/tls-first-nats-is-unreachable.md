@@ -14,6 +14,8 @@
 
 **Limits and variations.** The case needs NATS 2.10.4 or later first in `PATH`, and breaks on 2.9.10.
 
-**Fix.** Where TLS is demanded and no `INFO` comes, try TLS first.
+**Fix.** Where TLS is demanded and a server says nothing for 0.3 s, the client opens a second connection that starts with TLS. The first stays, since the server may only be slow.
 
-**Open.** The case `tls-first-nats-is-unreachable` shows it, as an expected failure.
+**Cost.** Each dial of such a server takes 0.3 s longer, and a slow server logs one failed connection.
+
+**Test.** `faults/run tls-first-nats-is-unreachable`.

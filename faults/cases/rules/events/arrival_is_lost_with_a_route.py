@@ -19,7 +19,9 @@ def arrival_is_lost_with_a_route(control: bool) -> None:
     need(dispatcher.settle("update.ann", Sequence=1) == "offline", "she is online")
     if not control:
         far.pause()
-        is_cut = until(lambda: "Router connection closed: Stale" in near.process.log(), 30)
+        is_cut = until(
+            lambda: "Router connection closed: Stale" in near.process.log(), 30
+        )
         need(is_cut, "the route stays")
         time.sleep(3)
     app = App(fleet)

@@ -12,11 +12,13 @@ def old_replicated_stream_is_called_saved(control: bool) -> None:
     server.add_stream("E", "homing.ping.*", replicas=3)
     named = "dispatch.streams.ping=E"
     fleet, _ = start(1, named, server=server)
-    app = App(fleet)
-    app.do("ping 1")
-    expect(app.does("saved 2", 30) == control, "a ping has the wrong outcome")
+    App(fleet).do("ping 1", "ping 2")
+    saved = fleet.backends[0].metric('homing_dispatch_events_total{outcome="saved"}')
+    expect(saved == 2 * control, f"{saved} of 2 pings are called saved")
     expect([len(it) for it in stored(server)] == [1, 2], "the stream lacks a ping")
-    check = fleet.homing("check", *setting(f'dispatch.nats="{server.url}"', named), check=False)
+    check = fleet.homing(
+        "check", *setting(f'dispatch.nats="{server.url}"', named), check=False
+    )
     expect(bool(check.returncode) != control, f"check exits with {check.returncode}")
     for said in check.stderr, fleet.backends[0].process.log():
         expect(("upgrade NATS" in said) != control, f"the advice is wrong: {said}")

@@ -64,7 +64,15 @@ impl Nats {
         ];
         // A server cannot reload its settings if its cluster is on its command line.
         let has_own_settings = self.options.iter().any(|it| it == "-c");
-        let child = Command::new("nats-server")
+        // Streams need the recent server that `rig/install` fetches.
+        let program = match self.options.iter().any(|it| it == "-js") {
+            true => concat!(
+                env!("CARGO_MANIFEST_DIR"),
+                "/../../.tools/nats/bin/nats-server"
+            ),
+            false => "nats-server",
+        };
+        let child = Command::new(program)
             .args([
                 "-a",
                 &address.ip().to_string(),

@@ -1,0 +1,14 @@
+# No arrival follows `offline` once a route between NATS servers has broken
+
+[The run at scale](../depot-at-scale.md) found it: 36 drivers had an `offline` and no later arrival.
+
+**Cause.** With no stream, a backend forgot an arrival once its own server had taken it, and that server may have had no route to the dispatcher.
+
+**Fix.** A backend notices a gap by a new connection, or by a heartbeat of another's that never came. It then announces again the arrivals that it sent from 10 s before the gap.
+A late heartbeat is no gap. To announce every session would have put a burst on a NATS that had just recovered.
+
+No backend can notice a cut that parts only a server with no backend on it. That takes a stream.
+
+**Cost.** About 80 bytes for each session, and some arrivals with `"again": true` after a backend's pause.
+
+**Test.** `faults/run arrival-is-lost-with-a-route`.
