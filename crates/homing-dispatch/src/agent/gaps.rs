@@ -63,6 +63,7 @@ mod tests {
                 revocations: 0,
                 caught_up: true,
                 has_roll: true,
+                fleet: Default::default(),
             };
             gaps.hear(seconds(heard), BackendId(1), &heartbeat);
             assert_eq!(gaps.take(seconds(heard) + GATHER), gap.map(seconds));
