@@ -16,6 +16,8 @@
 
 **Elsewhere.** Any other lasting error of `accept`, such as a machine that is out of files, should spin in the same way.
 
-**Fix.** Reserve the admin port's connections on top of the process's own files. When `accept` fails, count it, and stop polling the listener until the next tick.
+**Fix.** The reserve has 64 files for the process, beside the admin port's 128. After any other lasting error of `accept`, the listener is left alone until the next tick, and the bridge logs that once a second.
 
-**Open.** The case `bridge-spins-without-descriptors` shows it, as an expected failure.
+**Cost.** A bridge that its limit on open files binds takes 64 fewer phones.
+
+**Test.** The case `bridge-spins-without-descriptors`.

@@ -163,7 +163,8 @@ impl Bridge {
 
     pub fn set_admission(&self, mut admission: Admission) {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-        let other_files = 128 + 5 * self.shared.ran_at.lock().len();
+        // The admin port may have 128 connections.
+        let other_files = 128 + 64 + 5 * self.shared.ran_at.lock().len();
         admission.max_phones = admission.max_phones.min(files.saturating_sub(other_files));
         self.shared.admission.store(admission.into());
     }

@@ -5,6 +5,7 @@
 //! handshakes delays other handshakes and not the phones that are connected.
 
 use std::io;
+use std::io::ErrorKind::{ConnectionAborted, WouldBlock};
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ const LISTENER: usize = usize::MAX - 2;
 pub(crate) struct PacketThread<'a> {
     shared: &'a Shared,
     listener: Option<Socket>,
+    /// The listener has failed, as for lack of descriptors, and is not polled until the next tick.
+    is_resting: bool,
     /// The epoll sets of the WebSockets, and of the connections that are not yet.
     phones: OwnedFd,
     newcomers: OwnedFd,
@@ -68,6 +71,7 @@ impl<'a> PacketThread<'a> {
         Ok(Self {
             shared,
             listener: Some(listener),
+            is_resting: false,
             phones,
             newcomers,
             connections: Slab::new(),
@@ -129,7 +133,15 @@ impl<'a> PacketThread<'a> {
     }
 
     fn accept(&mut self, now: Time) {
-        let next = || self.listener.as_ref()?.accept().ok();
+        let next = || {
+            let listener = self.listener.as_ref()?;
+            let accepted = listener.accept();
+            let is_passing = |it: &io::Error| matches!(it.kind(), WouldBlock | ConnectionAborted);
+            if accepted.as_ref().is_err_and(|it| !is_passing(it)) {
+                self.is_resting |= epoll::delete(&self.newcomers, listener).is_ok();
+            }
+            accepted.ok()
+        };
         for (socket, peer) in std::iter::from_fn(next).take(NEWCOMERS_A_TURN) {
             let (entry, peer) = (self.connections.vacant_entry(), peer.as_socket());
             let watched = (socket.set_nonblocking(true))
@@ -180,6 +192,15 @@ impl<'a> PacketThread<'a> {
             self.serve(key, |it, tunnel, buffers| {
                 it.poll(now, &tunnel.view, buffers)
             });
+        }
+        if let Some(listener) = &self.listener
+            && self.is_resting
+        {
+            if share == 0 {
+                tracing::warn!("cannot accept connections: check the limits on open files");
+            }
+            watch(&self.newcomers, listener, LISTENER)?;
+            self.is_resting = false;
         }
         if let Some(listener) = self.listener.take_if(|_| !self.tunnel.view.accepts(now)) {
             epoll::delete(&self.newcomers, listener)?;
