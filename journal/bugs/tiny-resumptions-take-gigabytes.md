@@ -18,4 +18,9 @@ Each heading also makes the backend read 32 MB from the store. Honest resumption
 
 Fix: refuse a stored copy whose size is not the heading's, before reading it. Read only the range that is needed, into one buffer.
 
-**Open.** The case `tiny-resumptions-take-gigabytes` shows it, as an expected failure.
+**Fix.** A stored copy is read only if it has the size that the phone gave, for which memory was set aside. It is read into one buffer, which is copied only if less than half is needed.
+Pieces had the same flaw, since eight of 1 MiB were read at once for an offset of one byte. Now only as many are read at once as the offset pays for, and a resumption sets aside one piece at least.
+
+**Cost.** A resumption of fewer than eight pieces may read them in one more round.
+
+**Test.** The case `tiny-resumptions-take-gigabytes`.

@@ -57,6 +57,8 @@ pub async fn complete(
     let mut start = join(services, pieces, resumption.offset).await?;
     if start.is_none()
         && let Some(whole) = stored_copy(services, (driver, item), resumption).await?
+        // Memory was set aside only for the size that the phone gave.
+        && whole.bytes == resumption.offset + rest.iter().map(|it| it.len() as u64).sum::<u64>()
     {
         start = join(services, vec![whole], resumption.offset).await?;
     }
@@ -90,15 +92,20 @@ async fn join(
     let read = |piece: Piece| async move {
         io::Result::Ok((piece.start, services.get(&piece.key).await?))
     };
-    let mut pieces = stream::iter(pieces).map(read).buffered(AT_ONCE);
+    let largest = pieces.iter().map(|it| it.bytes).fold(1, u64::max);
+    let at_once = AT_ONCE.min((length / largest).max(1) as usize);
+    let mut pieces = stream::iter(pieces).map(read).buffered(at_once);
     let (mut joined, mut reached) = (Vec::new(), 0);
     while let Some((start, bytes)) = pieces.try_next().await? {
         let bytes = bytes.unwrap_or_default();
         let end = length.min(start + bytes.len() as u64);
         if (start..end).contains(&reached) {
             // A slice would keep all of an overlapping piece in memory.
-            let new = &bytes[(reached - start) as usize..(end - start) as usize];
-            joined.push(Bytes::copy_from_slice(new));
+            let new = bytes.slice((reached - start) as usize..(end - start) as usize);
+            joined.push(match new.len() > bytes.len() / 2 {
+                true => new,
+                false => Bytes::copy_from_slice(&new),
+            });
             reached = end;
         }
     }

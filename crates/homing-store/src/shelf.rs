@@ -171,8 +171,7 @@ impl Shelf {
         let Some(pieces) = self.open(key).await? else {
             return Ok(None);
         };
-        let pieces: Vec<Bytes> = pieces.try_collect().await?;
-        Ok(Some(pieces.concat().into()))
+        Ok(Some(pieces.map_ok(Vec::from).try_concat().await?.into()))
     }
 
     /// The object is never held in memory.

@@ -255,7 +255,12 @@ impl Job {
         let health = &self.store.0.health;
         let in_turn = async {
             let mut kept = kept.unwrap_or(Kept(None, None));
-            let spooled = self.item.offset() + kept.0.as_ref().map_or(0, |it| it.bytes);
+            // A piece is read whole, however little of it is needed.
+            let start = self
+                .item
+                .resumption
+                .map_or(0, |it| it.offset.max(MAX_PIECE_BYTES));
+            let spooled = start + kept.0.as_ref().map_or(0, |it| it.bytes);
             let room = self.share.room_to_send(spooled * u64::from(whole)).await;
             // A small item writes nothing, so it must not wait for those that do.
             let places = match self.item.is_small {
