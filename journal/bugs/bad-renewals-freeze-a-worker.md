@@ -16,6 +16,11 @@
 
 **Elsewhere.** Valid tokens are verified each time too. Strangers' hellos are tried against every key. Neither was run.
 
-**Fix.** Verify at most one token a second for each driver, and keep only the newest that waits. Make `read_control` yield after so many bytes, whatever they hold.
+**Fix.** Each verification puts its session in debt: by 1 s if the token extends the session, and by 5 s if not. Past 30 s of debt only the newest token is kept, and it waits its turn (`protocol/renewals.rs`).
+It is verified early if the session would otherwise end, at its expiry or when its key is withdrawn. A session's task also gives way to its worker's others after 64 KiB of messages or 256 reports. It had paused there, but never yielded.
 
-**Open.** The case `bad-renewals-freeze-a-worker` shows it, as an expected failure.
+**Not chosen.** One allowance for each driver would let a stolen token's sessions starve the true phone's renewal. A session's first seven tries cost about as much as its handshake did, and handshakes are rationed already.
+
+**Cost.** After seven useless tokens in a row, a good one can wait 5 s.
+
+**Tests.** The case `bad-renewals-freeze-a-worker`, and `a_flood_has_a_few_tokens_verified_and_then_its_newest`.

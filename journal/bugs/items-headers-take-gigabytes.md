@@ -16,6 +16,9 @@
 
 **Elsewhere.** Whole small items that wait behind an unfinished one may keep their bodies uncounted too. That was not run.
 
-**Fix.** Charge each open item to its session, with its headers and job. Keep the headers once, in their encoded form.
+**Fix.** A session is charged for what each open item holds beyond a plain photo: every copy of its headers, its lists of streams, a heading that is still arriving, and a whole item's write with a small one's body (`Upload::held_bytes`).
+That counts as memory which no waiting frees. As bytes on their way, it could have made memory short, and so held back the very upload that the others wait for.
 
-**Open.** The case `items-headers-take-gigabytes` shows it, as an expected failure.
+**Not chosen.** Keeping headers encoded would save memory, but `Headers::as_map` is public, and the charge is needed either way.
+
+**Test.** The case `items-headers-take-gigabytes`.

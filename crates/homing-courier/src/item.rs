@@ -115,6 +115,15 @@ impl Headers {
         &self.0
     }
 
+    /// About what they take of the heap: each has two allocations, and a slot in a half-empty node.
+    #[cfg(feature = "server")]
+    pub(crate) fn held_bytes(&self) -> usize {
+        match self.0.len() {
+            0 => 0,
+            count => Self::MAX_BYTES + count * 160,
+        }
+    }
+
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.put_u8(self.0.len() as u8);
         for text in self.0.iter().flat_map(|(name, value)| [name, value]) {

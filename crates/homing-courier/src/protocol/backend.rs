@@ -13,6 +13,7 @@ use super::lease::Lease;
 use super::load::Schedule;
 use super::outbox::Outbox;
 use super::pattern::{Flow, PROBE_CONTENT_BYTES, Pattern};
+use super::renewals::Renewals;
 use super::setbacks::Setbacks;
 use super::unanswered::Unanswered;
 use super::upload::{Sender, Upload};
@@ -32,6 +33,8 @@ const HELLO_TIMEOUT_US: u64 = 150_000_000;
 const MAX_HELLO_BYTES: usize = 512;
 /// A report takes twenty times what an empty ping does, so reading pauses at this many.
 const REPORTS_AT_ONCE: usize = 256;
+/// Messages that make no report take time too, so it also pauses after this many slices.
+const SLICES_AT_ONCE: usize = 16;
 
 /// What all the sessions of a backend share.
 #[derive(Clone, Debug)]
@@ -204,6 +207,9 @@ pub struct BackendSession {
     lease: Lease,
     /// The key of the token that the lease rests on.
     key: Option<Signer>,
+    renewals: Option<Box<Renewals>>,
+    /// The control stream was left with more to read.
+    is_paused: bool,
     origin: Option<Origin>,
     network: Option<Name>,
     /// The phone keeps its pings until it is told their outcomes.
@@ -246,6 +252,8 @@ impl BackendSession {
             claimant: None,
             lease: Lease::new(u64::MAX, now_us),
             key: None,
+            renewals: None,
+            is_paused: false,
             origin: None,
             network: None,
             keeps_pings: false,
@@ -311,7 +319,7 @@ impl BackendSession {
         event: Event,
         now_us: u64,
     ) -> Result<(), Fault> {
-        self.react(session, desk, config, event, now_us, usize::MAX)
+        self.react(session, desk, config, event, now_us, false)
     }
 
     /// Like [`Self::handle_event`], but a backlog of messages does not become reports all at once.
@@ -324,13 +332,11 @@ impl BackendSession {
         event: Event,
         now_us: u64,
     ) -> Result<Option<Event>, Fault> {
-        self.react(session, desk, config, event, now_us, REPORTS_AT_ONCE)?;
-        Ok(
-            (self.reports.len() >= REPORTS_AT_ONCE).then_some(match event {
-                Event::Closed => event,
-                _ => Event::Readable(CONTROL_STREAM),
-            }),
-        )
+        self.react(session, desk, config, event, now_us, true)?;
+        Ok(std::mem::take(&mut self.is_paused).then_some(match event {
+            Event::Closed => event,
+            _ => Event::Readable(CONTROL_STREAM),
+        }))
     }
 
     fn react(
@@ -340,8 +346,9 @@ impl BackendSession {
         config: &Config,
         event: Event,
         now_us: u64,
-        most_reports: usize,
+        may_pause: bool,
     ) -> Result<(), Fault> {
+        self.renew(config, now_us);
         if event != Event::Closed {
             self.check_key(config)?;
         }
@@ -350,13 +357,13 @@ impl BackendSession {
             Event::Connected if self.driver.is_none() => session.set_account(Account::Stranger),
             // What the transport has acknowledged is read even after a close.
             Event::Readable(CONTROL_STREAM) | Event::Closed => {
-                self.read_control(session, desk, config, now_us, most_reports)?
+                self.read_control(session, desk, config, now_us, may_pause)?
             }
             Event::Acceptable(Dir::Uni) | Event::Stopped(CONTROL_STREAM | PROBE_STREAM, _) => {
                 return Err(Fault::Malformed);
             }
             Event::Acceptable(Dir::Bidi) if self.driver.is_none() => {
-                self.read_control(session, desk, config, now_us, most_reports)?
+                self.read_control(session, desk, config, now_us, may_pause)?
             }
             _ if self.driver.is_none() => {}
             _ if self.lease.has_expired(now_us) => return Err(Fault::ExpiredToken),
@@ -391,12 +398,19 @@ impl BackendSession {
         let deadlines = [
             update_us,
             self.lease.deadline_us(),
+            self.renewals.as_ref().and_then(|it| it.deadline_us()),
             self.custody.deadline_us(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
-    pub fn handle_timeout(&mut self, session: &mut Connection, now_us: u64) -> Result<(), Fault> {
+    pub fn handle_timeout(
+        &mut self,
+        session: &mut Connection,
+        config: &Config,
+        now_us: u64,
+    ) -> Result<(), Fault> {
+        self.renew(config, now_us);
         if self.driver.is_none() && now_us >= self.started_us + HELLO_TIMEOUT_US {
             return Err(Fault::NoHello);
         }
@@ -598,14 +612,18 @@ impl BackendSession {
         desk: &mut impl Desk,
         config: &Config,
         now_us: u64,
-        most_reports: usize,
+        may_pause: bool,
     ) -> Result<(), Fault> {
         let was_greeted = self.driver.is_some();
 
         let mut deframer = std::mem::take(&mut self.deframer);
-        while self.reports.len() < most_reports
-            && deframer.read_slice(session, |piece| self.take(piece, desk, config, now_us))?
-        {
+        let mut slices = 0;
+        while deframer.read_slice(session, |piece| self.take(piece, desk, config, now_us))? {
+            slices += 1;
+            if may_pause && (self.reports.len() >= REPORTS_AT_ONCE || slices >= SLICES_AT_ONCE) {
+                self.is_paused = true;
+                break;
+            }
         }
         self.deframer = deframer;
         match (was_greeted, &self.driver) {
@@ -667,17 +685,9 @@ impl BackendSession {
                 }
                 self.reports.push(Report::Answer(answer));
             }
-            // A bad token changes nothing: the session lasts as long as the one that it has.
-            (kind::TOKEN, Some(driver), _) => {
-                if let Ok(token) = str::from_utf8(piece.bytes)
-                    && let Ok(((named, expiry_s), key)) =
-                        config.verify(token, self.lease.wall_us(now_us))
-                    && named == *driver
-                    && expiry_s >= self.lease.expiry_s()
-                {
-                    self.key = Some(key);
-                    self.lease.extend(expiry_s, now_us);
-                }
+            (kind::TOKEN, ..) => {
+                self.renewals.get_or_insert_default().offer(piece.bytes);
+                self.renew(config, now_us);
             }
             (kind::TEST_PING, _, Some(test)) => {
                 self.next_ping = self.next_ping.wrapping_add(piece.ends.is_some().into());
@@ -689,6 +699,29 @@ impl BackendSession {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Verifies the fresh token that waits, if its turn has come or the session would end without it.
+    /// A bad one changes nothing: the session lasts as long as the one that it has.
+    pub fn renew(&mut self, config: &Config, now_us: u64) {
+        let Some(renewals) = (self.renewals.as_mut()).filter(|it| it.deadline_us().is_some())
+        else {
+            return;
+        };
+        let needs_it = self.lease.has_expired(now_us) || config.accepts(self.key).is_err();
+        let Some(token) = renewals.take(now_us, needs_it) else {
+            return;
+        };
+        let before_s = self.lease.expiry_s();
+        if let Ok(token) = str::from_utf8(&token)
+            && let Ok(((named, expiry_s), key)) = config.verify(token, self.lease.wall_us(now_us))
+            && Some(named) == self.driver
+            && expiry_s >= before_s
+        {
+            self.key = Some(key);
+            self.lease.extend(expiry_s, now_us);
+        }
+        renewals.charge(now_us, self.lease.expiry_s() > before_s);
     }
 
     /// The app's name for the network that it is on.
@@ -749,7 +782,10 @@ impl BackendSession {
         }
         #[cfg(feature = "server")]
         session.set_application_bytes(
-            self.outbox.held_bytes() + self.deframer.held_bytes() + self.custody.held_bytes(),
+            self.outbox.held_bytes()
+                + self.deframer.held_bytes()
+                + self.custody.held_bytes()
+                + self.renewals.as_ref().map_or(0, |it| it.held_bytes()),
         );
     }
 
@@ -818,6 +854,8 @@ impl BackendSession {
             }
         }
         self.forget_finished_uploads();
+        #[cfg(feature = "server")]
+        session.set_upload_bytes(self.uploads.iter().map(Upload::held_bytes).sum());
     }
 
     fn with_upload(&mut self, stream: StreamId, act: impl FnOnce(&mut Upload)) {

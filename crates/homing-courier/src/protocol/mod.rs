@@ -16,6 +16,7 @@ mod pace;
 mod pattern;
 mod phone;
 mod phone_session;
+mod renewals;
 mod sending;
 mod setbacks;
 mod unanswered;

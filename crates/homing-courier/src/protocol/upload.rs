@@ -11,6 +11,10 @@ use super::setbacks::{Cause, Setbacks};
 use super::wire::{CANCELLED, Refusal, priority};
 use crate::Name;
 
+/// What the write of a whole item takes while it waits for its turn.
+#[cfg(feature = "server")]
+const WRITE_BYTES: usize = 2 << 10;
+
 #[derive(Debug)]
 pub(super) struct Upload {
     pub stream: StreamId,
@@ -90,6 +94,21 @@ impl Upload {
             received: heading.size - missing.unwrap_or(0),
             is_whole: missing.is_none(),
         })
+    }
+
+    /// What it holds beyond a plain photo that has just begun. The store counts the body.
+    #[cfg(feature = "server")]
+    pub fn held_bytes(&self) -> usize {
+        // The store's job has a copy of the headers, and so has a whole item's claim.
+        let (heading, copies, more) = match &self.stage {
+            Stage::Heading(bytes) => return bytes.capacity(),
+            Stage::Body(body) => (&body.heading, 2, 0),
+            Stage::Storing(it) if it.is_small() => (&**it, 3, WRITE_BYTES + it.size as usize),
+            Stage::Storing(it) => (&**it, 3, WRITE_BYTES),
+            _ => return 0,
+        };
+        let streams = heading.passes.capacity() + heading.follows.capacity();
+        copies * heading.headers.held_bytes() + streams * size_of::<StreamId>() + more
     }
 
     pub fn has_outcome(&self) -> bool {

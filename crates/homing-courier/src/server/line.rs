@@ -208,6 +208,7 @@ impl Line {
     /// Judges its token again, by these settings and the wall clock.
     pub fn review(&self, config: &crate::Config) {
         let mut state = self.state.lock();
+        state.protocol.renew(config, self.clock.now_us());
         let verdict = state.protocol.check_key(config);
         let has_stepped = self.follow_wall_clock(&mut state.protocol);
         drop(state);

@@ -12,7 +12,7 @@ use super::clerk::{Clerk, Progress};
 use super::line::Line;
 use super::vetting::Wait;
 use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit};
-use crate::protocol::{BackendSession, Report};
+use crate::protocol::{CONTROL_STREAM, Report};
 use crate::{Fault, ItemId, Mark, Name, PingOutcome, ServiceCode, ServiceStream};
 
 /// A token may last longer than a timer can count.
@@ -28,6 +28,8 @@ pub(super) struct SessionTask {
     armed_us: Option<NonZeroU64>,
     /// All that the transport has taken came while the revocations were known.
     is_vetted: bool,
+    /// It has let the worker's other tasks go first, with messages left to read.
+    has_backlog: bool,
     /// Set while the hello waits for the backend to learn who is revoked.
     held: Option<Wait<()>>,
 }
@@ -42,6 +44,7 @@ impl SessionTask {
             listed: None,
             armed_us: None,
             is_vetted: false,
+            has_backlog: false,
             held: None,
             shared,
         };
@@ -89,7 +92,11 @@ impl SessionTask {
             if self.line.is_revoked() {
                 return Poll::Ready(Ok(()));
             }
-            if let Poll::Ready(event) = self.line.session.poll_event(cx) {
+            let event = match std::mem::take(&mut self.has_backlog) {
+                true => Poll::Ready(Event::Readable(CONTROL_STREAM)),
+                false => self.line.session.poll_event(cx),
+            };
+            if let Poll::Ready(event) = event {
                 match event {
                     Event::Closed => return Poll::Ready(self.handle(event)),
                     Event::Path(PathEvent::Moved { took, .. }) => {
@@ -98,10 +105,20 @@ impl SessionTask {
                     Event::Path(_) | Event::Finished(_) => {}
                     Event::Alarm => {
                         self.armed_us = None;
-                        self.line.act(BackendSession::handle_timeout)?;
+                        let config = self.shared.config.load();
+                        self.clerk.token_expiry_s = self.line.act(|it, session, now_us| {
+                            it.handle_timeout(session, &config, now_us)
+                                .map(|()| it.expiry_s())
+                        })?;
                         self.ask_for_pings();
                     }
-                    _ => self.handle(event)?,
+                    _ => {
+                        if self.handle_part(event)?.is_some() {
+                            self.has_backlog = true;
+                            cx.waker().wake_by_ref();
+                            return Poll::Pending;
+                        }
+                    }
                 }
             } else if let Poll::Ready((stream, progress)) = self.poll_items(cx) {
                 match progress {

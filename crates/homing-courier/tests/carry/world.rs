@@ -388,7 +388,7 @@ impl Backend {
         for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.act(key, now, seen, |protocol, connection, _| {
                 protocol.ask_for_pings(connection, now_us, |_, _| has_room);
-                protocol.handle_timeout(connection, now_us)
+                protocol.handle_timeout(connection, &config(), now_us)
             });
         }
     }

@@ -52,6 +52,7 @@ pub(super) struct Holdings {
     account: Account,
     application_bytes: u32,
     lasting_bytes: u32,
+    upload_kib: u16,
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
@@ -75,6 +76,11 @@ impl Connection {
     /// Server: the same for what it holds for [lasting](Self::mark_lasting) streams, as a change.
     pub fn add_lasting_bytes(&mut self, change: i32) {
         self.holdings.lasting_bytes = self.holdings.lasting_bytes.saturating_add_signed(change);
+    }
+
+    /// Server: the same for what it holds until its uploads end, which no waiting frees.
+    pub fn set_upload_bytes(&mut self, bytes: usize) {
+        self.holdings.upload_kib = (bytes >> 10).try_into().unwrap_or(u16::MAX);
     }
 
     pub(crate) fn lasting_bytes(&self) -> usize {
@@ -159,6 +165,7 @@ impl Connection {
             + size_of_val(self.client_chain())
             + self.client_chain().iter().map(|it| it.len()).sum::<usize>()
             + self.lasting_bytes()
+            + (usize::from(self.holdings.upload_kib) << 10)
             + self.peer_ids.allocated()
             + self.gate.allocated();
         if let Paths::Server(paths) = &self.paths {
@@ -197,6 +204,7 @@ impl Connection {
         if !matches!(self.holdings.account, Account::Gateway(_)) {
             self.holdings.application_bytes = 0;
         }
+        self.holdings.upload_kib = 0;
         self.holdings.is_evicted = true;
         self.streams.discard_unordered();
     }

@@ -208,8 +208,8 @@ impl BackendProcess {
             && due_us <= now.as_micros()
         {
             self.timers.pop_first();
-            self.serve(now, id, |Courier { session, .. }, connection, _| {
-                session.handle_timeout(connection, now.as_micros())
+            self.serve(now, id, |Courier { session, .. }, connection, config| {
+                session.handle_timeout(connection, config, now.as_micros())
             });
         }
         let mut buffer = [0; MAX_DATAGRAM];
