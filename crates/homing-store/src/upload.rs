@@ -137,7 +137,13 @@ impl Upload {
     /// Drops the upload and its pieces, since its sender will not resume it.
     pub fn cancel(self) {
         let job = self.job;
-        RUNTIME.spawn(async move { job.end_draft().await });
+        // This outlives its stream. Past the driver's limit, the pieces are left to the sweep.
+        if let Ok(place) = job.share.spools.clone().try_acquire_owned() {
+            RUNTIME.spawn(async move {
+                job.end_draft().await;
+                drop(place);
+            });
+        }
     }
 
     /// Says that the photo is whole.
@@ -272,7 +278,9 @@ impl Job {
                 true => _ = health.label().await,
                 false => _ = health.usable().await,
             }
-            if !whole && kept.1.is_none() {
+            // A photo that waits for an earlier one is in the store, and under no quota.
+            let will_wait = !self.item.is_small && !*self.may_commit.borrow();
+            if (!whole || will_wait) && kept.1.is_none() {
                 let place = self.share.spools.clone().try_acquire_owned();
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
@@ -319,11 +327,17 @@ impl Job {
         let (claim, mut may_commit) = (claim.await?, self.may_commit.subscribe());
         drop(room);
         // The photo that it waits for may need its place.
-        let _write = may_commit.borrow().then_some(write);
+        let write = may_commit.borrow().then_some(write);
         let is_allowed = tokio::select! {
             biased;
             _ = may_commit.wait_for(|it| *it) => true,
             _ = &mut unwanted => false,
+        };
+        // Many may be woken at once.
+        let _write = match write {
+            Some(write) => write,
+            None if is_allowed || self.item.is_small => self.share.commits.clone().take().await,
+            None => self.share.writes.clone().take().await,
         };
         if !is_allowed {
             store.discard(&claim).await;
