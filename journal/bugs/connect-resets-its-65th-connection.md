@@ -16,6 +16,6 @@
 
 **Elsewhere.** The same bound should reset a connection that is made more than 10 s before a gap in coverage ends, though the session survives it. Plain forwarding bounds only the wait for a session (homing-gateway/src/connect/mod.rs:126-141).
 
-**Fix.** Apply the timeout only while there is no session. Or state the 10 s in the manual.
+**Fix.** The timeout ends the wait only if there is no session.
 
-**Open.** The case `connect-resets-its-65th-connection` shows it, as an expected failure.
+**Test.** The case of this name.

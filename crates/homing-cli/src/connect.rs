@@ -88,11 +88,18 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
         let open = move || open_forwarded(opener.clone());
         return Ok(connect_with(listener, client, standby, open, signals.stop()).await?);
     };
+    let opener = client.clone();
     let open = move || {
-        let (courier, service) = (courier.clone(), service.clone());
+        let (client, courier, service) = (opener.clone(), courier.clone(), service.clone());
         async move {
-            let opened = tokio::time::timeout(patience, courier.open_stream(service)).await?;
-            opened.map_err(io::Error::other)
+            let mut opening = std::pin::pin!(courier.open_stream(service));
+            // Only the wait for a session is bounded, and not that for one of its streams.
+            loop {
+                match tokio::time::timeout(patience, &mut opening).await {
+                    Err(_) if client.link().heard_ago.is_some() => {}
+                    opened => return opened?.map_err(io::Error::other),
+                }
+            }
         }
     };
     Ok(connect_with(listener, client, standby, open, signals.stop()).await?)
