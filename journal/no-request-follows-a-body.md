@@ -12,16 +12,23 @@ No client's bytes can become part of another request. Clients share no connectio
 |---|---|
 | A pool for each session, and no more | It ends the leak, and leaves the forgery |
 | No pool at all | Every `GET` would cost a connection. Each session keeps those that never carried a body. |
-| Close after a body, and tell only the service | The app's next `POST` would race the close. So the response says it too, and the stream ends with it. |
-| Reconnect to the service behind the app's back | An app's stream would then idle with no service to time it out. A new stream costs no round trip, so there is little to gain. |
+| Say `Connection: close` to both ends | Tried, and undone. Node dropped an upload that it had answered, Jetty framed its answers by the close so that a cut one looked whole, and gunicorn reset the end of a large answer. |
+| Say it only to the app | A client that has a whole answer which closes may stop sending its body. |
+| Say nothing, and reconnect for the app's next request | Chosen. It was first rejected because an idle stream would have no service to time it out. Keeping the spent connection until the next request answers that. |
 
-A server that is told to close no longer waits for the rest of a body that it has answered. A client that writes before it reads then lost its answer, so the gateway takes the rest itself, for 30 s as nginx does.
+## A body that is itself a request
+
+Without `Connection: close`, Python's server runs an unread body that begins with a request line, though with no identity. The gateway cannot tell that server from Node, which must not be told to close.
+To refuse all such bodies was tried, and broke a test of the release that sends one. So a head waits up to 250 ms for a body of up to 4 KiB, and says `close` only if that begins as a request.
+Both then go in one write, which Node reads whole. A larger or later one is refused, which is loud where the header would lose it in silence. Chunks need none of this, since a chunk's size is no request line.
+
+A server that reads part of a body and keeps its connection can still take the rest for a request with no identity. To refuse every request line would refuse the batches of OData and Google's APIs.
 
 ## Behind a proxy
 
 nginx drops `Connection: close` and keeps its own connections, so none of that reaches the service. Only a value that no client can make helps there. The signature covers the method and the target,
 because a body can end within a head, and so put its own request line before the next client's true headers. It takes a key that the service has, so it cannot be the default.
-The key is one service's, so that no service can forge a request to another, and so that setting it says that this service checks it. Its bodies are then not searched, and none is refused.
+The key is one service's, so that no service can forge a request to another, and so that setting it says that this service checks it. Its bodies are then refused only [if they end within a header](bugs/signed-request-carries-anothers-headers.md).
 
 Without a key the search stays, since the default would be less safe without it. It now reads the decoded body, HTTP/2's too, and refuses a body that ends within a head.
 
@@ -30,5 +37,5 @@ The gateway sends and receives the same bytes for that form whether or not the s
 
 ## Cost
 
-Each HTTP/1 request with a body takes a new connection to the service, and on a named service a new stream. Each HTTP/3 session has its own connections, which are reset after an idle second so that they hold no port.
-Requests that an app pipelines behind a body are dropped, and it must send them again, as after any `Connection: close`.
+Each HTTP/1 request with a body takes a new connection to the service. Each HTTP/3 session has its own connections, which are reset after an idle second so that they hold no port.
+Requests that an app pipelines behind a body wait for its answer.

@@ -16,6 +16,7 @@ Cause: `smuggling.rs::Head::read` opens a head only for a line with both. Python
 
 Elsewhere, untested: HTTP/2 and HTTP/3, which share the search.
 
-Fix, untried: open a head for any line of the form `GET x`, or `token x HTTP/…`.
+**Fix.** A known method needs no slash in its target, and `GET` and a target need no version. Words are split at every blank that Python knows. An HTTP/2 body is also judged where its length ends.
+This is still a search, and only a key guards against a parser that it does not know.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name, `a_body_is_judged_alike_wherever_it_is_cut` and `an_http2_body_ends_at_its_length`.

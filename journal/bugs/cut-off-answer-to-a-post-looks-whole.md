@@ -16,6 +16,6 @@ Cause: `rewrite/http1.rs::write_head` and `http3/head.rs::finish` add `Connectio
 
 Elsewhere, untested: a service that is killed midway, and other servers that do the same.
 
-Fix, untried: send the service no `Connection: close`, and have the gateway close after the answer. That also mends `unread_body_cuts_off_a_large_answer`. A server that takes an unread body for a request would then be guarded only by the search or the signature.
+**Fix.** The service is no longer told to close. The gateway ends the connection itself, once the body is taken and the answer is whole. [The design](../no-request-follows-a-body.md) has the options and the cost.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name.

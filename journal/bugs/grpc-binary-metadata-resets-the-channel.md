@@ -16,6 +16,8 @@ Cause: `homing-gateway/src/rewrite/http2.rs:84` and the responses pass SETTINGS 
 
 Elsewhere, untested: any other setting that the ends agree on, such as a header table of over 64 KiB (line 26).
 
-Fix: remove that setting (0xfe03) from the service's SETTINGS, or rewrite such values in base64.
+**Fix.** The gateway follows the service's frames from their first byte, and in its SETTINGS turns that offer off and cuts the table to 65,535 bytes. To decode such values would have taken an HPACK of our own.
 
-**Open.** The case `grpc-binary-metadata-resets-the-channel` shows it, as an expected failure.
+**Cost.** Binary metadata travels to the service in base64.
+
+**Test.** The case of this name, and `a_service_offers_no_coding_of_headers_that_the_gateway_cannot_read`.

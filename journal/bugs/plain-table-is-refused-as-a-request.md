@@ -14,6 +14,6 @@ It showed in 3 of 3 runs at 7fbf524d. The control, whose date has dashes: 0 of 2
 
 Cause: `smuggling.rs::Head::read` takes any line that has a slash and ends in `HTTP/x.y` for a request line, though it has no method and no blank. `Forgeries::end` then refuses the body unless an empty line follows.
 
-Fix, untried: ask for a token, a blank, a target and a blank. Mend it together with `body_takes_the_next_drivers_identity`, where the same test errs the other way.
+**Fix.** A request line is now told by its words: a method, a target and a version, with blanks between. A line that has other words first, as a log's has, begins a head only if headers follow it.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name, and `a_body_is_judged_alike_wherever_it_is_cut`.

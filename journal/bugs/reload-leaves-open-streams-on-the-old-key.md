@@ -16,6 +16,6 @@ Cause: `tcp.rs::forward` gives `Requests::new` the key once for the stream.
 
 Elsewhere, untested: a gRPC channel, which lasts for days; adding a first key, where open streams stay unsigned; and removing or moving a service.
 
-Fix, untried: look the key up for each request, or end streams whose service has changed.
+**Fix.** Each request looks its service up. It takes the key that is in force, and on an idle HTTP/1 connection the address too. An HTTP/2 connection cannot move, so it keeps its address.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name, and `reload-leaves-open-streams-at-the-old-service`.

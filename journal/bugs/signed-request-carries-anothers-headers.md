@@ -14,6 +14,9 @@ It showed in 3 of 3 runs at 7fbf524d. The control, with an empty body: 0 of 2.
 
 Cause: `signature.rs::sign` covers no framing and no other header, and a key turns off the search that would have refused this body.
 
-Fix, untried: sign the length and the list of headers' names, or keep refusing a body that ends within a head.
+**Fix.** With a key, a body is still refused if it ends within a header's line after a request line, which is what hides the next request's own first line.
+Signing the length and the headers' names was rejected, because the proxy that the key is meant for changes both.
 
-**Open.** The case of this name is an expected failure.
+**Cost.** Bodies are read line by line with a key too. One that ends between two lines of a head passes, so that logs do. A server that skips lines which are no headers could still join that to the next request.
+
+**Test.** The case of this name. It demanded an answer to Ann's hostile body, and now lets that be refused. It also demands that Bob is served, which it did not.

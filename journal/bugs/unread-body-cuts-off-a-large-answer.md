@@ -16,6 +16,6 @@ Cause: `rewrite/http1.rs::write_head` adds `Connection: close`. So gunicorn clos
 
 Elsewhere, untested: HTTP/3, and smaller answers on slower links.
 
-Fix, untried: see `cut_off_answer_to_a_post_looks_whole`.
+**Fix.** The service is no longer told to close. The gateway ends the connection itself, once the body is taken and the answer is whole. [The design](../no-request-follows-a-body.md) has the options and the cost.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name.

@@ -16,6 +16,8 @@ Cause: the backend's socket to the service has no keep-alive (`homing-gateway/sr
 
 Elsewhere, untested: named services, the HTTP/3 gateway's pool, the local side of `homing connect`, a bridge's sockets, and the connections to NATS and the ledger.
 
-Fix: turn on keep-alive, with stated times, wherever a TCP socket is made or accepted.
+**Fix.** Every socket of the gateways and of `homing connect` has TCP's keep-alive, after 30 s and then every 20 s.
 
-**Open.** The case `vanished-service-is-never-noticed` shows it, as an expected failure.
+**Cost.** An idle connection no longer outlives a cut of over three minutes between a backend and its service.
+
+**Test.** The case of this name.

@@ -31,16 +31,9 @@ pub struct Dialer {
 }
 
 pub enum Client {
-    /// An `http://` service takes a new stream after each body, for which it keeps its login.
-    Http1(http1::SendRequest<Full<Bytes>>, Option<Arc<Login>>),
+    Http1(http1::SendRequest<Full<Bytes>>),
     Http2(http2::SendRequest<Full<Bytes>>),
     Http3(h3::client::SendRequest<h3_quinn::OpenStreams, Bytes>),
-}
-
-/// A driver's session, and the streams that it must keep open.
-pub struct Login {
-    connection: quinn::Connection,
-    _streams: [(quinn::SendStream, quinn::RecvStream); 2],
 }
 
 impl Dialer {
@@ -68,18 +61,17 @@ impl Dialer {
         let Some(endpoint) = self.endpoint else {
             let tcp = TcpStream::connect(self.address).await?;
             tcp.set_nodelay(true)?;
-            return Client::over(tcp, None).await;
+            return Client::over(tcp).await;
         };
         let connection = endpoint.connect(self.address, "localhost")?.await?;
         if self.route == Route::Tcp {
             let (send, recv) = connection.open_bi().await?;
-            return Client::over(tokio::io::join(recv, send), None).await;
+            return Client::over(tokio::io::join(recv, send)).await;
         }
         if let Some(key) = &self.token_key {
-            let login = log_in(connection, key).await?;
-            let pipe = open_service(login.clone()).await?;
+            let pipe = open_service(&connection, key).await?;
             if self.route != Route::NamedHttp2 {
-                return Client::over(pipe, (self.route == Route::NamedHttp).then_some(login)).await;
+                return Client::over(pipe).await;
             }
             let (requests, driver) =
                 http2::handshake(TokioExecutor::new(), TokioIo::new(pipe)).await?;
@@ -95,8 +87,11 @@ impl Dialer {
     }
 }
 
-/// Logs in as a new driver, as `docs/wire-formats.md` says.
-async fn log_in(connection: quinn::Connection, key: &TokenKey) -> Result<Arc<Login>> {
+/// Logs in as a new driver, and opens a stream to the service `api`, as `docs/wire-formats.md` says.
+async fn open_service(
+    connection: &quinn::Connection,
+    key: &TokenKey,
+) -> Result<tokio::io::Join<quinn::RecvStream, quinn::SendStream>> {
     let token = key.sign(&fastrand::u64(..).into(), u64::MAX);
     let mut hello = vec![1];
     hello.put_u32(3 + token.len() as u32);
@@ -105,20 +100,10 @@ async fn log_in(connection: quinn::Connection, key: &TokenKey) -> Result<Arc<Log
     hello.put_slice(token.as_bytes());
     let (mut control, probe) = (connection.open_bi().await?, connection.open_bi().await?);
     control.0.write_all(&hello).await?;
-    Ok(Arc::new(Login {
-        connection,
-        _streams: [control, probe],
-    }))
-}
-
-/// Opens a stream to the service `api`.
-async fn open_service(
-    login: Arc<Login>,
-) -> Result<tokio::io::Join<quinn::RecvStream, quinn::SendStream>> {
-    let (mut send, recv) = login.connection.open_bi().await?;
+    let (mut send, recv) = connection.open_bi().await?;
     send.write_all(b"\0\0\0\x03api").await?;
     let ended = send.stopped();
-    tokio::spawn(async move { (ended.await, login) });
+    tokio::spawn(async move { (ended.await, control, probe) });
     Ok(tokio::io::join(recv, send))
 }
 
@@ -147,13 +132,10 @@ fn endpoint(front: &Front, alpn: &[u8]) -> Result<quinn::Endpoint> {
 }
 
 impl Client {
-    async fn over(
-        pipe: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        login: Option<Arc<Login>>,
-    ) -> Result<Self> {
+    async fn over(pipe: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Self> {
         let (requests, driver) = http1::handshake(TokioIo::new(pipe)).await?;
         tokio::spawn(driver);
-        Ok(Self::Http1(requests, login))
+        Ok(Self::Http1(requests))
     }
 
     pub async fn request(&mut self, job: Job, part: Range<usize>) -> Result<()> {
@@ -164,18 +146,13 @@ impl Client {
         };
         let request = Request::builder().method(method);
         match self {
-            Self::Http1(requests, login) => {
+            Self::Http1(requests) => {
                 requests.ready().await?;
                 let request = request
                     .uri(path)
                     .header("host", "localhost")
                     .body(body.into())?;
-                service::expect(requests.send_request(request).await?.into_body(), expected)
-                    .await?;
-                if let Some(login) = login.take_if(|_| !body.is_empty()) {
-                    *self = Self::over(open_service(login.clone()).await?, Some(login)).await?;
-                }
-                Ok(())
+                service::expect(requests.send_request(request).await?.into_body(), expected).await
             }
             Self::Http2(requests) => {
                 let request = request

@@ -16,6 +16,7 @@ pub(crate) enum Step {
     Replace(usize),
     NeedsInput,
     NeedsAnswer,
+    NeedsConnection,
 }
 
 const BAD_CHUNK: NotHttp = NotHttp("a malformed chunk");
@@ -55,6 +56,26 @@ impl Body {
             _ => Err(NotHttp(
                 "a body that has neither one length nor plain chunks",
             )),
+        }
+    }
+
+    /// RFC 9112 §6.3. HTTP/3 has no label for a transfer coding that is left on a body.
+    pub fn of_response(headers: &[httparse::Header<'_>]) -> Result<Self, NotHttp> {
+        let mut codings =
+            items(headers, "transfer-encoding").filter(|it| !it.eq_ignore_ascii_case(b"identity"));
+        let mut lengths = items(headers, "content-length").map(parse_length);
+        match (codings.next(), lengths.next()) {
+            (Some(coding), _)
+                if coding.eq_ignore_ascii_case(b"chunked") && codings.next().is_none() =>
+            {
+                Ok(Self::ChunkSize)
+            }
+            (Some(_), _) => Err(NotHttp("a transfer coding other than chunked")),
+            (None, None) => Ok(Self::Endless),
+            (None, Some(Some(length))) if lengths.all(|it| it == Some(length)) => {
+                Ok(Self::of_length(length))
+            }
+            (None, Some(_)) => Err(NotHttp("a malformed length")),
         }
     }
 
@@ -112,6 +133,19 @@ impl Body {
         }
         Ok(step)
     }
+}
+
+/// The members of a header that is a list.
+pub(crate) fn items<'a>(
+    headers: &'a [httparse::Header<'_>],
+    name: &'a str,
+) -> impl Iterator<Item = &'a [u8]> {
+    let named = headers
+        .iter()
+        .filter(|it| it.name.eq_ignore_ascii_case(name));
+    named
+        .flat_map(|it| it.value.split(|&byte| byte == b','))
+        .map(<[u8]>::trim_ascii)
 }
 
 /// Passes as much of `input` as is `left`.

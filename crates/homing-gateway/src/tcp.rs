@@ -10,7 +10,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use crate::caller::{self, Vouched};
-use crate::relay::{self, Owner, Requests};
+use crate::relay::{self, Owner, Requests, Route};
 use crate::tab::Tab;
 use crate::{Service, SigningKey, StreamCode};
 
@@ -65,7 +65,7 @@ impl TcpGateway {
         }
     }
 
-    /// Signs [those headers](Self::with_http_headers). The service must check that, since bodies are no longer searched for forgeries.
+    /// Signs [those headers](Self::with_http_headers). The service must check that, since bodies are no longer searched for forged headers.
     pub fn with_signing_key(self, key: Option<SigningKey>) -> Self {
         Self { key, ..self }
     }
@@ -83,14 +83,41 @@ impl TcpGateway {
         while let Ok((send, recv)) = session.accept_bi().await
             && let Some(gateway) = current()
         {
-            tokio::spawn(gateway.forward(send, recv, None, tab.clone()));
+            let route = gateway.clone().fixed_route();
+            tokio::spawn(gateway.forward(send, recv, None, tab.clone(), route));
         }
     }
 
     /// Serves one stream of a courier's session.
     pub fn serve_driver(&self, stream: ServiceStream) -> impl Future<Output = Outcome> + use<> {
+        self.serve_driver_by(stream, self.clone().fixed_route())
+    }
+
+    /// Like [`Self::serve_driver`], but asks for a gateway at each HTTP request, since a stream can outlast its settings.
+    pub fn serve_driver_with<F: Fn() -> Option<Self> + Send + Sync + 'static>(
+        &self,
+        stream: ServiceStream,
+        current: F,
+    ) -> impl Future<Output = Outcome> + use<F> {
+        let route = move || {
+            current()
+                .filter(|it| it.is_http)
+                .map(|it| (it.service, it.key))
+        };
+        self.serve_driver_by(stream, Box::new(route))
+    }
+
+    fn serve_driver_by(
+        &self,
+        stream: ServiceStream,
+        route: Route,
+    ) -> impl Future<Output = Outcome> + use<> {
         let tab = Tab::of_driver(stream.send.session().clone());
-        (self.clone()).forward(stream.send, stream.recv, Some(stream.driver), tab)
+        (self.clone()).forward(stream.send, stream.recv, Some(stream.driver), tab, route)
+    }
+
+    fn fixed_route(self) -> Route {
+        Box::new(move || Some((self.service.clone(), self.key.clone())))
     }
 
     async fn forward(
@@ -99,6 +126,7 @@ impl TcpGateway {
         mut recv: RecvStream,
         driver: Option<Name>,
         tab: Tab,
+        route: Route,
     ) -> Outcome {
         // The sender of a whole stream may have left already, trusting it to be passed on.
         if tab.refuses(|it| it.inflow(recv.id()) == Inflow::Open) {
@@ -110,7 +138,8 @@ impl TcpGateway {
         match self.dial(tab.session(), driver.as_ref()).await {
             Ok(tcp) => {
                 let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
-                let requests = vouched.map(|it| Box::new(Requests::new(it, self.key, &tab)));
+                let requests =
+                    vouched.map(|it| Box::new(Requests::new(it, self.service, route, &tab)));
                 let outcome = tokio::select! {
                     biased;
                     () = tab.session().disowned() => return Outcome::Reset,

@@ -77,7 +77,7 @@ impl CourierSlot {
         let setup = &Program::running().courier;
         let has_gateway =
             config.forward.is_some() || config.http3.is_some() || !config.services.is_empty();
-        let services = (self.services).serve(config.services.open(config)?);
+        let services = config.services.open(config)?;
         let hold = match table.discard && setup.is_none() && !has_gateway {
             true => Hold::Never,
             false => Hold::UntilRead,
@@ -96,12 +96,12 @@ impl CourierSlot {
         self.jwks.store(jwks.map(|it| Arc::new(it.start(review))));
         if let Some(service) = self.service.get() {
             service.courier.set_config(settings);
-            service.courier.set_services(services);
+            service.courier.set_services(self.services.serve(services));
             service.follower.iter().for_each(|it| it.set_hold(hold));
             return Ok(Arc::clone(service));
         }
         let courier = Courier::new(settings, Some(store.clone()));
-        courier.set_services(services);
+        courier.set_services(self.services.serve(services));
         let name = config.tunnel(Role::Backend)?.to_string();
         let membership = Membership {
             ledger: store.ledger().clone(),

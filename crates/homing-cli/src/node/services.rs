@@ -1,7 +1,9 @@
 //! Gives each of a driver's streams to the service that it names, and counts them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use homing_courier::{Name, ServiceCode, ServiceStream};
 use homing_gateway::{Outcome, TcpGateway};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
@@ -20,6 +22,8 @@ pub struct ServiceMetrics {
     open: Family<[(&'static str, String); 1], Gauge>,
     ended: Family<[(&'static str, String); 2], Counter>,
     unlisted: Counter,
+    /// Those of the last reload, which open streams follow too.
+    current: Arc<ArcSwap<BTreeMap<Name, TcpGateway>>>,
 }
 
 impl ServiceMetrics {
@@ -32,8 +36,9 @@ impl ServiceMetrics {
         registry.register("service_unlisted", help, self.unlisted.clone());
     }
 
-    /// Only listed names become labels, since a phone can make up any number of others.
+    /// Puts `gateways` in force. Only listed names become labels, since a phone can make up any number of others.
     pub fn serve(&self, gateways: BTreeMap<Name, TcpGateway>) -> impl Fn(ServiceStream) + use<> {
+        self.current.store(Arc::new(gateways.clone()));
         let services = BTreeMap::from_iter(gateways.into_iter().map(|(name, gateway)| {
             let service = || ("service", name.as_str().to_owned());
             let open = self.open.get_or_create_owned(&[service()]);
@@ -43,7 +48,7 @@ impl ServiceMetrics {
             });
             (name, (gateway, open, ended))
         }));
-        let unlisted = self.unlisted.clone();
+        let (unlisted, current) = (self.unlisted.clone(), self.current.clone());
         move |mut stream| {
             let Some((gateway, open, ended)) = services.get(&stream.service).cloned() else {
                 let (driver, service) = (&stream.driver, &stream.service);
@@ -51,9 +56,11 @@ impl ServiceMetrics {
                 unlisted.inc();
                 return ServiceCode::Unknown.abort(&mut stream.send, &mut stream.recv);
             };
+            let (current, name) = (current.clone(), stream.service.clone());
+            let current = move || current.load().get(&name).cloned();
             tokio::spawn(async move {
                 open.inc();
-                let outcome = gateway.serve_driver(stream).await;
+                let outcome = gateway.serve_driver_with(stream, current).await;
                 open.dec();
                 ended.iter().find(|it| it.0 == outcome).map(|it| it.1.inc())
             });

@@ -18,6 +18,7 @@ use super::pool::connect;
 use super::response::{Link, Reply};
 use super::{Client, Failure};
 use crate::relay::{Owner, Socket};
+use crate::smuggling::is_request;
 use crate::tab::Charge;
 
 /// The task of a request that has yet to be read, and of one that is being read.
@@ -130,15 +131,24 @@ impl Exchange<'_> {
             None => return Err(Failure::Reset(Code::H3_REQUEST_INCOMPLETE)),
         };
         self.charge.add(head.text.capacity());
-        let mut body = RequestBody::new(&mut self.frames, head.length, gateway.key.is_none());
+        let mut body = RequestBody::new(&mut self.frames, head.length, gateway.key.is_some());
         let mut first = Vec::new();
         // Where the head leaves it open, only the stream shows whether there is a body.
         if head.length.map_or(!head.expects_100, |length| length == 0) {
             first = body.next().await?;
             self.charge.add(first.capacity());
         }
-        let has_body = !body.has_ended;
-        head.finish(has_body);
+        let (has_body, mut closes) = (!body.has_ended, false);
+        if has_body && !head.expects_100 && gateway.key.is_none() {
+            let small = Box::pin(body.look_ahead()).await?;
+            self.charge.add(small.len());
+            closes = is_request(small);
+        }
+        body.forgeries.set_bare(head.length.is_some() && !closes);
+        if closes {
+            first = body.next().await?;
+        }
+        head.finish(has_body, closes);
         if let Some(deadline) = self.deadline {
             if !has_body && !tab.room(deadline, |_| false).await {
                 return Err(Failure::Status(StatusCode::SERVICE_UNAVAILABLE));
@@ -246,7 +256,7 @@ fn let_go(client: &Client, link: Link, outcome: Result<bool, Failure>) -> Option
         _ if !socket.is_written() => socket.reset(),
         Ok(true) => client.pool.keep(&client.gateway.service, socket.into_tcp()),
         Err(Failure::Cancelled | Failure::SessionEnded) if has_body => return Some(socket),
-        _ => {}
+        _ => socket.leave(),
     }
     None
 }

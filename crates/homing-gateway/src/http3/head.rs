@@ -36,12 +36,12 @@ impl Head {
         vouched: &[Header],
         key: Option<&SigningKey>,
     ) -> Result<Self, Failure> {
-        let (method, uri, headers) = decode(block)?;
+        let (method, uri, path, headers) = decode(block)?;
         if method.as_str().eq_ignore_ascii_case("CONNECT") {
             return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
         }
         let host = uri.authority().ok_or(BAD_REQUEST)?;
-        let path = uri.path_and_query().ok_or(BAD_REQUEST)?.as_str();
+        let path = path.as_str();
         if !(path.starts_with('/') || path == "*" && method == Method::OPTIONS) {
             return Err(BAD_REQUEST);
         }
@@ -78,9 +78,9 @@ impl Head {
         })
     }
 
-    /// Says how a body whose length the client left open is framed, and that no request follows a body.
-    pub fn finish(&mut self, has_body: bool) {
-        if has_body {
+    /// Says how a body whose length the client left open is framed.
+    pub fn finish(&mut self, has_body: bool, closes: bool) {
+        if closes {
             write_header(&mut self.text, "connection", b"close");
         }
         let framing = match (self.length, has_body, &self.method) {
@@ -95,12 +95,12 @@ impl Head {
     }
 }
 
-fn decode(mut block: &[u8]) -> Result<(Method, Uri, HeaderMap), Failure> {
+fn decode(mut block: &[u8]) -> Result<(Method, Uri, String, HeaderMap), Failure> {
     let malformed = |error: &dyn std::fmt::Display| {
         tracing::debug!(%error, "a request's head is malformed");
         Failure::Reset(Code::H3_MESSAGE_ERROR)
     };
-    let fields = match qpack::decode_stateless(&mut block, MAX_HEADER_BYTES as u64) {
+    let mut fields = match qpack::decode_stateless(&mut block, MAX_HEADER_BYTES as u64) {
         Ok(decoded) => decoded.fields,
         Err(DecoderError::HeaderTooLong(_)) => {
             return Err(Failure::Status(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE));
@@ -110,12 +110,17 @@ fn decode(mut block: &[u8]) -> Result<(Method, Uri, HeaderMap), Failure> {
     if let Some(fault) = fields.iter().find_map(fault) {
         return Err(malformed(&fault));
     }
+    // The library refuses marks such as `>` and `"`, which clients send and services take.
+    let path = fields.iter_mut().find(|it| *it.name == *b":path");
+    let path = path.map(|it| std::mem::replace(&mut it.value, b"/".into()).into_owned());
+    let mut path = String::from_utf8(path.unwrap_or_default()).map_err(|it| malformed(&it))?;
+    path.truncate(path.find('#').unwrap_or(path.len()));
     let parts = h3::proto::headers::Header::try_from(fields).and_then(|it| it.into_request_parts());
     let (method, uri, protocol, headers) = parts.map_err(|error| malformed(&error))?;
     if protocol.is_some() && method != Method::CONNECT {
         return Err(malformed(&"a protocol with no CONNECT"));
     }
-    Ok((method, uri, headers))
+    Ok((method, uri, path, headers))
 }
 
 /// What RFC 9114 §4.2 and §4.3 forbid, and `h3` would let through.
@@ -123,6 +128,9 @@ fn fault(HeaderField { name, value }: &HeaderField) -> Option<&'static str> {
     match &**name {
         b":status" => Some("a response's pseudo-header"),
         b":authority" | b"host" if value.contains(&b'@') => Some("a user's name in its authority"),
+        b":path" if value.iter().any(|it| *it == b' ' || it.is_ascii_control()) => {
+            Some("a blank or a control in its path")
+        }
         b"te" if value.eq_ignore_ascii_case(b"trailers") => None,
         name if HOP_BY_HOP.contains(&name) => Some("a field that is about the connection"),
         _ => None,

@@ -101,7 +101,7 @@ impl HttpGateway {
         }
     }
 
-    /// Signs each request. The service must check that, since bodies are no longer searched for forgeries.
+    /// Signs each request. The service must check that, since bodies are no longer searched for forged headers.
     pub fn with_signing_key(self, key: Option<SigningKey>) -> Self {
         Self { key, ..self }
     }

@@ -57,7 +57,7 @@ pub(super) async fn connect(
     response_timeout: Duration,
 ) -> io::Result<TcpStream> {
     let tcp = service.connect().await?;
-    tcp.set_nodelay(true)?;
+    crate::relay::tune(&tcp)?;
     // Nothing else ends a write to a service that has answered and reads no more.
     SockRef::from(&tcp).set_tcp_user_timeout(Some(PHONE_PATIENCE.max(response_timeout * 2)))?;
     Ok(tcp)

@@ -177,7 +177,7 @@ impl Response<'_> {
                     length
                 }
                 Step::Replace(length) => length,
-                Step::NeedsInput | Step::NeedsAnswer => {
+                _ => {
                     self.deadline = Instant::now() + self.client.gateway.response_timeout;
                     match self.read().await? {
                         Ok(1..) => continue,

@@ -5,7 +5,7 @@ use httparse::{Header, ParserConfig, Status};
 
 use super::MAX_HEADER_BYTES;
 use super::head::HOP_BY_HOP;
-use crate::http1::{Body, NotHttp, parse_length};
+use crate::http1::{Body, NotHttp, items};
 
 /// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
 const MAX_HEADERS: usize = MAX_HEADER_BYTES / 32;
@@ -45,7 +45,7 @@ impl ResponseHead {
         let headers = &*response.headers;
         let body = match is_for_head || matches!(status, 100..200 | 204 | 304) {
             true => Body::Over,
-            false => framing(headers)?,
+            false => Body::of_response(headers)?,
         };
         let listed = Vec::from_iter(items(headers, "connection").map(<[u8]>::to_ascii_lowercase));
         // RFC 9110 §8.6 forbids passing on any other length, and some clients end the session at one.
@@ -96,36 +96,6 @@ pub(super) fn check_size(length: usize) -> Result<(), NotHttp> {
 pub(super) fn bare(status: u16) -> Vec<u8> {
     let length = (status >= 200).then(|| HeaderField::new("content-length", "0"));
     encode([status_field(status)].into_iter().chain(length))
-}
-
-/// RFC 9112 §6.3. HTTP/3 has no label for a transfer coding that is left on a body.
-fn framing(headers: &[Header<'_>]) -> Result<Body, NotHttp> {
-    let mut codings =
-        items(headers, "transfer-encoding").filter(|it| !it.eq_ignore_ascii_case(b"identity"));
-    let mut lengths = items(headers, "content-length").map(parse_length);
-    match (codings.next(), lengths.next()) {
-        (Some(coding), _)
-            if coding.eq_ignore_ascii_case(b"chunked") && codings.next().is_none() =>
-        {
-            Ok(Body::ChunkSize)
-        }
-        (Some(_), _) => Err(NotHttp("a transfer coding other than chunked")),
-        (None, None) => Ok(Body::Endless),
-        (None, Some(Some(length))) if lengths.all(|it| it == Some(length)) => {
-            Ok(Body::of_length(length))
-        }
-        (None, Some(_)) => Err(NotHttp("a malformed length")),
-    }
-}
-
-/// The members of a header that is a list.
-fn items<'a>(headers: &'a [Header<'_>], name: &'a str) -> impl Iterator<Item = &'a [u8]> {
-    let named = headers
-        .iter()
-        .filter(|it| it.name.eq_ignore_ascii_case(name));
-    named
-        .flat_map(|it| it.value.split(|&byte| byte == b','))
-        .map(<[u8]>::trim_ascii)
 }
 
 fn fields(

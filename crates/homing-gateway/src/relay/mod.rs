@@ -15,17 +15,17 @@ use std::time::Duration;
 
 use homing::quic::Inflow;
 use homing::{RecvStream, SendStream, StreamId};
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::timeout;
 
 use self::last_bytes::Until;
-pub(crate) use self::requests::Requests;
+pub(crate) use self::requests::{Requests, Route};
 pub(crate) use self::socket::{Owner, STALL, Socket};
 use crate::StreamCode;
 use crate::http1::NotHttp;
+use crate::rewrite::{LastAnswer, Pulled};
 use crate::tab::Tab;
 
 /// The most that one direction holds. An idle connection holds nothing.
@@ -33,21 +33,28 @@ pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
 
 pub(crate) const LEAST_CHUNK_BYTES: usize = 8 * 1024;
 
-/// A service that is told to close does so without waiting for the end of a body. Many clients read their
-/// answer only once they have sent that, so it is taken from them for this long.
-const LINGER: Duration = Duration::from_secs(30);
+/// Either end's own probes are answered by the relay's kernel, so the relay must probe the other end for it.
+/// The system says how many may go unanswered.
+const KEEP_ALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(20));
+
+pub(crate) fn tune(tcp: &TcpStream) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    SockRef::from(tcp).set_tcp_keepalive(&KEEP_ALIVE)
+}
 
 /// Until a relay ends well, closing the socket resets it. So even when this process is killed, a
 /// cut-off transfer does not end in a FIN.
 pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
-    tcp.set_nodelay(true)?;
+    tune(tcp)?;
     SockRef::from(tcp).set_linger(Some(Duration::ZERO))
 }
 
 /// Ends when each end has all that it will get. Dropping it before then resets both.
 /// `tcp` must have been through [`prepare`]. Chunks that have to wait are counted on `tab`.
 pub(crate) async fn relay(
-    tcp: TcpStream,
+    mut tcp: TcpStream,
     owner: Owner,
     (send, recv): (SendStream, RecvStream),
     tab: Option<Tab>,
@@ -55,19 +62,36 @@ pub(crate) async fn relay(
 ) -> io::Result<()> {
     let mut stream = Stream(send, recv);
     let Stream(send, recv) = &mut stream;
-    let socket = Socket::new(tcp, owner, tab);
-    let relay = Relay {
-        socket,
-        requests,
-        reset: SetOnce::new(),
-    };
-    relay.carry(send, recv).await.inspect_err(|error| {
-        if error.get_ref().is_some_and(|it| it.is::<NotHttp>()) {
-            tracing::info!(session = ?send.session().id(), %error, "refused a request");
-            StreamCode::NotHttp.abort(send, recv);
+    let requests = requests.as_deref();
+    loop {
+        let relay = Relay {
+            socket: Socket::new(tcp, owner, tab.clone()),
+            requests,
+            reset: SetOnce::new(),
+            spent: SetOnce::new(),
+        };
+        let end = relay.carry(send, recv).await.inspect_err(|error| {
+            if error.get_ref().is_some_and(|it| it.is::<NotHttp>()) {
+                tracing::info!(session = ?send.session().id(), %error, "refused a request");
+                StreamCode::NotHttp.abort(send, recv);
+            }
+        })?;
+        let Some(requests) = requests.filter(|_| relay.spent.initialized()) else {
+            relay.socket.close()?;
+            break;
+        };
+        relay.socket.leave();
+        if end != End::Finished
+            && let Some(next) = Box::pin(requests.reconnect()).await
+        {
+            tcp = next;
+            continue;
         }
-    })?;
-    relay.socket.close()?;
+        // The client sees a server that closed between two requests.
+        _ = send.finish();
+        recv.stop(StreamCode::Broken as u64);
+        break;
+    }
     _ = send.stopped().await;
     Ok(())
 }
@@ -92,17 +116,21 @@ impl Drop for Stream {
 enum End {
     Finished,
     Unwanted,
+    /// The stream goes on with another connection.
+    Answered,
 }
 
-struct Relay {
+struct Relay<'a> {
     socket: Socket,
-    requests: Option<Box<Requests>>,
+    requests: Option<&'a Requests>,
     /// The socket has failed. The kernel says so once, and what follows its last bytes then reads as an end.
     reset: SetOnce<ErrorKind>,
+    /// The socket has been written its last request, and another waits.
+    spent: SetOnce<()>,
 }
 
-impl Relay {
-    async fn carry(&self, send: &mut SendStream, recv: &mut RecvStream) -> io::Result<()> {
+impl Relay<'_> {
+    async fn carry(&self, send: &mut SendStream, recv: &mut RecvStream) -> io::Result<End> {
         let (session, id, cut_off) = (recv.session().clone(), recv.id(), recv.cut_off());
         let (socket, unwanted) = (&self.socket, Notify::new());
         let inbound = async {
@@ -114,7 +142,7 @@ impl Relay {
             match written {
                 Ok(()) => socket.note_written(),
                 // The sender may not read its answer until its writes fail.
-                Err(_) if self.reset.initialized() => self.refuse_rest(recv).await,
+                Err(_) if self.reset.initialized() => recv.stop(StreamCode::Broken as u64),
                 Err(error) => return Err(error),
             }
             Ok(())
@@ -132,7 +160,7 @@ impl Relay {
                 // Its owner may not read what it is owed until it has written.
                 socket.discard().await?;
             }
-            Ok(())
+            Ok(end)
         };
         let deserted = async {
             tokio::select! {
@@ -157,17 +185,17 @@ impl Relay {
                 Err(error) = socket.failure() => self.note_reset(error).kind(),
             };
             last_bytes::of_stream(&session, id, Until::Stalled).await;
-            if self.requests.iter().any(|it| it.is_answered()) {
+            if self.is_answered() {
                 std::future::pending().await
             }
             io::Error::from(kind)
         };
         tokio::select! {
             biased;
-            carried = async { tokio::try_join!(inbound, outbound) } => carried.map(drop),
+            carried = async { tokio::try_join!(inbound, outbound) } => carried.map(|it| it.1),
             error = stream_failed => Err(error),
             error = socket_failed => Err(error),
-            outcome = deserted => outcome,
+            outcome = deserted => outcome.map(|()| End::Unwanted),
         }
     }
 
@@ -176,66 +204,106 @@ impl Relay {
         error
     }
 
-    async fn refuse_rest(&self, recv: &mut RecvStream) {
-        if self.requests.iter().any(|it| it.is_closing()) {
-            let drain = async { while let Ok(Some(_)) = recv.read_with(<[u8]>::len).await {} };
-            _ = Box::pin(timeout(LINGER, drain)).await;
-        }
-        recv.stop(StreamCode::Broken as u64);
+    fn last_answer(&self) -> LastAnswer {
+        self.requests
+            .map_or(LastAnswer::Awaited, Requests::last_answer)
+    }
+
+    fn is_answered(&self) -> bool {
+        matches!(
+            self.last_answer(),
+            LastAnswer::KeepsAlive | LastAnswer::Closes
+        )
     }
 
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
+        let mut chunk = Vec::new();
         loop {
-            let mut chunk = Vec::new();
+            // At first this passes on what the last connection left.
+            match self.pass_on(recv.id(), std::mem::take(&mut chunk)).await {
+                // The other end closed in good order, and what it sent first may still be unread.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => {
+                    recv.stop(StreamCode::Broken as u64);
+                    return Ok(());
+                }
+                Err(error) if error.raw_os_error().is_some() => return Err(self.note_reset(error)),
+                written => written?,
+            }
+            if self.spent.initialized() {
+                return Ok(());
+            }
             let read = poll_fn(|cx| {
                 let limit = self.socket.chunk_bytes();
                 recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
             });
-            let read = match read.await {
+            let read = tokio::select! {
+                biased;
+                read = read => read,
+                Some(()) = async { self.requests?.lose_patience().await; Some(()) } => continue,
+            };
+            let read = match read {
                 // A request says where it ends, so the failure has cut nothing off.
-                Err(_) if self.requests.iter().any(|it| it.is_complete()) => Ok(None),
+                Err(_) if self.requests.is_some_and(Requests::is_complete) => Ok(None),
                 read => read,
             };
             if read.is_err() {
                 last_bytes::of_socket(&self.socket, self.requests.is_some(), Until::Taken).await;
             }
             if read?.is_none() {
+                self.requests.map_or(Ok(()), Requests::end)?;
                 self.socket.half_close();
                 return Ok(());
-            }
-            match self.pass_on(recv.id(), chunk).await {
-                // The other end closed in good order, and what it sent first may still be unread.
-                Err(error) if error.kind() == ErrorKind::BrokenPipe => {
-                    self.refuse_rest(recv).await;
-                    return Ok(());
-                }
-                Err(error) if error.raw_os_error().is_some() => return Err(self.note_reset(error)),
-                written => written?,
             }
         }
     }
 
     async fn pass_on(&self, id: StreamId, chunk: Vec<u8>) -> io::Result<()> {
-        let Some(requests) = &self.requests else {
-            return self.socket.write_chunk(id, &chunk).await;
+        let requests = match self.requests {
+            Some(requests) => requests,
+            None if chunk.is_empty() => return Ok(()),
+            None => return self.socket.write_chunk(id, &chunk).await,
         };
         requests.push(chunk);
         loop {
-            let Some(chunk) = self.socket.holding(id, 0, pin!(requests.pull())).await?? else {
-                return Ok(());
-            };
-            self.socket.write_chunk(id, &chunk).await?;
+            match self.socket.holding(id, 0, pin!(requests.pull())).await?? {
+                Pulled::Bytes(chunk) => self.socket.write_chunk(id, &chunk).await?,
+                Pulled::NeedsConnection => break,
+                _ => return Ok(()),
+            }
         }
+        _ = self.spent.set(());
+        Ok(())
+    }
+
+    /// Ends once another request waits and this connection has given its answer and taken its body.
+    async fn handed_over(&self) {
+        self.spent.wait().await;
+        match self.last_answer() {
+            LastAnswer::KeepsAlive => {
+                return last_bytes::of_socket(&self.socket, true, Until::Taken).await;
+            }
+            LastAnswer::Awaited => {}
+            LastAnswer::Closes | LastAnswer::Unknown => self.socket.half_close(),
+        }
+        std::future::pending().await
     }
 
     async fn read_into(&self, send: &mut SendStream) -> io::Result<End> {
         loop {
             let (id, mut chunk) = (send.id(), Vec::new());
-            let Ok(read) = self.socket.read_for(send, &mut chunk).await else {
+            let read = tokio::select! {
+                biased;
+                () = self.handed_over() => return Ok(End::Answered),
+                read = self.socket.read_for(send, &mut chunk) => read,
+            };
+            let Ok(read) = read else {
                 return Ok(End::Unwanted);
             };
-            if !matches!(read.map_err(|error| self.note_reset(error)), Ok(1..)) {
-                if let Some(&kind) = self.reset.get() {
+            // After the last answer, the service can only be answering a body that it left unread.
+            if !matches!(read.map_err(|error| self.note_reset(error)), Ok(1..))
+                || self.is_answered()
+            {
+                if let Some(&kind) = self.reset.get().filter(|_| !self.is_answered()) {
                     drop(chunk);
                     last_bytes::of_stream(send.session(), id, Until::Taken).await;
                     return Err(kind.into());
@@ -253,9 +321,6 @@ impl Relay {
                 .is_err()
             {
                 return Ok(End::Unwanted);
-            }
-            if self.requests.iter().any(|it| it.is_answered()) {
-                break;
             }
         }
         Ok(send.finish().map_or(End::Unwanted, |()| End::Finished))

@@ -4,20 +4,26 @@ use std::collections::HashMap;
 
 use h2::frame::{HEADER_LEN, Head, Kind, StreamId};
 
-use super::http2::{END_STREAM, PADDED, frame};
+use super::http2::{END_STREAM, PADDED};
 use crate::http1::NotHttp;
 use crate::smuggling::Forgeries;
 
 /// Services allow about a tenth of this.
 const MAX_BODIES: usize = 1024;
 
+const TOO_LONG: NotHttp = NotHttp("a body that passes its length");
+
 #[derive(Default)]
 pub(super) struct Bodies {
-    open: HashMap<StreamId, Forgeries>,
+    open: HashMap<StreamId, Body>,
     /// The DATA frame that is passing.
     data: Option<Data>,
-    /// The start of a frame's header from the service, or how much of its payload is to come.
-    answer: (Vec<u8>, usize),
+}
+
+struct Body {
+    forgeries: Forgeries,
+    /// What is left of its length. A proxy may pass it on as whole then, before its stream has ended.
+    missing: Option<u64>,
 }
 
 struct Data {
@@ -44,11 +50,16 @@ impl Bodies {
             Kind::Headers if self.open.len() >= MAX_BODIES => {
                 return Err(NotHttp("over 1,024 unfinished requests"));
             }
-            Kind::Headers => _ = self.open.entry(id).or_default(),
-            Kind::Reset => _ = self.open.remove(&id),
+            Kind::Reset => self.forget(id),
             _ => {}
         }
         Ok(())
+    }
+
+    /// Call it for a head that does not end its stream.
+    pub fn expect(&mut self, id: StreamId, missing: Option<u64>, is_signed: bool) {
+        let forgeries = Forgeries::new(is_signed);
+        self.open.entry(id).or_insert(Body { forgeries, missing });
     }
 
     /// Takes the next bytes of the frame that was begun, with its header.
@@ -66,8 +77,13 @@ impl Bodies {
         let [from, to] =
             [start, start.max(*end)].map(|it| it.saturating_sub(*passed).min(piece.len()));
         // The service ignores what comes for a stream that it has reset.
-        if let Some(forgeries) = self.open.get_mut(&id) {
+        if let Some(Body { forgeries, missing }) = self.open.get_mut(&id) {
             forgeries.check(&piece[from..to])?;
+            *missing = (missing.map(|it| it.checked_sub((to - from) as u64).ok_or(TOO_LONG)))
+                .transpose()?;
+            if *missing == Some(0) {
+                forgeries.end()?;
+            }
         }
         *passed += piece.len();
         match *passed >= *end && head.flag() & END_STREAM != 0 {
@@ -77,28 +93,17 @@ impl Bodies {
     }
 
     fn end(&mut self, id: StreamId) -> Result<(), NotHttp> {
-        self.open.remove(&id).map_or(Ok(()), |it| it.end())
+        self.open
+            .remove(&id)
+            .map_or(Ok(()), |it| it.forgeries.end())
     }
 
     /// A client says no more of a stream that the service resets.
-    pub fn note_answer(&mut self, mut bytes: &[u8]) {
-        let (header, payload) = &mut self.answer;
-        while !bytes.is_empty() {
-            let skipped = bytes.len().min(*payload);
-            let taken = (bytes.len() - skipped).min(HEADER_LEN - header.len());
-            header.extend_from_slice(&bytes[skipped..][..taken]);
-            (*payload, bytes) = (*payload - skipped, &bytes[skipped + taken..]);
-            if let Some((head, length)) = frame(header) {
-                if head.kind() == Kind::Reset {
-                    self.open.remove(&head.stream_id());
-                }
-                *payload = length - HEADER_LEN;
-                header.clear();
-            }
-        }
+    pub fn forget(&mut self, id: StreamId) {
+        self.open.remove(&id);
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.open.capacity() * size_of::<(StreamId, Forgeries)>()
+        self.open.capacity() * size_of::<(StreamId, Body)>()
     }
 }

@@ -1,17 +1,18 @@
 //! HTTP/1 requests, one after another.
 //!
-//! A service may leave a body unread, so a request that has one is its connection's last, and both ends are
-//! told so. Bytes pass unread only once the service has agreed to a WebSocket.
+//! A service may leave a body unread, so a request that has one is the last on its connection to the service.
+//! Neither end is told so, since many would then give up on a body that has its answer.
+//! Bytes pass unread only once the service has agreed to a WebSocket.
 
 use std::mem::MaybeUninit;
 
 use httparse::Status;
 
 use super::responses::{Asked, End, Responses};
-use super::{MAX_HEAD_BYTES, Stamp};
+use super::{LastAnswer, MAX_HEAD_BYTES, Stamp};
 use crate::caller::{is_misspelt_framing, is_vouched, spelling};
-use crate::http1::{Body, NotHttp, Step, write_header};
-use crate::smuggling::Forgeries;
+use crate::http1::{Body, NotHttp, Step, items, write_header};
+use crate::smuggling::{Forgeries, SMALL_BODY_BYTES, is_request};
 
 pub(super) const MAX_HEADERS: usize = 256;
 /// Further requests wait for responses to these.
@@ -21,26 +22,35 @@ pub(super) struct Http1 {
     body: Body,
     /// It sees a WebSocket's bytes too, since a service's proxy can be made to take a response's body for a 101.
     forgeries: Forgeries,
-    /// `None` once they have ended or cannot be followed. No upgrade is agreed after that.
-    responses: Option<Responses>,
-    pub is_closing: bool,
-    pub is_answered: bool,
+    /// Or why they are followed no further. No upgrade is agreed after that.
+    responses: Result<Responses, End>,
+    /// The connection has had its last request's head.
+    is_spent: bool,
+    pub wait: Wait,
+}
+
+/// Whether the next head waits for its small body.
+#[derive(PartialEq)]
+pub(super) enum Wait {
+    None,
+    ForBody,
+    Over,
 }
 
 impl Http1 {
     pub fn new() -> Self {
         Self {
             body: Body::Over,
-            forgeries: Forgeries::default(),
-            responses: Some(Responses::default()),
-            is_closing: false,
-            is_answered: false,
+            forgeries: Forgeries::new(false),
+            responses: Ok(Responses::default()),
+            is_spent: false,
+            wait: Wait::None,
         }
     }
 
     pub fn unanswered() -> Self {
         Self {
-            responses: None,
+            responses: Err(End::Lost),
             ..Self::new()
         }
     }
@@ -53,15 +63,16 @@ impl Http1 {
     ) -> Result<Step, NotHttp> {
         if self.body != Body::Over {
             let step = self.body.step(input, out)?;
-            if stamp.key.is_none() {
-                self.search(input, &step)?;
-            }
+            self.search(input, &step)?;
             return Ok(step);
         }
-        if self.is_closing {
-            return Ok(Step::Replace(input.len().min(MAX_HEAD_BYTES)));
+        if self.is_spent {
+            return Ok(match input[0] {
+                b'\r' | b'\n' => Step::Replace(1),
+                _ => Step::NeedsConnection,
+            });
         }
-        if let Some(Responses { awaited, .. }) = &self.responses
+        if let Ok(Responses { awaited, .. }) = &self.responses
             && (awaited.back() == Some(&Asked::WebSocket) || awaited.len() >= MAX_PIPELINED)
         {
             return Ok(Step::NeedsAnswer);
@@ -72,19 +83,39 @@ impl Http1 {
         let Status::Complete(length) = parsed.or(Err(NotHttp("no plain HTTP request")))? else {
             return Ok(Step::NeedsInput);
         };
-        self.body = Body::announced(request.headers)?.unwrap_or_default();
-        let asked = classify(&request, self.body)?;
-        self.is_closing = asked == Asked::Last;
+        let body = Body::announced(request.headers)?.unwrap_or_default();
+        let asked = classify(&request, body)?;
+        let mut closes = false;
+        if let (Body::Bytes(size @ ..=SMALL_BODY_BYTES), None) = (body, stamp.key) {
+            let is_held_back = items(request.headers, "expect").next().is_some();
+            match input[length..].get(..size as usize) {
+                Some(whole) => closes = is_request(whole),
+                None if is_held_back
+                    || self.wait == Wait::Over
+                    || input.len() >= MAX_HEAD_BYTES => {}
+                None => {
+                    self.wait = Wait::ForBody;
+                    return Ok(Step::NeedsInput);
+                }
+            }
+        }
+        (self.body, self.is_spent, self.wait) = (body, asked == Asked::Last, Wait::None);
+        self.forgeries = Forgeries::new(stamp.key.is_some());
+        self.forgeries
+            .set_bare(matches!(body, Body::Bytes(_)) && !closes);
         self.responses
             .iter_mut()
             .for_each(|it| it.awaited.push_back(asked));
         out.reserve(length + 256);
-        write_head(&request, asked, stamp, out);
+        write_head(&request, asked, closes, stamp, out);
         Ok(Step::Replace(length))
     }
 
     fn search(&mut self, input: &[u8], step: &Step) -> Result<(), NotHttp> {
         match *step {
+            Step::Pass(_) if self.body == Body::Endless => {
+                self.forgeries.check_identities(input)?
+            }
             Step::Pass(length) => self.forgeries.check(&input[..length])?,
             _ => self.forgeries.end_chunk(),
         }
@@ -94,20 +125,41 @@ impl Http1 {
         }
     }
 
+    /// A service may take the client's end for that of a body that is cut short.
+    pub fn end(&self) -> Result<(), NotHttp> {
+        self.forgeries.end()
+    }
+
     pub fn note_answer(&mut self, bytes: &mut Vec<u8>) {
-        let Some(Err(end)) = self.responses.as_mut().map(|it| it.follow(bytes)) else {
-            return;
-        };
-        self.responses = None;
-        match end {
-            End::WebSocket => self.body = Body::Endless,
-            End::Answered => self.is_answered = true,
-            End::Lost => {}
+        match self.responses.as_mut().map(|it| it.follow(bytes)) {
+            Ok(Err(end)) => {
+                self.responses = Err(end);
+                if end == End::WebSocket {
+                    self.body = Body::Endless;
+                }
+            }
+            Err(End::Answered { .. }) => bytes.clear(),
+            _ => {}
+        }
+    }
+
+    pub fn retire(&mut self) {
+        if !self.is_spent && self.responses.as_ref().is_ok_and(Responses::is_idle) {
+            (self.is_spent, self.responses) = (true, Err(End::Answered { keeps_alive: true }));
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.is_closing && self.body == Body::Over
+        self.is_spent && self.body == Body::Over
+    }
+
+    pub fn last_answer(&self) -> LastAnswer {
+        match self.responses {
+            Ok(_) => LastAnswer::Awaited,
+            Err(End::Answered { keeps_alive: true }) => LastAnswer::KeepsAlive,
+            Err(End::Answered { keeps_alive: false }) => LastAnswer::Closes,
+            Err(End::Lost | End::WebSocket) => LastAnswer::Unknown,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -136,6 +188,7 @@ fn classify(request: &httparse::Request<'_, '_>, body: Body) -> Result<Asked, No
 fn write_head(
     request: &httparse::Request<'_, '_>,
     asked: Asked,
+    closes: bool,
     stamp: Stamp<'_>,
     out: &mut Vec<u8>,
 ) {
@@ -152,8 +205,7 @@ fn write_head(
         if is_like("connection") {
             for option in value.split(|&it| it == b',').map(<[u8]>::trim_ascii) {
                 let is = |it: &str| option.eq_ignore_ascii_case(it.as_bytes());
-                if matches!(asked, Asked::Head | Asked::Other) && (is("close") || is("keep-alive"))
-                {
+                if asked != Asked::WebSocket && !closes && (is("close") || is("keep-alive")) {
                     write(name, option);
                 }
             }
@@ -165,7 +217,7 @@ fn write_head(
         write("Connection", b"Upgrade");
         write("Upgrade", b"websocket");
     }
-    if asked == Asked::Last {
+    if closes {
         write("Connection", b"close");
     }
     let [method, target] = [request.method, request.path].map(Option::unwrap_or_default);

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures_core::Stream;
 use h2::frame::{Data, Frame, HEADER_LEN, Head, Headers, Kind};
 use http::Method;
+use http::header::CONTENT_LENGTH;
 use tokio::io::Join;
 
 use super::bodies::Bodies;
 use super::{MAX_HEAD_BYTES, Stamp};
 use crate::caller::is_vouched;
-use crate::http1::{NotHttp, Step, pass};
+use crate::http1::{NotHttp, Step, parse_length, pass};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -34,7 +35,7 @@ type Codec = h2::Codec<Join<Cursor<Vec<u8>>, Vec<u8>>, Bytes>;
 
 pub(super) struct Http2 {
     codec: Codec,
-    bodies: Bodies,
+    pub bodies: Bodies,
     /// What is left of a frame that passes as it is.
     passing: u64,
     /// The codec's buffers have grown to hold it.
@@ -66,10 +67,6 @@ impl Http2 {
             + self.bodies.held_bytes()
     }
 
-    pub fn note_answer(&mut self, bytes: &[u8]) {
-        self.bodies.note_answer(bytes);
-    }
-
     pub fn step(
         &mut self,
         input: &[u8],
@@ -80,9 +77,7 @@ impl Http2 {
             let Some((head, length)) = frame(input) else {
                 return Ok(Step::NeedsInput);
             };
-            if stamp.key.is_none() {
-                self.bodies.begin(head, length)?;
-            }
+            self.bodies.begin(head, length)?;
             match head.kind() {
                 Kind::Continuation | Kind::PushPromise => return Err(MALFORMED),
                 Kind::Headers => {
@@ -110,6 +105,11 @@ impl Http2 {
         else {
             return None;
         };
+        if !headers.is_end_stream() {
+            let length = headers.fields().get(CONTENT_LENGTH);
+            let length = length.and_then(|it| parse_length(it.as_bytes()));
+            (self.bodies).expect(headers.stream_id(), length, stamp.key.is_some());
+        }
         codec.buffer(vouch(headers, stamp)?).ok()?;
         let is_written = matches!(codec.flush(cx), Poll::Ready(Ok(())));
         is_written.then(|| std::mem::take(codec.get_mut().writer_mut()))

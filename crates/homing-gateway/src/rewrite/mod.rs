@@ -1,9 +1,9 @@
 //! Puts the gateway's headers on every request of an HTTP connection, and takes the client's own off.
 //!
 //! It does no I/O. Bodies and flow control pass as they are, so an idle connection holds almost nothing.
-//! Every head is parsed and written anew, and in HTTP/1 none follows a body, so the service cannot find a
-//! request where this found none.
+//! Every head is parsed and written anew, and in HTTP/1 none follows a body on one connection to the service.
 
+mod answers;
 mod bodies;
 mod http1;
 mod http2;
@@ -11,7 +11,8 @@ mod responses;
 #[cfg(test)]
 mod tests;
 
-use self::http1::Http1;
+use self::answers::Answers;
+use self::http1::{Http1, Wait};
 use self::http2::{Http2, PREFACE};
 use crate::SigningKey;
 use crate::caller::Header;
@@ -26,12 +27,28 @@ pub enum Pulled {
     NeedsInput,
     /// What comes next depends on a response.
     NeedsAnswer,
+    /// What comes next is for another connection to the service. See [`Rewriter::reconnect`].
+    NeedsConnection,
+}
+
+/// The response to the last request that a connection to the service may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LastAnswer {
+    Awaited,
+    /// It is whole, and the client may ask again.
+    KeepsAlive,
+    /// It is whole, and tells the client that nothing more is served.
+    Closes,
+    /// Only the service's close will show where it ends.
+    Unknown,
 }
 
 #[derive(Default)]
 pub struct Rewriter {
     input: Vec<u8>,
     version: Version,
+    /// An HTTP/2 service may speak before the client has shown its version.
+    answers: Answers,
     key: Option<SigningKey>,
 }
 
@@ -53,16 +70,47 @@ impl Stamp<'_> {
 enum Version {
     #[default]
     Unknown,
-    One(Http1),
+    One(Box<Http1>),
     Two(Box<Http2>),
 }
 
 impl Rewriter {
-    /// With a key it signs each request, and without one it searches each body.
-    pub fn new(key: Option<SigningKey>) -> Self {
-        Self {
-            key,
-            ..Self::default()
+    /// Signs the requests that begin from now on.
+    pub fn set_key(&mut self, key: Option<SigningKey>) {
+        self.key = key;
+    }
+
+    /// Goes on with a new connection to the service, after [`Pulled::NeedsConnection`].
+    pub fn reconnect(&mut self) {
+        self.version = Version::One(Box::new(Http1::new()));
+    }
+
+    /// Has the next request take a new connection, if this one is an idle one of HTTP/1.
+    pub(crate) fn retire(&mut self) {
+        if let Version::One(http1) = &mut self.version {
+            http1.retire();
+        }
+    }
+
+    /// Whether a head is held back for its small body.
+    pub(crate) fn awaits_body(&self) -> bool {
+        matches!(&self.version, Version::One(it) if it.wait == Wait::ForBody)
+    }
+
+    /// Lets that head go without it.
+    pub fn hurry(&mut self) {
+        if let Version::One(http1) = &mut self.version
+            && http1.wait == Wait::ForBody
+        {
+            http1.wait = Wait::Over;
+        }
+    }
+
+    /// The client has no more to say.
+    pub(crate) fn end(&self) -> Result<(), NotHttp> {
+        match &self.version {
+            Version::One(http1) => http1.end(),
+            _ => Ok(()),
         }
     }
 
@@ -93,6 +141,10 @@ impl Rewriter {
                 Step::Replace(_) | Step::NeedsInput => {
                     return Err(NotHttp("a head of over 64 KiB"));
                 }
+                Step::NeedsConnection => {
+                    want = Pulled::NeedsConnection;
+                    break;
+                }
                 Step::NeedsAnswer => {
                     want = Pulled::NeedsAnswer;
                     break;
@@ -112,26 +164,23 @@ impl Rewriter {
         match &mut self.version {
             Version::One(http1) => http1.note_answer(bytes),
             Version::Unknown if bytes.is_empty() => {
-                self.version = Version::One(Http1::unanswered())
+                self.version = Version::One(Box::new(Http1::unanswered()))
             }
-            Version::Two(http2) => http2.note_answer(bytes),
-            Version::Unknown => {}
+            Version::Two(http2) => self.answers.follow(bytes, |id| http2.bodies.forget(id)),
+            Version::Unknown => self.answers.follow(bytes, drop),
         }
     }
 
-    /// Whether the connection's last request has begun. Any bytes after its body are dropped.
-    pub fn is_closing(&self) -> bool {
-        matches!(&self.version, Version::One(it) if it.is_closing)
-    }
-
-    /// Whether all of that request has been pulled.
+    /// Whether all of the connection's last request has been pulled.
     pub fn is_complete(&self) -> bool {
         matches!(&self.version, Version::One(it) if it.is_complete())
     }
 
-    /// Whether that request has its whole answer.
-    pub fn is_answered(&self) -> bool {
-        matches!(&self.version, Version::One(it) if it.is_answered)
+    pub(crate) fn last_answer(&self) -> LastAnswer {
+        match &self.version {
+            Version::One(http1) => http1.last_answer(),
+            _ => LastAnswer::Awaited,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -154,7 +203,7 @@ impl Version {
             }
             Self::Unknown if PREFACE.starts_with(input) => Ok(Step::NeedsInput),
             Self::Unknown => {
-                *self = Self::One(Http1::new());
+                *self = Self::One(Box::new(Http1::new()));
                 Ok(Step::Replace(0))
             }
         }

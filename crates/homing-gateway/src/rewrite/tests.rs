@@ -5,7 +5,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use super::*;
 
 const ANN: &str = "homing-driver: ann\r\n\r\n";
-const CLOSE: &str = "Connection: close\r\n";
+const RECONNECTED: &str = "(a new connection)";
 const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Role: boss\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n";
 const SWITCH: &str = "HTTP/1.1 101 Switching Protocols\r\n\r\n";
@@ -15,7 +15,18 @@ fn feed(rewriter: &mut Rewriter, input: &[u8], step: usize) -> Result<Vec<u8>, N
     let (vouched, mut out) = ([(name, HeaderValue::from_static("ann"))], Vec::new());
     for chunk in input.chunks(step).chain([&[][..]]) {
         rewriter.push(chunk.to_vec());
-        while let Pulled::Bytes(bytes) = rewriter.pull(&vouched)? {
+        if chunk.is_empty() {
+            rewriter.hurry();
+        }
+        loop {
+            let bytes = match rewriter.pull(&vouched)? {
+                Pulled::Bytes(bytes) => bytes,
+                Pulled::NeedsConnection => {
+                    rewriter.reconnect();
+                    RECONNECTED.into()
+                }
+                _ => break,
+            };
             assert!(bytes.len() <= 2 * CHUNK_BYTES + MAX_HEAD_BYTES);
             out.extend(bytes);
         }
@@ -49,19 +60,25 @@ fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
             format!(
                 "PUT / HTTP/1.1\r\nTransfer_Encoding: chunked\r\nConnection: keep-alive\r\nContent-Length: {length}\r\n\r\n{inner}"
             ),
-            format!("PUT / HTTP/1.1\r\nContent-Length: {length}\r\n{CLOSE}{ANN}{inner}"),
+            format!(
+                "PUT / HTTP/1.1\r\nContent-Length: {length}\r\nConnection: close\r\n{ANN}{inner}"
+            ),
         ),
         (
             format!("{chunked}\r\n0{length:X} ;a=\nb\r\n{inner}\r\n0\r\nhoming-driver: b\r\n\r\n"),
-            format!("{chunked}{CLOSE}{ANN}{length:x}\r\n{inner}\r\n0\r\n\r\n"),
+            format!("{chunked}{ANN}{length:x}\r\n{inner}\r\n0\r\n\r\n"),
         ),
     ];
     for seed in 0..300 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let last = rng.choice(&with_bodies).unwrap().clone();
-        let dropped = (FORGED.to_owned(), String::new());
-        let requests = (0..8).map(|_| rng.choice(&cases).unwrap().clone());
-        let (sent, expected): (String, String) = requests.chain([last, dropped]).unzip();
+        let (mut sent, mut expected) = (String::new(), String::new());
+        for place in 0..10 {
+            let has_body = place < 9 && rng.bool();
+            let kinds: &[_] = if has_body { &with_bodies } else { &cases };
+            let request = rng.choice(kinds).unwrap();
+            sent += &request.0;
+            expected += &(request.1.clone() + &RECONNECTED.repeat(has_body.into()));
+        }
         assert_eq!(
             text(&mut Rewriter::default(), &sent, 1 + seed as usize),
             expected
@@ -82,6 +99,7 @@ fn what_a_service_might_frame_differently_is_refused() {
         post("Transfer-Encoding: chunked\r\n\r\na\r\nhoming-dri\r\n99\r\nver: boss"),
         post("Content-Length: 19\r\n\r\nGET / HTTP/1.1\r\na: "),
         post("Transfer-Encoding: chunked\r\n\r\n13\r\nGET / HTTP/1.1\r\na: \r\n0"),
+        post("Content-Length: 99\r\n\r\nGET / HTTP/1.1"),
         post("Content-Length: +1"),
         post("Content-Length: 1, 1"),
         post("Content-Length: 18446744073709551616"),
@@ -139,7 +157,7 @@ fn bytes_pass_unread_only_after_the_upgrades_own_101() {
 }
 
 #[test]
-fn only_the_answer_to_a_body_is_changed_and_nothing_follows_it() {
+fn answers_pass_unchanged_and_nothing_follows_that_to_a_body() {
     let (ok, kept) = (
         "HTTP/1.1 200 OK\r\n",
         "Connection: keep-alive,\r\n a\r\nKeep-Alive: max=5\r\n",
@@ -168,11 +186,9 @@ fn only_the_answer_to_a_body_is_changed_and_nothing_follows_it() {
                 let mut piece = piece.to_vec();
                 rewriter.note_answer(&mut piece);
                 passed += str::from_utf8(&piece).unwrap();
-                if rewriter.is_answered() {
-                    break;
-                }
             }
-            assert_eq!(passed, format!("{earlier}{ok}{framing}{CLOSE}\r\n{body}"));
+            assert_eq!(passed, format!("{earlier}{ok}{kept}{framing}\r\n{body}"));
+            assert_eq!(rewriter.last_answer(), LastAnswer::KeepsAlive);
         }
     }
 }
@@ -217,6 +233,36 @@ fn http2_bodies_are_bounded_and_those_that_the_service_resets_are_forgotten() {
             is_taken
         });
         assert_eq!(are_taken, is_reset);
+    }
+}
+
+#[test]
+fn an_http2_body_ends_at_its_length() {
+    let post = frame(1, 4, b"\x83\x0f\x0d\x0219");
+    let sent = [PREFACE, &post, &frame(0, 0, b"GET / HTTP/1.1\r\na: ")].concat();
+    assert!(feed(&mut Rewriter::default(), &sent[..sent.len() - 1], 7).is_ok());
+    assert!(feed(&mut Rewriter::default(), &sent, 7).is_err());
+}
+
+#[test]
+fn a_service_offers_no_coding_of_headers_that_the_gateway_cannot_read() {
+    let offered = b"\xfe\x03\0\0\0\x01\0\x01\0\x10\0\0\0\x04\0\x10\0\0\0\x01\0\0\x10\0";
+    let passed = b"\xfe\x03\0\0\0\0\0\x01\0\0\xff\xff\0\x04\0\x10\0\0\0\x01\0\0\x10\0";
+    let frames = |settings| {
+        [frame(4, 0, settings), frame(0, 0, offered)]
+            .concat()
+            .repeat(2)
+    };
+    for step in 1..60 {
+        let (rewriter, mut out) = (&mut Rewriter::default(), Vec::new());
+        for (place, mut piece) in frames(offered).chunks(step).map(Vec::from).enumerate() {
+            if place == 1 {
+                feed(rewriter, PREFACE, 99).unwrap();
+            }
+            rewriter.note_answer(&mut piece);
+            out.extend(piece);
+        }
+        assert_eq!(out, frames(passed));
     }
 }
 

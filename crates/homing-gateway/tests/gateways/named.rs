@@ -93,7 +93,7 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
     let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
     let (mut send, mut recv, mut service) = site.connect().await;
     let upgrade = "GET / HTTP/1.1\r\nHoming_Driver: boss\r\nUpgrade: websocket\r\n\r\n";
-    let unread = upgrade.replace("Homing_Driver", "Role");
+    let unread = upgrade.replace("Driver", "Role");
     let sent = upgrade.repeat(2) + &unread;
     send.write_all(sent.as_bytes()).await.unwrap();
     for status in [204, 101] {
@@ -116,6 +116,68 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
     send.write_all(b"\x16\x03\x01").await.unwrap();
     assert_reset(&mut recv, StreamCode::NotHttp).await;
     assert!(soon(service.read(&mut [0])).await.is_err());
+}
+
+const POST: &[u8] = b"POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi";
+const DONE: &str = "HTTP/1.1 204 Done\r\n\r\n";
+
+/// Answers a [`POST`] before it reads the body, which must be all that follows.
+async fn answer_post(mut service: TcpStream) {
+    assert!(!head(&mut service).await.contains("close"));
+    service.write_all(DONE.as_bytes()).await.unwrap();
+    let mut rest = Vec::new();
+    soon(service.read_to_end(&mut rest)).await.unwrap();
+    assert_eq!(rest, b"hi");
+}
+
+#[tokio::test]
+async fn each_request_after_a_body_takes_a_new_connection_even_if_its_sender_has_gone() {
+    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+    for listens in [true, false] {
+        let (mut send, recv, first) = site.connect().await;
+        let recv = listens.then_some(recv);
+        send.write_all(&POST.repeat(3)).await.unwrap();
+        send.finish().unwrap();
+        answer_post(first).await;
+        answer_post(site.rig.accept().await).await;
+        answer_post(site.rig.accept().await).await;
+        if let Some(mut recv) = recv {
+            let mut answers = String::new();
+            soon(recv.read_to_string(&mut answers)).await.unwrap();
+            assert_eq!(answers, DONE.repeat(3));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_client_may_hold_a_small_body_back_until_it_has_the_answer() {
+    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+    let (mut send, mut recv, service) = site.connect().await;
+    let (start, body) = POST.split_at(POST.len() - 2);
+    let asking = async {
+        send.write_all(start).await.unwrap();
+        assert_eq!(head(&mut recv).await, DONE);
+        send.write_all(body).await.unwrap();
+        send.finish().unwrap();
+    };
+    tokio::join!(asking, answer_post(service));
+}
+
+#[tokio::test]
+async fn a_stream_ends_behind_its_answer_if_the_service_says_so_or_has_gone() {
+    let mut site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+    for answer in ["HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n", DONE] {
+        let (mut send, mut recv, mut service) = site.connect().await;
+        site.rig.service.take_if(|_| answer == DONE);
+        send.write_all(&POST.repeat(2)).await.unwrap();
+        head(&mut service).await;
+        service.write_all(answer.as_bytes()).await.unwrap();
+        assert_eq!(soon(service.read_to_end(&mut Vec::new())).await.unwrap(), 2);
+        drop(service);
+        let mut answers = String::new();
+        soon(recv.read_to_string(&mut answers)).await.unwrap();
+        assert_eq!(answers, answer);
+    }
 }
 
 #[tokio::test]

@@ -55,9 +55,11 @@ def signed_request_carries_anothers_headers(control: bool) -> None:
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     connect(fleet, 8001, *as_driver(fleet, "bob"))
-    need(post(8000, "/other", "" if control else BODY) == b"no", "Ann has no answer")
+    need(post(8000, "/other", "") == b"no", "Ann has no answer")
+    with contextlib.suppress(ConnectionError):
+        post(8000, "/other", "" if control else BODY)
     post(8001, "/pay", "amount=1000")
     expect(
-        BELIEVED == [("bob", b"amount=1000", None, None)] or not (BELIEVED or control),
+        BELIEVED == [("bob", b"amount=1000", None, None)],
         f"Bob sent amount=1000, and the service believed {BELIEVED}",
     )
