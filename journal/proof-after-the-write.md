@@ -18,19 +18,37 @@ A claim waits for three things that begin after its write has ended: a read of t
 | A table of marks | Backends have no right to make one. The mark's name is kept in the JSON of `head.label_written`, whose other fields the last release ignores. Labelling overwrites it, which is what `create` and `recover` need. |
 | Deleting a mark when the next comes | A slow reader would never find the one that it had heard of. The last 256 stay. |
 
-No backend serves if every lease is held by a joiner or by a dead run of one, or if no mark follows an ask for 8 s. So a cold start does not wait. Backends of the last release write no marks, so the first new one beside them waits 8 s, and must then [find the ledger's newest photos](bugs/upgrade-gives-the-fleet-to-a-stale-clone.md).
+No backend serves if every lease is held by a joiner or by a dead run of one, or if no mark follows an ask for 8 s. So a cold start does not wait.
 
-A folder's own ledger is cloned with it, so it has no marks. Its backends share a machine, and compare their folders' devices through the names of abstract sockets. Any backend whose folder changes its device joins anew.
+## Silence is no proof
 
-Marks are numbered, so they also show a ledger that has gone back: to a running backend by the last number that it read, and to one with a new disk by the store's listing.
+At first a joiner that nobody answered simply went on. Five bugs came of that: a paused fleet, a stopped one and the last release all answer nothing, and a crash and a restore both left the store one mark ahead.
+So the ledger's record now says exactly what the store must and may hold, and a refusal ends only by evidence.
+
+- **It must hold** the mark, and the newest photo whose receipt is later than the record's `covers_us`. A mark sets that to the ledger's clock from before its write. Labelling sets it to the last receipt, since the operator then accepts what is missing.
+- **It may hold** the next mark only if the record says that one is begun, which its writer commits first. Any other shows a restore. The record also counts each later part's commits, which only a restore lowers.
+- **A backend that has seen its label served from another folder of its machine** stays out until a mark lists its ask, or another backend serves its own folder. It sees that by the names of abstract sockets, which a paused process keeps.
+  A folder's own ledger is cloned with it, so that is its only test.
+
+| Option | Verdict |
+|---|---|
+| Demand the newest photo always | Tried and undone. It refused a restored store that the operator had accepted, and `create` was no remedy. |
+| Demand it if it is newer than the label | Tried and undone. It compared the store's clock with the ledger's. `covers_us` is by the ledger's alone, and `create` now labels a store that lacks the photo. |
+| Wait until the last release's leases have ended | No upgraded backend would become ready, so a rolling upgrade would stop at its first step. |
+| Record the folder's path | A clone on another machine is mounted at the same path, and the store itself may be mounted elsewhere. |
+| Write a second object once a mark is confirmed | A crash between the two hides the restore again. |
+| Excuse a changed device for a few looks | The good backend can stop within them. |
 
 ## What no backend can tell
 
-- **A clone that has the latest mark, while nobody answers.** In one run the fleet's machine is dead, and a backend starts on its disk. In another it is paused, and the backend starts on a clone. Both read the same bytes, and the first must go on.
-  Its first mark then makes the original the copy. The clone can lack the photos that came between the last mark and the pause, which `verify` names and `import` brings over.
+- **A clone on another machine that has the latest mark and the newest photo, while nobody answers.** In one run the fleet's machine is dead, and a backend starts on its disk. In another it is paused, and the backend starts on a clone. Both read the same bytes, and the first must go on.
+  Its first mark then makes the original the copy. The clone can lack only photos that were being written at that moment, which `verify` names and `import` brings over.
+- **Such a clone beside backends of the last release alone.** They read no ask, write no mark and hold no socket, so the joiner reads the same on the store and on the clone.
 - **A bucket's address that is turned to such a clone.** A bucket has no device, so the backend reads what it would have read without the turn. Whichever side gets the next mark stays the store.
 - **An address that alternates between two buckets.** The write and the last read can reach one, and the label's read the other. Each answer is then the one that a single sound bucket gives.
 - **A ledger and a store that go back together,** once every backend that knew has lost its disk. What is left is exactly a fleet that stopped at the time of the backup.
+- **A lost small item that no mark followed,** once its backend has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
+  Only a receipt that waited for a write to the store would differ, and small items get theirs while the store is full. A mark follows within about a second.
 
 ## The ledger's side
 
@@ -45,3 +63,4 @@ Marks are numbered, so they also show a ledger that has gone back: to a running 
 A receipt takes one more read of the ledger and three more of the store, of which all but one are shared. They are three round trips in a row.
 On a local MinIO, one phone's median receipt went from 13 to 19 ms. That is one run of 60 photos on a busy machine, and the later build was the less optimized.
 The whole fleet writes about four marks a second while photos come, and one in 15 s otherwise. A look reads the ledger and the store once more each.
+A mark takes two commits and a reading of the clock, and one read of each later part. Small items are followed by marks as photos are. Neither adds a round trip to a receipt.

@@ -15,10 +15,6 @@ Two such backends both hang. Restarting one after the dead lease has lapsed free
 Cause: `recover` clears the mark, and leaves the leases. Any holder that is not joining sets `is_beside_unmarked` for good (crates/homing-store/src/proof/joining.rs), and `find_newest_photos` then demands the very photo that `recover` has named as missing.
 By the code, a gateway-only backend's lease would do the same at every start.
 
-**Fix.** A backend demands only photos that are newer than the label, which `recover` writes anew.
-
-**Still open.** On a file system that keeps no time of birth, the label has no date, so the newest photo is still demanded. The rule also compares the store's clock with that of the receipts.
+**Fix.** Labelling records the last receipt's time in the ledger, and only later photos are demanded, by [the rule](../proof-after-the-write.md#silence-is-no-proof). A first fix went by the label's own time, and failed with a store whose clock is behind.
 
 **Test.** The case `recovered-store-is-called-a-copy`.
-
-**The final fix.** That comparison failed with a store whose clock is behind, so a joining backend now demands no photo at all.

@@ -13,6 +13,8 @@ a895c637 does not refuse the clone at all, so the case breaks there.
 
 Cause: `has_moved` keeps `is_clone` from being set (`hold_device` in crates/homing-store/src/proof/joining.rs). The restarted good backend does set it, so it is the one that is shut out for good.
 
-Fix: let `has_moved` excuse a refusal only for a few looks.
+**Fix.** `has_moved` is gone. By [the rule](../proof-after-the-write.md#silence-is-no-proof), a refusal ends only when another backend serves the same folder, as all do after a disk is mounted anew.
 
-**Open.** The case of this name is an expected failure.
+**Cost.** If the others stop before they have followed it to a new device, the first to move needs a restart.
+
+**Test.** The case of this name.

@@ -6,6 +6,8 @@
 
 **Cause.** A mark is written before the ledger names it. So a store that is one mark ahead is also what a crash or a lost race leaves.
 
-**Fix.** None yet. Closing the ledger for one mark would close it after an ordinary crash. Marks after small items would shorten the gap from 30 s to about a second, and not end it. That was not tried.
+**Fix.** A mark's writer first tells the ledger that it begins, so a crash and a restore now differ. Marks follow small items too, and count the commits of a split ledger's later parts. See [the rule](../proof-after-the-write.md#silence-is-no-proof).
 
-**Test.** The case `restore-by-one-mark-goes-unseen`.
+**Cost.** One more commit for each mark.
+
+**Tests.** The cases `restore-by-one-mark-goes-unseen` and `restore-of-a-later-part-goes-unseen`. `restore-before-any-mark-goes-unseen` is an expected failure, which shows [what is left](../proof-after-the-write.md#what-no-backend-can-tell).

@@ -6,10 +6,8 @@
 
 **Cause.** Backends of the last release write no marks, so a snapshot of any age had the latest.
 
-**Fix.** A backend that would write the first mark beside others must find the photo of each part's newest event. A clone that has those photos still passes, as an overlay does. Waiting for all the old leases to end was set aside, since no upgraded backend would then store a photo until the last old one had stopped.
+**Fix.** A backend that nobody vouches for must find each part's newest photo, unless a mark or a labelling has come since. That is part of [the rule](../proof-after-the-write.md#silence-is-no-proof), which also tells of two tries that refused restored stores. A clone that has that photo still passes.
 
-**Cost.** A real store that has lost its newest photo is refused by upgraded backends until another photo comes, or the upgrade ends.
+**Cost.** A real store that has lost that photo is refused until it is put back, or `homing photos create` is run.
 
-**Test.** The case `upgrade-gives-the-fleet-to-a-stale-clone`.
-
-**Open again.** The demand for the newest photo was undone. It refused a restored store that the operator had accepted, as `unheard-step-stops-a-restored-fleet` showed. The case is an expected failure.
+**Tests.** The cases `upgrade-gives-the-fleet-to-a-stale-clone` and `upgrade-refuses-a-store-that-lost-a-photo-for-good`.

@@ -6,7 +6,7 @@
 //!
 //! | Concern | Operations |
 //! |---|---|
-//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`] |
+//! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`], [`ReadClock`], [`CountCommits`] |
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
@@ -62,7 +62,7 @@ pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetSt
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
-pub use rules::marks::{ReadHolders, Remark};
+pub use rules::marks::{ReadClock, ReadHolders, ReadNewestPhoto, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};
 pub use rules::photos::{
     Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest, Supplant,
@@ -70,4 +70,5 @@ pub use rules::photos::{
 pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
+pub use rules::witness::CountCommits;
 pub use script::Operation;

@@ -159,6 +159,10 @@ pub(crate) enum Mismatch {
     )]
     Unseen,
     #[error(
+        "the store is a copy, or has lost its newest photo, {0}: name the fleet's store, or run `homing photos create` to make this the store"
+    )]
+    Stale(String),
+    #[error(
         "this endpoint has not been stated: if it leads to the same bucket and not to a mirror, run `homing photos create` with it"
     )]
     Endpoint,

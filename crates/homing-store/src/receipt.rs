@@ -160,6 +160,7 @@ impl Inner {
         }
         match answer? {
             Answer::Receipt(photo) => {
+                self.owe_marks();
                 self.link(&photo).await;
                 Ok(())
             }
@@ -198,7 +199,7 @@ impl Inner {
             if let Ok(Some(_)) = written {
                 let proof = || self.prove_write(&store, &key, bytes);
                 match self.outlast_failover(proof, unwanted).await {
-                    Ok(()) => self.owe_marks(),
+                    Ok(()) => {}
                     Err(error) if Cause::of(&error) == Cause::Ledger => return Err(error),
                     Err(error) => {
                         let key = key.clone();

@@ -53,7 +53,7 @@ pub struct Extras {
 
 /// The column is empty for a plain photo. Otherwise it starts with one of these.
 const UNKNOWN: u8 = 0;
-const HEADERS: u8 = 1;
+pub(super) const HEADERS: u8 = 1;
 const HEADERS_AND_BODY: u8 = 2;
 
 impl Extras {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::Site;
 use crate::script::{Operation, Results, Script, sql};
+use crate::{Photo, Site};
 
 /// Changes [`Site::label_written`] in an open ledger that still has the site `old`. Says whether it did.
 #[derive(Clone, Debug)]
@@ -48,5 +48,48 @@ impl Operation for ReadHolders {
     fn read(&self, results: &mut Results) -> Vec<u64> {
         let latest = BTreeMap::from_iter(results.rows().map(|mut it| (it.bytes(), it.wide())));
         latest.into_values().collect()
+    }
+}
+
+/// The time that a receipt would have now, in microseconds since 1970.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadClock;
+
+impl Operation for ReadClock {
+    type Output = u64;
+
+    fn write(&self, script: &mut Script) {
+        sql!(script, "SELECT :now FROM head");
+    }
+
+    fn read(&self, results: &mut Results) -> u64 {
+        results.one().count()
+    }
+}
+
+/// The last photo after this time that a backend wrote to the store, and that is not erased.
+/// It looks at a part's last 100,000 receipts.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadNewestPhoto {
+    pub after_us: u64,
+}
+
+impl Operation for ReadNewestPhoto {
+    type Output = Option<Photo>;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras
+             FROM (SELECT * FROM photos WHERE at_us > :after ORDER BY at_us DESC LIMIT 100000) AS latest
+             WHERE erased = 0 AND (length(extras) = 0 OR substr(extras, 1, 1) = :headers)
+             ORDER BY at_us DESC LIMIT 1",
+            after = self.after_us,
+            headers = &[super::items::HEADERS][..],
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> Option<Photo> {
+        results.optional().map(Photo::from_row)
     }
 }

@@ -73,3 +73,22 @@ impl Operation for ReadTally {
         }
     }
 }
+
+/// How many lasting commits a part has had, by all processes. Only a restore lowers it.
+#[derive(Clone, Copy, Debug)]
+pub struct CountCommits;
+
+impl Operation for CountCommits {
+    type Output = u64;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT CAST(coalesce(sum(commits), 0) AS BIGINT) FROM witnesses"
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> u64 {
+        results.one().count()
+    }
+}

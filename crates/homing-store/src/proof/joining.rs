@@ -2,15 +2,19 @@
 //! stores no photo and writes no mark until one that serves has seen a write of its own.
 //!
 //! It writes an empty object, its *ask*, and says so in the ledger. It has joined once the ledger's
-//! mark lists that ask. If no backend serves, it writes that mark itself.
+//! mark lists that ask. If no backend answers, it writes that mark itself.
+//!
+//! But silence proves nothing. A backend that nobody vouches for must find the newest photo that no mark covers,
+//! and must never have seen its label [served from another folder](super::devices).
 
+use std::io;
 use std::os::unix::net::UnixDatagram;
 use std::time::Duration;
 
-use homing_ledger::{ReadHead, ReadHolders};
+use homing_ledger::{ReadHead, ReadHolders, ReadNewestPhoto};
 use tokio::time::Instant;
 
-use super::devices;
+use super::devices::Device;
 use super::marks::{MarkKey, record_of};
 use crate::health::{Cause, Trouble};
 use crate::label::{Accepted, Mismatch};
@@ -26,15 +30,13 @@ const PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) struct Joining {
     /// The store that the rest is about.
     store: Option<Accepted>,
-    /// This process had another store before, or this one on another device.
-    has_moved: bool,
-    /// Others have served this label on another device. That they stop does not make this one the store.
+    /// Others have served this label from another folder. That they stop does not make this one the store.
     is_clone: bool,
     /// The last look passed, and the ledger is neither behind the store's marks nor a clone's own.
     trusts_ledger: bool,
     has_joined: bool,
     ask: Option<Ask>,
-    _device: Option<UnixDatagram>,
+    device: Option<UnixDatagram>,
 }
 
 struct Ask {
@@ -56,7 +58,6 @@ impl Joining {
         let store = verdict.inspect_err(|trouble| self.note_trouble(trouble))?;
         if self.store.as_ref() != Some(&store) {
             *self = Self {
-                has_moved: self.store.is_some(),
                 store: Some(store.clone()),
                 ..Self::default()
             };
@@ -80,7 +81,7 @@ impl Joining {
         self.trusts_ledger = false;
         // Whatever comes in its place may be a clone.
         if matches!(trouble.cause, Cause::Wrong | Cause::Missing) {
-            (self.has_joined, self._device) = (false, None);
+            (self.has_joined, self.device) = (false, None);
         }
         // The others may have had the same trouble, and no chance to answer.
         if let Some(ask) = &mut self.ask {
@@ -88,26 +89,40 @@ impl Joining {
         }
     }
 
-    async fn hold_device(&mut self, store: Accepted) -> Result<(), Trouble> {
-        if self.is_clone {
-            return Err(Mismatch::Unseen.into());
+    /// Holds a folder's device for a backend that no mark vouches for.
+    async fn claim_device(
+        &mut self,
+        inner: &Inner,
+        store: &Accepted,
+    ) -> Result<Option<UnixDatagram>, Trouble> {
+        let Some(served) = on_device(inner, store, Device::served).await? else {
+            return Ok(None);
+        };
+        // A disk that is mounted anew can change its device. The others then follow it here.
+        self.is_clone = !served.is_here && (self.is_clone || served.is_elsewhere);
+        if !self.is_clone {
+            // Another may be starting at this moment.
+            let held = on_device(inner, store, |it| Ok((it.hold()?, it.served()?))).await?;
+            if let Some((socket, _)) = held.filter(|it| !it.1.is_elsewhere) {
+                return Ok(Some(socket));
+            }
         }
-        let held = blocking(move || devices::hold(&store)).await;
-        // A disk that is mounted anew can change its device, which the others may not have seen yet.
-        self.is_clone =
-            !self.has_moved && held.as_ref().is_err_and(|it| Cause::of(it) == Cause::Wrong);
-        self._device = Some(held?);
-        Ok(())
+        Err(Mismatch::Unseen.into())
     }
 
     async fn join(&mut self, inner: &Inner, store: &Accepted) -> Result<(), Trouble> {
         if !inner.has_marks() {
-            return self.hold_device(store.clone()).await;
+            self.device = self.claim_device(inner, store).await?;
+            return Ok(());
         }
         let label = &store.label;
         let listed = inner.list_marks(label).await?;
         if let Some(head) = inner.lags(label, &listed).await? {
             return Err(inner.close_as_restored(&head).await?.into());
+        }
+        for part in 1..inner.ledger.parts() {
+            let (_, record) = record_of(&inner.ledger.run(&ReadHead).await?, label)?;
+            inner.count_commits(label, &record, part).await?;
         }
         self.trusts_ledger = true;
         let ask = self.ask(inner, label, &listed).await?;
@@ -115,6 +130,7 @@ impl Joining {
         let (_, record) = record_of(&sighting.head, label)?;
         let answered = sighting.verdict.clone()?;
         if answered.contains(&ask.key.name) {
+            self.device = on_device(inner, store, Device::hold).await?;
             return Ok(());
         }
         if ask.quiet.0 != record.number() {
@@ -134,8 +150,13 @@ impl Joining {
         };
         let is_alone = inner.ledger.run(&ReadHolders).await?.iter().all(is_joining);
         let none_serves = is_alone || ask.quiet.1.elapsed() >= PATIENCE;
-        if record.is_asked && none_serves && inner.write_mark(store, sighting).await? {
-            return Ok(());
+        if record.is_asked && none_serves {
+            inner.find_newest_photos().await??;
+            let device = self.claim_device(inner, store).await?;
+            if inner.write_mark(store, sighting).await? {
+                self.device = device;
+                return Ok(());
+            }
         }
         Err(Cause::Unchecked.because("no backend that serves has seen this one's write yet"))
     }
@@ -168,6 +189,36 @@ impl Joining {
                 ask.tell(inner, label).await.map(|()| ask)
             }
         }
+    }
+}
+
+/// Gives `None` for a bucket.
+async fn on_device<T: Send + 'static>(
+    inner: &Inner,
+    store: &Accepted,
+    work: fn(&Device) -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    let (folder, store) = (inner.shelf.folder().cloned(), store.clone());
+    blocking(move || folder.map(|it| work(&Device::of(&it, &store)?)).transpose()).await
+}
+
+impl Inner {
+    /// A snapshot can have the latest mark and lack later photos. The last release's backends write no marks at all.
+    pub async fn find_newest_photos(&self) -> Result<Result<(), Mismatch>, Trouble> {
+        let head = self.ledger.run(&ReadHead).await?;
+        let label = head.site.as_ref().map_or("", |it| &it.label);
+        // That release's `recover` records what it has accepted only by the epoch, which is its second.
+        let after_us = (record_of(&head, label)?.1.covers_us).max((head.epoch + 1) * 1_000_000);
+        for part in 0..self.ledger.parts() {
+            if let Some(photo) = self.ledger.run_on(part, &ReadNewestPhoto { after_us }).await?
+                && !self.shelf.holds(&photo.key, photo.bytes).await?
+                // One that is there with another size is damaged, which is no sign of a copy.
+                && self.shelf.digest(&photo.key).await?.is_none()
+            {
+                return Ok(Err(Mismatch::Stale(photo.key)));
+            }
+        }
+        Ok(Ok(()))
     }
 }
 

@@ -1,14 +1,15 @@
 //! A *mark* is a small object under a fresh key. The ledger names the latest, so a store that lacks it is a copy.
 //!
-//! A backend that serves writes the next one, proves that write as it would a photo's, and then names it
-//! in the ledger, unless another was quicker. A mark lists the [asks](super::joining) that its writer found.
+//! A backend that serves tells the ledger that it begins the next one, writes it, proves that write as it would a
+//! photo's, and then names it in the ledger, unless another was quicker. So a mark that the ledger has not heard of
+//! shows a restore. A mark lists the [asks](super::joining) that its writer found.
 //! The ledger keeps the name beside the label's time, so labelling a store starts its marks anew.
 
 use std::io;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use homing_ledger::{Head, ReadHead, Remark, SetState, Site, State};
+use homing_ledger::{CountCommits, Head, ReadClock, ReadHead, Remark, SetState, Site, State};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,7 +23,7 @@ use crate::threads::RUNTIME;
 const PAUSE: Duration = Duration::from_millis(250);
 /// The writer of the last mark has this long to write the next, so that a large fleet does not race for each.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// The time between marks while no photo comes.
+/// The time between marks while no receipt is given.
 const IDLE: Duration = Duration::from_secs(15);
 /// After this many more marks, one was surely begun later than now.
 const SURELY_LATER: u64 = 2;
@@ -40,9 +41,26 @@ pub(super) struct Record {
     /// A backend waits for the next mark to list its ask.
     #[serde(default)]
     pub is_asked: bool,
+    /// The store may have a mark with the next number.
+    #[serde(default)]
+    is_begun: bool,
+    /// A photo whose receipt is no later was written before the mark, or else the operator has accepted its loss.
+    #[serde(default)]
+    pub covers_us: u64,
+    /// How many commits each later part of a split ledger had at the mark.
+    #[serde(default)]
+    commits: Vec<u64>,
 }
 
 impl Record {
+    fn text(&self) -> String {
+        serde_json::to_string(self).expect("it is plain data")
+    }
+
+    fn commits_of(&self, part: usize) -> u64 {
+        self.commits.get(part - 1).copied().unwrap_or(0)
+    }
+
     pub fn number(&self) -> u64 {
         self.mark.as_ref().map_or(0, |it| it.number)
     }
@@ -85,7 +103,7 @@ pub(super) struct Seen {
     record: Record,
     /// When its mark was first seen.
     since: Instant,
-    /// The number of a mark that no copy can hold without all of this backend's photos.
+    /// The number of a mark that is begun after all of this backend's receipts.
     owed: u64,
 }
 
@@ -104,6 +122,32 @@ pub(super) fn record_of<'a>(head: &'a Head, label: &str) -> Result<(&'a Site, Re
 }
 
 impl Inner {
+    /// Makes the site of a new label say that the store may lack any photo that has its receipt by now.
+    pub async fn cover_receipts(&self, site: &mut Site) -> io::Result<()> {
+        let mut record: Record = serde_json::from_str(&site.label_written)?;
+        for part in 0..self.ledger.parts() {
+            let last_us = self.ledger.last_receipt_us(part).await?;
+            record.covers_us = record.covers_us.max(last_us.unwrap_or(0));
+        }
+        site.label_written = record.text();
+        Ok(())
+    }
+
+    /// Call it before recording a receipt of this time whose photo is lost.
+    pub async fn cover_loss(&self, store: &Accepted, at_us: u64) -> Result<(), Trouble> {
+        loop {
+            let head = self.ledger.run(&ReadHead).await?;
+            let (site, mut record) = record_of(&head, &store.label)?;
+            if head.state != State::Open {
+                return Err(Mismatch::Closed.into());
+            }
+            record.covers_us = record.covers_us.max(at_us);
+            if self.change_record(site, &record).await? {
+                return Ok(());
+            }
+        }
+    }
+
     /// Asks the ledger for its mark, and then the store.
     pub async fn sight(&self) -> Result<Sighting, Trouble> {
         let earlier = self.proofs.seen.lock().clone();
@@ -144,15 +188,18 @@ impl Inner {
         })
     }
 
-    /// Gives the ledger's head if it has gone back. Nobody writes a key's number before the ledger has confirmed the one below.
+    /// Gives the ledger's head if it has gone back. Nobody writes a key's number before the ledger has confirmed
+    /// the one below, nor a mark before the ledger knows that it is begun.
     pub(super) async fn lags(
         &self,
         label: &str,
         listed: &[MarkKey],
     ) -> Result<Option<Head>, Trouble> {
         let head = self.ledger.run(&ReadHead).await?;
-        let is_behind =
-            |(_, it): (_, Record)| listed.iter().any(|key| key.number > it.number() + 1);
+        let is_behind = |(_, it): (_, Record)| {
+            (listed.iter())
+                .any(|key| key.number > it.number() + u64::from(key.is_ask || it.is_begun))
+        };
         Ok(
             (head.state != State::Importing && record_of(&head, label).is_ok_and(is_behind))
                 .then_some(head),
@@ -164,6 +211,22 @@ impl Inner {
             self.ledger.run(&SetState(State::Restored)).await?;
         }
         Ok(Mismatch::Restored)
+    }
+
+    /// Counts a later part's commits, and closes it if it has fewer than the `record` knows of.
+    pub(super) async fn count_commits(
+        &self,
+        label: &str,
+        record: &Record,
+        part: usize,
+    ) -> Result<u64, Trouble> {
+        let (head, commits) = self.ledger.run_on(part, &(ReadHead, CountCommits)).await?;
+        record_of(&head, label)?;
+        if head.state == State::Open && commits < record.commits_of(part) {
+            self.ledger.run_on(part, &SetState(State::Restored)).await?;
+            return Err(Mismatch::Restored.into());
+        }
+        Ok(commits)
     }
 
     pub(super) async fn list_marks(&self, label: &str) -> io::Result<Vec<MarkKey>> {
@@ -187,7 +250,7 @@ impl Inner {
         });
     }
 
-    /// Call it once a photo's write is proved.
+    /// Call it once a receipt is committed.
     pub fn owe_marks(&self) {
         if let Some(seen) = &mut *self.proofs.seen.lock() {
             seen.owed = seen.record.number() + SURELY_LATER;
@@ -240,6 +303,16 @@ impl Inner {
     /// Says whether the mark became the ledger's.
     pub(super) async fn write_mark(&self, store: &Accepted, last: Sighting) -> io::Result<bool> {
         let ((site, mut record), mut asks) = (record_of(&last.head, &store.label)?, last.verdict?);
+        let now_us = self.ledger.run(&ReadClock).await?;
+        if !std::mem::replace(&mut record.is_begun, true)
+            && !self.change_record(site, &record).await?
+        {
+            return Ok(false);
+        }
+        let site = &Site {
+            label_written: record.text(),
+            ..site.clone()
+        };
         let (mark, mut old) = (self.next_key(&record, false), Vec::new());
         if record.is_asked || mark.number.is_multiple_of(SWEEP_EVERY) {
             asks.clear();
@@ -257,7 +330,15 @@ impl Inner {
         let bytes = text.len() as u64;
         self.shelf.put_mark(&key, text.into()).await?;
         self.prove_write(store, &key, bytes).await?;
-        (record.mark, record.is_asked) = (Some(mark), false);
+        let known = &record;
+        // A part that is away holds up no mark.
+        let count = |part| async move {
+            let counted = timeout(HEAD_START, self.count_commits(&store.label, known, part)).await;
+            (counted.ok().and_then(Result::ok)).unwrap_or(known.commits_of(part))
+        };
+        record.commits = future::join_all((1..self.ledger.parts()).map(count)).await;
+        (record.mark, record.is_asked, record.is_begun) = (Some(mark), false, false);
+        record.covers_us = record.covers_us.max(now_us);
         let has_won = self.change_record(site, &record).await?;
         // Only a win shows that the listing held nothing of a later label.
         let (shelf, spare) = (self.shelf.clone(), if has_won { old } else { vec![key] });
@@ -271,7 +352,7 @@ impl Inner {
     pub(super) async fn change_record(&self, old: &Site, new: &Record) -> Result<bool, Trouble> {
         let change = Remark {
             old: old.clone(),
-            label_written: serde_json::to_string(new).expect("it is plain data"),
+            label_written: new.text(),
         };
         let is_changed = self.ledger.run(&change).await?;
         if is_changed {

@@ -32,7 +32,7 @@ pub(crate) struct Proofs {
     /// When the last proof began, and what it found. Whoever makes the next one holds the lock.
     last: tokio::sync::Mutex<Option<(Instant, Result<Accepted, Trouble>)>>,
     seen: Mutex<Option<Seen>>,
-    /// A photo has been written, so the copies that lack it need to be outdated.
+    /// A receipt has been given, so the copies of the store and the ledger that lack it need to be outdated.
     wants_mark: Notify,
 }
 

@@ -56,7 +56,10 @@ impl PhotoStore {
     /// endpoint. A bucket must exist already. It refuses a ledger and a store that do not go together.
     pub async fn create(&self) -> io::Result<Created> {
         let store = &self.0;
-        let mismatch = store.compare(None).await?.err();
+        let mut mismatch = store.compare(None).await?.err();
+        if mismatch.is_none() && store.has_marks() {
+            mismatch = (store.find_newest_photos().await?.err()).map(|_| Mismatch::Copy);
+        }
         let head = store.head().await?;
         let need = match &mismatch {
             None => None,
@@ -398,6 +401,7 @@ impl Inner {
             return Err(io::Error::other("another command is labelling the store"));
         }
         let mut site = label::site(&label, written, &self.location);
+        self.cover_receipts(&mut site).await?;
         // Any other endpoint serves this label only if it leads to this bucket, or to a later mirror.
         let known = head.site.iter().filter(|it| it.bucket == site.bucket);
         let known = Vec::from_iter(known.flat_map(|it| it.endpoints.clone()));

@@ -57,6 +57,7 @@ impl Taking<'_> {
                     // A lost photo's receipt still refuses others, and a repeat mends it.
                     if excuse.is_none() && is_receipt && error.kind() == io::ErrorKind::InvalidData
                     {
+                        store.cover_loss(&self.accepted, photo.at_us).await?;
                         store
                             .run(&Supplant {
                                 photo,

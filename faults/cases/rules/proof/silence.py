@@ -1,0 +1,104 @@
+"""Copies and restores that no running backend can speak of."""
+
+from pathlib import Path
+
+import faults.cases.events  # noqa: F401  # The kit cannot be imported before it.
+from faults.kit.earlier import EarlierSite
+from faults.kit.split import driver_in, start_app
+from faults.kit.tools import Site
+from rig.case import case, expect, need, until
+from rig.fleet import Fleet
+from rig.postgres import Ledger
+from rig.process import HOMING
+from rig.service import Answer, Objects, Request, Service
+
+RECORD = "convert_from(label_written, 'UTF8')::json"
+
+
+class Full(Request):
+    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+        return (507, b"") if self.command == "PUT" else super().act(objects, key, body)
+
+
+def lose_memory() -> None:
+    [file] = Path().rglob("ledger-commits")
+    file.unlink()
+
+
+def has_receipt(fleet: Fleet, driver: str, body: str) -> bool:
+    """The body is a small item's, so the store gets nothing."""
+    app = start_app(fleet, driver)
+    Path(driver, "item").write_text(body)
+    answer = app.does("upload parcel status item", 15)
+    app.kill()
+    return answer
+
+
+@case()
+def restore_of_a_later_part_goes_unseen(control: bool) -> None:
+    """The second part loses a receipt, and the backend its state. In the control it keeps that."""
+    site, first, second = Site(), Ledger(), Ledger()
+    site.stop()
+    site.put("courier.ledger", f"{first.url()} {second.url()}")
+    site.photos("create")
+    site.start()
+
+    def marks() -> int:
+        return int(first.sql(f"SELECT {RECORD}->'mark'->'number' FROM head"))
+
+    backup = second.back_up()
+    need(has_receipt(site.fleet, driver_in(2), "porch"), "no receipt")
+    before = marks()
+    need(until(lambda: marks() > before + 1, 60, 0.3), "no mark follows")
+    site.backend.kill()
+    if not control:
+        lose_memory()
+    second.restore(backup)
+    site.backend.start()
+    is_twice = has_receipt(site.fleet, driver_in(2), "shed")
+    expect(not is_twice, "one item has receipts for two bodies")
+    site.photos("recover")
+    expect(site.send("ann", "next", b"door", 60) == "receipt", "`recover` is no remedy")
+
+
+@case()
+def restore_before_any_mark_goes_unseen(control: bool) -> None:
+    """A ledger loses a receipt that no mark has followed, and the backend its state. In the control it keeps that."""
+    service, site = Service(), Site(on_service=True)
+    assert site.fleet.ledger
+    service.RequestHandlerClass = Full
+    backup = site.fleet.ledger.back_up()
+    need(has_receipt(site.fleet, "ann", "porch"), "no receipt")
+    site.backend.kill()
+    if not control:
+        lose_memory()
+    service.RequestHandlerClass = Request
+    site.fleet.ledger.restore(backup)
+    site.backend.start()
+    is_twice = has_receipt(site.fleet, "ann", "shed")
+    expect(not is_twice, "one item has receipts for two bodies")
+
+
+@case()
+def upgrade_refuses_a_store_that_lost_a_photo_for_good(control: bool) -> None:
+    """The last release's newest photo is lost, and the operator follows the log. In the control that release's `recover` has run."""
+    site = EarlierSite("a895c637")
+    site.stop()
+    site.put("courier.ledger", Ledger().url())
+    site.photos("create")
+    site.start()
+    site.store("ann", "parcel", b"porch")
+    site.stop()
+    for file in site.folder.glob("v?/photos/ann/*"):
+        file.unlink()
+    if control:
+        site.photos("recover", check=False)
+    site.fleet.program = site.backend.argv[0] = HOMING
+    site.backend.start()
+    if not control:
+        remedy = "run `homing photos create`"
+        is_refused = until(lambda: remedy in site.backend.process.log(), 30)
+        expect(is_refused, "a store that lacks a photo is taken unasked")
+        site.photos("create")
+    expect(site.send("ann", "parcel", b"porch", 60) == "receipt", "it stays refused")
+    expect(site.read("ann", "parcel") == b"porch", "the repeat mends nothing")
