@@ -8,7 +8,7 @@
 | Question | Options | Choice |
 |---|---|---|
 | Which of two writes had a lost receipt? | The oldest is wrong whenever the first backend died before its claim, and a copy changes the times. Letting a repeat decide favours the loser, since only its phone still sends. | Neither. The row names both digests and refuses all others, until the operator removes one. The last release takes that row for a missing photo, and waits. |
-| Does a lone write replace a receipt whose photo is gone? | Always would let a refused orphan replace a lost photo. | Only if a folder's link leads to it, or it is newer than the ledger in a store that is no copy, and that has given a receipt since its last recovery. Otherwise it is `undecided`, and is never cleared. |
+| Does a lone write of other bytes replace a receipt whose photo is gone? | Always would let a refused orphan replace a lost photo. | Only if a folder's link leads to it, or it is newer than the ledger in a store that is no copy, and that has given a receipt since its last recovery. Otherwise it is `undecided`, and is never cleared. |
 | Does a repeat mend a photo that has no digest? | The same size alone would give a rival the receipt. | Only if what is left is its start. A backup that has it under the same key is believed. |
 | How does a forgotten photo's link stay erased? | Barring the link's name would also bar the next photo's. | Forgetting bars a key that is made from the digest. |
 | How long does a bar's row last? | For good lets one driver fill the ledger. An hour lets `recover` find bytes that were never deleted. | Until the deletion is confirmed, and an hour more. |

@@ -12,6 +12,9 @@ Expected: no bytes are left. Got: the orphan stays, and `recover` serves the era
 
 Cause: `erase_copy` (crates/homing-store/src/tools/delete.rs) now compares digests only when it has no selection.
 
-Fix: spare a later write of the same bytes only if the row's own object was already gone before this deletion.
+**Fix.** A write with the erased bytes always goes. Sparing it was meant for a photo that was sent again, and `recover` now gives that a row of its own first.
+Asking whether the row's object was already gone was set aside, since a deletion that is killed and run again would find it so.
 
-**Open.** The case of this name is an expected failure.
+**Cost.** `delete` reads an erased item's later writes.
+
+**Test.** The case of this name.

@@ -2,6 +2,8 @@
 
 **Found by** a reading of the limits that the manual stated.
 
-Such a bucket cannot hold the key that keeps release 0.2 out, so its `photos create` can take the bucket back after a migration. [Moving a ledger](../moving-a-ledger.md) has the argument.
+Such a bucket cannot hold the key that keeps release 0.2 out, so its `photos create` can take the bucket back after a migration.
 
-**Open.** The case `earlier-create-takes-back-a-bucket-without-tabs` shows it, as an expected failure.
+**Fix.** That release also fails a listing in which a key has two slashes in a row. Such a key is written where the tab is refused. A service that takes neither still gets a warning, for [the reason given here](../moving-a-ledger.md#what-cannot-be-fixed).
+
+**Test.** The case `earlier-create-takes-back-a-bucket-without-tabs`.

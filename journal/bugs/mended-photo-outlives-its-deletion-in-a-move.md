@@ -12,6 +12,6 @@ Expected: the bucket serves the new photo. Got: it serves the erased one, and se
 
 Cause: since 168f7272 the first import records the receipt with no bytes, so the second *mends* it, under a fresh key. `fate` and `gives_way` (tools/import.rs, tools/take.rs) look for the source's bar by that key, which the source never had.
 
-Fix: mend under the source's key, if the row has that key.
+**Fix.** An import mends its source's photo under the key that it would have imported it under.
 
-**Open.** The case of this name is an expected failure.
+**Test.** The case of this name.

@@ -15,4 +15,7 @@ Cause: `is_folder_of_first_receipt` (crates/homing-store/src/tools/create.rs) as
 
 Fix: the folder must also hold the ledger that its label names, and the database must know each of that ledger's receipts, by its time or by its barred key. That costs one reading of the folder's ledger.
 
-The case is `recover-takes-an-imported-folder`. By the code, an imported folder that has given no receipt since its import still passes for a backup.
+That left a folder that has given no receipt since its import, which holds just what a backup would. So an import of another store now records that store's ID first, as one barred key, and `recover` refuses it.
+The last release imported under fresh keys, so its imports need no such record.
+
+The cases are `recover-takes-an-imported-folder` and `recover-takes-an-idle-imported-folder`.

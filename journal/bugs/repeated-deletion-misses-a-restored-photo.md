@@ -1,11 +1,11 @@
 # A repeated deletion misses a photo that was restored from a copy
 
-Status: open
+Status: fixed
 
 **Found by** the independent test of the fixes to moves and restores.
 
 **Cause.** Its rebuilt receipt has the time of the copying, which `--before` does not select.
 
-**What was set aside.** An earlier time would let the deletion erase photos that came after it. The manual says to delete such items by delivery.
+**Fix.** A rebuilt receipt goes by [the time in its key](../time-in-a-key.md). A photo that release 0.3 wrote has none, so the manual still says to delete those by delivery.
 
-**Test.** The case `repeated-deletion-misses-a-restored-photo`, which is expected to fail.
+**Test.** The case `repeated-deletion-misses-a-restored-photo`.

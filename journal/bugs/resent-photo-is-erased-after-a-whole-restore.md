@@ -12,4 +12,6 @@ Expected: the photo stays. Got: no byte is left, and `recover` exits with 0. In 
 
 Cause: in a copy `since_s` is `u64::MAX`, so `rebuild` keeps the old row. Its `verify` mends that row, with the old time, and the next one clears the resent write as a spare. The deletion then selects the row.
 
-**Open.** The case of this name is an expected failure.
+**Fix.** A later write of the row's bytes gets its own receipt in a copy too, with [the time in its key](../time-in-a-key.md). Only a write of other bytes needs a store that is no copy.
+
+**Test.** The case of this name.

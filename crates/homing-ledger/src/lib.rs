@@ -50,7 +50,7 @@ pub use database::postgres::url::PostgresUrl;
 pub use error::{Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
-pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar, key_ending};
+pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar};
 pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, ForgetDraft, ListDrafts, Piece, ReadDraft,
     TakeDueDraft,
@@ -61,6 +61,7 @@ pub use rules::events::{
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
+pub use rules::keys::{key_ending, key_time_us};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
 pub use rules::marks::{ReadClock, ReadHolders, ReadNewestPhoto, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};

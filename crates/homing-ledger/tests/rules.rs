@@ -1141,7 +1141,8 @@ fn a_bar_outlasts_its_row_whatever_the_clock_shows() {
         Model::open(LedgerId([1; 16]), LABEL),
         fastrand::Rng::with_seed(1),
     );
-    let fresh = |model: &mut Model, n| format!("k{}", key_ending(model.run(0, &ReadHead).age, n));
+    let fresh =
+        |model: &mut Model, n| format!("k{}", key_ending(model.run(0, &ReadHead).age, 0, n));
     let mut keys = Vec::new();
     for n in 0..1000 {
         keys.push(fresh(&mut model, n));
@@ -1167,11 +1168,11 @@ fn a_bar_outlasts_its_row_whatever_the_clock_shows() {
 #[test]
 fn a_bar_outlasts_its_bytes_and_no_more() {
     let mut model = Model::open(LedgerId([1; 16]), LABEL);
-    let (key, mut now) = (format!("k{}", key_ending(0, 0)), 0);
+    let (key, mut now) = (format!("k{}", key_ending(0, 0, 0)), 0);
     let mut bar_a_day_later = |model: &mut Model| {
         for n in 1..1440 {
             now += 60_000_000;
-            model.run(now, &Bar(at("d", &format!("k{}", key_ending(0, n)))));
+            model.run(now, &Bar(at("d", &format!("k{}", key_ending(0, 0, n)))));
         }
         model.run(now, &ReadBar(at("d", &key)))
     };

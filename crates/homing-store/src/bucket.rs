@@ -49,8 +49,8 @@ pub(crate) struct Service {
     repeating: Arc<dyn ObjectStore>,
     /// Never repeats a request, since on Garage an interrupted write erases what its key held.
     once: Arc<dyn ObjectStore>,
-    /// Has the start of the fence's key in its address, since no path can hold a tab.
-    fence: Arc<dyn ObjectStore>,
+    /// Each has the start of a fence's key in its address, since no path can hold that.
+    fences: [Arc<dyn ObjectStore>; 2],
 }
 
 impl Service {
@@ -96,9 +96,11 @@ impl Service {
             .chain(path(prefix)?.parts())
             .collect::<Path>();
         let root = utf8_percent_encode(root.as_ref(), ESCAPED_IN_A_URL);
-        let fence = (builder.clone()).with_bucket_name(format!("{root}/{}", FENCE.0));
+        let [tab, slashes] = FENCE
+            .0
+            .map(|it| builder.clone().with_bucket_name(format!("{root}/{it}")));
         Ok(Self {
-            fence: Arc::new(fence.build()?),
+            fences: [Arc::new(tab.build()?), Arc::new(slashes.build()?)],
             repeating: client(3)?,
             once: client(0)?,
         })
@@ -125,14 +127,19 @@ impl Service {
     /// that is typed as text only once it has listed it, and it cannot read a listing that has the fence.
     pub async fn label(&self, text: Bytes) -> io::Result<()> {
         self.put(LABEL, &[text], Some("text/plain")).await?;
-        match self.fence.put(&FENCE.1.into(), "".into()).await {
-            Err(error) if error.to_string().contains("400 Bad Request") => {
-                let risk = "the service takes no key with a tab, so an earlier release's `photos create` could take the bucket back: withdraw that release's key";
-                tracing::warn!(%error, risk);
-                Ok(())
-            }
-            written => Ok(written.map(drop)?),
+        let ([tab, slashes], name) = (&self.fences, FENCE.1.into());
+        match tab.put(&name, "".into()).await {
+            Err(error) if error.to_string().contains("400 Bad Request") => {}
+            written => return Ok(written.map(drop)?),
         }
+        // A front that merges slashes spoils the signature, so this refusal can have any form.
+        if let Err(error) = slashes.put(&name, "".into()).await {
+            tracing::warn!(
+                %error,
+                "the service takes no key with a tab or with `//`, so an earlier release's `photos create` could take the bucket back: withdraw that release's key"
+            );
+        }
+        Ok(())
     }
 
     pub async fn read_label(&self) -> io::Result<Option<(Bytes, Written)>> {

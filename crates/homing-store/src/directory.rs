@@ -117,7 +117,10 @@ mod tests {
 
     /// Each call has a handle of its own, as after a restart.
     fn store(root: &Path) -> io::Result<()> {
-        Folder::new(root)?.write(&layout::fresh_key("ann", &"1".into(), 0), &["porch".into()])
+        Folder::new(root)?.write(
+            &layout::fresh_key("ann", &"1".into(), 0, 0),
+            &["porch".into()],
+        )
     }
 
     #[test]
@@ -143,7 +146,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (folder, key) = (
             Folder::new(root.path()).unwrap(),
-            layout::fresh_key("ann", &"1".into(), 0),
+            layout::fresh_key("ann", &"1".into(), 0, 0),
         );
         folder.create().unwrap();
         folder.write(&key, &[]).unwrap();

@@ -1,5 +1,8 @@
 //! The names of everything in a store. They are the same in a folder and in a bucket.
 
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use homing_ledger::{DraftId, ItemId, key_ending};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
@@ -21,8 +24,9 @@ pub(crate) const NAMED: &str = "v1/photos";
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
 /// Names the ledger. Every release looks here, so a store can be labelled for only one of them.
 pub(crate) const LABEL: &str = "v1/label";
-/// An empty object of a bucket, whose key has a tab. See [`Service::label`](crate::bucket::Service::label).
-pub(crate) const FENCE: (&str, &str) = ("v1/label%09", "keeps-earlier-releases-out");
+/// An empty object of a bucket, whose key has a tab, or else two slashes in a row. See [`Service::label`](crate::bucket::Service::label).
+pub(crate) const FENCE: ([&str; 2], &str) =
+    (["v1/label%09", "v1/label-/"], "keeps-earlier-releases-out");
 /// No driver has this name, since dots are escaped.
 const TRIALS: &str = ".trials";
 /// MinIO takes a name with this ending for a directory's, and lists it wrongly or not at all.
@@ -32,8 +36,9 @@ pub(crate) const HIDING_SUFFIX: &str = "__XLDIR__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
 /// A key that no write has used, whatever disk or clock this process started with.
-pub fn fresh_key(driver: &str, item: &ItemId, age: u64) -> String {
-    let ending = key_ending(age, u64::from_le_bytes(random()));
+pub fn fresh_key(driver: &str, item: &ItemId, age: u64, at_us: u64) -> String {
+    static NEXT: LazyLock<AtomicU64> = LazyLock::new(|| u64::from_le_bytes(random()).into());
+    let ending = key_ending(age, at_us, NEXT.fetch_add(1, Relaxed));
     format!("{}/{}{ending}", photos_of(driver), item_path(item))
 }
 
@@ -152,7 +157,7 @@ mod tests {
                 name,
             };
             assert_eq!(
-                names(&fresh_key(&driver, &item, 7)),
+                names(&fresh_key(&driver, &item, 7, 0)),
                 Some((driver.clone(), item))
             );
             let draft = DraftId {
@@ -162,7 +167,7 @@ mod tests {
             assert_eq!(names(&piece_key(&draft)), None);
             assert_eq!(draft_of(&piece_key(&draft)), Some(draft));
             let delivery = ItemId::from(delivery);
-            let key = fresh_key(&driver, &delivery, 7);
+            let key = fresh_key(&driver, &delivery, 7, 0);
             assert_eq!(key.split('/').count(), 4);
             assert!(!key.split('/').any(|it| it.ends_with(HIDING_SUFFIX)));
             let named = under(NAMED, &driver, &delivery);
@@ -171,7 +176,7 @@ mod tests {
         }
         let longest = "é".repeat(32);
         assert_eq!(
-            fresh_key(&longest, &(&longest).into(), 7).len(),
+            fresh_key(&longest, &(&longest).into(), 7, 0).len(),
             longest_key().len()
         );
         for key in [trial_key(), longest_key()] {

@@ -1,10 +1,12 @@
-//! Makes the links of a folder's photos whose backend died between its commit and its link.
+//! Makes the links of a folder's photos whose backend died between its commit and its link, and those that failed.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use homing_ledger::{List, Photo, ReadHolders};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::layout::{self, NAMED};
@@ -14,13 +16,26 @@ const EVERY: Duration = Duration::from_secs(5);
 /// Longer than a backend takes to die, and its lease to lapse. It is counted back from a receipt.
 const REACH_US: u64 = 60_000_000;
 
+/// Spans the times of the receipts whose links have failed.
+#[derive(Debug, Default)]
+pub(crate) struct FailedLinks(Mutex<Option<RangeInclusive<u64>>>);
+
+impl FailedLinks {
+    pub fn add(&self, times: RangeInclusive<u64>) {
+        let mut held = self.0.lock();
+        let (first, last) = held.take().unwrap_or(times.clone()).into_inner();
+        *held = Some(first.min(*times.start())..=last.max(*times.end()));
+    }
+}
+
 impl Inner {
     /// Looks at the latest receipts when this backend starts, and whenever another has gone.
     pub async fn keep_linking(&self) {
         if self.shelf.folder().is_none() {
             return std::future::pending().await;
         }
-        let mut known: Option<Vec<u64>> = None;
+        // A fault that lasts is tried ever less often.
+        let (mut failing_rounds, mut known) = (0_u64, None::<Vec<u64>>);
         loop {
             self.health.usable().await;
             if let Ok(holders) = self.ledger.run(&ReadHolders).await {
@@ -28,6 +43,21 @@ impl Inner {
                     .is_some_and(|known| known.iter().all(|it| holders.contains(it)));
                 if are_all_there || self.link_latest().await.is_ok() {
                     known = Some(holders);
+                }
+            }
+            failing_rounds = self
+                .failed_links
+                .0
+                .lock()
+                .as_ref()
+                .map_or(0, |_| failing_rounds + 1);
+            let is_due = failing_rounds.is_power_of_two() || failing_rounds.is_multiple_of(64);
+            let failed = self.failed_links.0.lock().take_if(|_| is_due);
+            if let Some(times) = failed {
+                for part in 0..self.ledger.parts() {
+                    if self.link_all(part, &times).await.is_err() {
+                        self.failed_links.add(times.clone());
+                    }
                 }
             }
             sleep(EVERY).await;
@@ -39,23 +69,28 @@ impl Inner {
             let Some(last_us) = self.ledger.last_receipt_us(part).await? else {
                 continue;
             };
-            let mut list = List {
-                since_us: last_us.saturating_sub(REACH_US),
-                before_us: last_us + 1,
-                ..List::default()
-            };
-            loop {
-                let page = self.ledger.run_on(part, &list).await?;
-                list.after = page.last().cloned();
-                stream::iter(page)
-                    .for_each_concurrent(8, |it| self.link_if_absent(it))
-                    .await;
-                if list.after.is_none() {
-                    break;
-                }
-            }
+            self.link_all(part, &(last_us.saturating_sub(REACH_US)..=last_us))
+                .await?;
         }
         Ok(())
+    }
+
+    async fn link_all(&self, part: usize, times: &RangeInclusive<u64>) -> io::Result<()> {
+        let mut list = List {
+            since_us: *times.start(),
+            before_us: times.end() + 1,
+            ..List::default()
+        };
+        loop {
+            let page = self.ledger.run_on(part, &list).await?;
+            list.after = page.last().cloned();
+            stream::iter(page)
+                .for_each_concurrent(8, |it| self.link_if_absent(it))
+                .await;
+            if list.after.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     async fn link_if_absent(&self, photo: Photo) {

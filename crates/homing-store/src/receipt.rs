@@ -282,6 +282,7 @@ impl Inner {
         let make = move |folder: &Folder| folder.link(&key, &link);
         if let Err(error) = self.shelf.in_folder(make).await {
             tracing::warn!(key = photo.key, %error, "cannot link a photo into {NAMED}");
+            self.failed_links.add(photo.at_us..=photo.at_us);
         }
     }
 }

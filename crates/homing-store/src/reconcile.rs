@@ -148,8 +148,9 @@ pub(crate) async fn replace(
     services: &impl Services,
     mend: &ReplaceKey,
 ) -> io::Result<Option<Photo>> {
-    let mended = (services.run(mend).await?).filter(|it| it.key == mend.new_key);
+    let mended = (services.run(mend).await?).filter(|it| it.key == mend.new_key && !it.erased);
     if mended.is_some()
+        && mend.old.key != mend.new_key
         && let Err(error) = services.delete(&mend.old.key).await
     {
         tracing::warn!(key = mend.old.key, %error, "left an orphan for `homing photos verify`");
@@ -176,10 +177,11 @@ pub(crate) fn is_undecided(row: &Photo) -> bool {
 /// The key of a photo that has only its plain name, which any photo of its delivery could have. An import
 /// stores it there. Once this is barred, those bytes are known to be erased under whatever name they are found.
 pub(crate) fn key_by_content(photo: &Photo, digest: &Digest) -> PhotoKey {
-    let fresh = layout::fresh_key(&photo.driver, &photo.item, 0);
+    let fresh = layout::fresh_key(&photo.driver, &photo.item, 0, 0);
     let (path, _) = fresh.rsplit_once('.').expect("a key has an ending");
     PhotoKey {
-        key: format!("{path}.{}", short(digest)),
+        // With this first digit, it is read as naming no time.
+        key: format!("{path}.f{}", &short(digest)[1..]),
         ..photo.photo_key()
     }
 }

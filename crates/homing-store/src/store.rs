@@ -4,10 +4,10 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use homing_ledger::{Error, Head, Ledger, LedgerId, Part, Quota, ReadHead, Refusal};
+use homing_ledger::{Error, Head, Ledger, LedgerId, Part, Quota, ReadClock, ReadHead, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -15,6 +15,7 @@ use crate::budget::Budget;
 use crate::health::{Health, Stats, Trouble};
 use crate::label::{self, Accepted, Mismatch};
 use crate::layout::{self, LEDGER, NAMED};
+use crate::links::FailedLinks;
 use crate::proof::Proofs;
 use crate::shelf::{Location, Shelf};
 use crate::threads::{RUNTIME, blocking, detached};
@@ -69,11 +70,32 @@ pub(crate) struct Inner {
     pub budget: Budget,
     pub writer: Writer,
     pub failed_spool: FailedSpool,
+    pub failed_links: FailedLinks,
     limits: Mutex<Limits>,
     /// The size of a folder's file system at the last look, or 0.
     capacity: AtomicU64,
-    /// The age of each part of the ledger, and when that was read.
-    ages: Mutex<Option<(Vec<u64>, Instant)>>,
+    ages: Mutex<Option<Ages>>,
+}
+
+/// The age and the clock of each part of the ledger, as they were between two moments.
+#[derive(Debug)]
+struct Ages {
+    parts: Vec<(u64, u64)>,
+    asked: Instant,
+    answered: Instant,
+}
+
+impl Ages {
+    /// A part's age and time now. This machine's clock serves as far as the ledger's bears it out.
+    fn of(&self, part: usize) -> (u64, u64) {
+        let (age, then_us) = self.parts[part];
+        let [least, most] =
+            [self.answered, self.asked].map(|it| then_us + it.elapsed().as_micros() as u64);
+        (
+            age,
+            crate::tools::micros(SystemTime::now()).max(least).min(most),
+        )
+    }
 }
 
 impl Inner {
@@ -88,19 +110,25 @@ impl Inner {
     pub async fn fresh_key(&self, driver: &str, item: &crate::ItemId) -> Result<String, Trouble> {
         let part = Part::of_driver(driver, self.ledger.parts()).index;
         loop {
-            if let Some((ages, read)) = &*self.ages.lock()
-                && read.elapsed() < AGE_LASTS
+            if let Some(ages) = &*self.ages.lock()
+                && ages.answered.elapsed() < AGE_LASTS
             {
-                return Ok(layout::fresh_key(driver, item, ages[part]));
+                let (age, at_us) = ages.of(part);
+                return Ok(layout::fresh_key(driver, item, age, at_us));
             }
             self.heads().await?;
         }
     }
 
     async fn heads(&self) -> Result<Vec<Head>, Error> {
-        let heads = self.ledger.run_everywhere(&ReadHead).await?;
-        *self.ages.lock() = Some((heads.iter().map(|it| it.age).collect(), Instant::now()));
-        Ok(heads)
+        let asked = Instant::now();
+        let heads = self.ledger.run_everywhere(&(ReadHead, ReadClock)).await?;
+        *self.ages.lock() = Some(Ages {
+            parts: heads.iter().map(|it| (it.0.age, it.1)).collect(),
+            asked,
+            answered: Instant::now(),
+        });
+        Ok(heads.into_iter().map(|it| it.0).collect())
     }
 
     /// Whether the store may give receipts.
@@ -203,6 +231,7 @@ impl PhotoStore {
             budget: Budget::new(),
             writer: Writer::new(),
             failed_spool: FailedSpool::default(),
+            failed_links: FailedLinks::default(),
             limits: Mutex::default(),
             capacity: AtomicU64::new(0),
             ages: Mutex::default(),

@@ -16,16 +16,9 @@ pub(super) const NEVER: u64 = u64::MAX;
 /// The row stays until the key's bytes are known to be gone.
 const UNTIL_DELETED: u64 = i64::MAX as u64 - 1;
 
-/// Ends a key that is made while its driver's part has this [`Head::age`](crate::Head::age).
-pub fn key_ending(age: u64, random: u64) -> String {
-    format!(".{age:08x}{random:016x}")
-}
-
 /// The age from which the key is barred with no row.
 pub(super) fn barred_at(key: &str) -> u64 {
-    let ending = key.rsplit_once('.').filter(|it| it.1.len() == 24);
-    let age = ending.and_then(|it| u64::from_str_radix(it.1.get(..8)?, 16).ok());
-    age.map_or(NEVER, |age| age + KEY_AGES)
+    super::keys::age_of(key).map_or(NEVER, |age| age + KEY_AGES)
 }
 
 /// Bars a key for good, unless the delivery's photo needs it. Gives `true` if its bytes may be deleted.

@@ -6,6 +6,7 @@ pub(crate) mod events;
 pub(crate) mod head;
 pub(crate) mod items;
 pub(crate) mod kept;
+pub(crate) mod keys;
 pub(crate) mod leases;
 pub(crate) mod marks;
 pub(crate) mod moves;

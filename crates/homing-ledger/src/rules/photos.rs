@@ -359,7 +359,7 @@ fn require_photo(script: &mut Script, id: Value, at: &PhotoKey, digest: &[u8], n
                      AND erased = 0 AND digest = :digest)",
         id = id,
         key_id = &fingerprint(new_key)[..],
-barred_at = barred_at(new_key),
+        barred_at = if new_key == at.key { NEVER } else { barred_at(new_key) },
         driver = &at.driver,
         delivery = &at.item,
         key = &at.key,
@@ -403,7 +403,7 @@ impl Operation for SetDigest {
 
 /// Gives a photo whose bytes are missing or damaged the key of a good copy, bars the old key, and
 /// announces the photo again. Nothing changes unless the photo has the old key and this digest and
-/// is not erased, and the new key is not barred. Gives the delivery's photo as it then is.
+/// is not erased, and the new key is not barred. The two may be one key. Gives the delivery's photo as it then is.
 #[derive(Clone, Debug)]
 pub struct ReplaceKey {
     pub old: PhotoKey,

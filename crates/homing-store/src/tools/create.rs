@@ -15,12 +15,13 @@ use homing_ledger::{
 
 use super::earlier::{self, Found};
 use super::rebuild::Loss;
-use super::{AT_ONCE, Selection, places};
+use super::{AT_ONCE, Selection, places, source};
 use crate::PhotoStore;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
 use crate::layout::HIDING_SUFFIX;
 use crate::rules::Services;
+use crate::shelf::Shelf;
 use crate::store::Inner;
 use crate::threads::blocking;
 
@@ -108,7 +109,11 @@ impl PhotoStore {
                 if store.take_over_own_ledger(id).await?.is_none()
                     && head.is_none_or(|it| !it.id.succeeds(id))
                     && store.has_receipts().await?
-                    && !(store.is_folder_of_first_receipt().await?
+                    && !(store.has_first_receipt_in(&store.shelf).await?
+                        && store
+                            .run(&ReadBar(source::key_of_imported(id)))
+                            .await?
+                            .is_none()
                         && store.knows_receipts_of_own_ledger(id).await?) =>
             {
                 return Err(io::Error::other(
@@ -167,19 +172,19 @@ impl Inner {
     }
 
     /// The ID of a ledger that the last release moved does not name its predecessor, but its folder has its keys.
-    async fn is_folder_of_first_receipt(&self) -> io::Result<bool> {
+    pub(super) async fn has_first_receipt_in(&self, shelf: &Shelf) -> io::Result<bool> {
         let (head, rows) = self.run(&(ReadHead, List::default())).await?;
         let is_folder =
-            self.shelf.folder().is_some() && head.site.is_some_and(|it| it.bucket.is_empty());
+            shelf.folder().is_some() && head.site.is_some_and(|it| it.bucket.is_empty());
         let is_stored = |it: &&Photo| places::is_write(it) && !it.erased && it.body().is_none();
         let has_moved = is_folder && self.settings.ledger.is_some();
         match rows.iter().find(is_stored).filter(|_| has_moved) {
-            Some(first) => Ok(self.digest(&first.key).await?.is_some()),
+            Some(first) => Ok(shelf.digest(&first.key).await?.is_some()),
             None => Ok(false),
         }
     }
 
-    /// An imported folder has this ledger's keys too, so its own ledger must have no receipt that would be lost.
+    /// The folder's own ledger must have no receipt that would be lost.
     async fn knows_receipts_of_own_ledger(&self, id: LedgerId) -> io::Result<bool> {
         let Some(own) = self.with_own_ledger()? else {
             return Ok(false);
@@ -331,9 +336,8 @@ impl Inner {
         );
         let losses = heads.iter().zip(lasts).map(|(head, last)| Loss {
             announces: head.site.is_some() || last.is_some(),
-            since_s: (last.map(|it| it / 1_000_000))
-                .filter(|&it| has_own_times && it > head.epoch)
-                .unwrap_or(u64::MAX),
+            since_s: last.map_or(u64::MAX, |it| it / 1_000_000),
+            is_store_whole: has_own_times && last.is_some_and(|it| it / 1_000_000 > head.epoch),
         });
         let losses = Vec::from_iter(losses);
         for part in (0..losses.len()).filter(|&it| !losses[it].announces) {

@@ -35,7 +35,7 @@ impl PhotoStore {
             .await?;
         let copies = places::all(&store.shelf, driver)
             .try_filter(|it| future::ready(selection.has_item(&it.item)));
-        let erase_copy = |it: Photo| store.erase_copy(Some(selection.has_time(it.at_us)), it);
+        let erase_copy = |it: Photo| store.erase_copy(selection.has_time(it.at_us), it);
         copies.try_for_each_concurrent(AT_ONCE, erase_copy).await?;
         if forget {
             let rows = store
@@ -94,21 +94,16 @@ impl Inner {
     }
 
     /// Deletes one of an erased item's objects, or one that has no receipt if it `is_selected` by its own time.
-    /// With no selection, a write goes if it has the erased bytes.
-    pub(super) async fn erase_copy(
-        &self,
-        is_selected: Option<bool>,
-        copy: Photo,
-    ) -> io::Result<()> {
+    pub(super) async fn erase_copy(&self, is_selected: bool, copy: Photo) -> io::Result<()> {
         let goes = match self.row(&copy.driver, &copy.item).await? {
-            None => is_selected == Some(true),
-            // A later write may have had a receipt that a restore has lost.
+            None => is_selected,
+            // A later write of other bytes may have had a receipt that a restore has lost.
             Some(row) => {
                 row.erased
-                    && (is_selected == Some(true)
+                    && (is_selected
                         || !places::is_write(&copy)
                         || self.is_barred(&self.shelf, &copy).await?
-                        || (is_selected.is_none() && self.digest(&copy.key).await? == row.digest))
+                        || self.digest(&copy.key).await? == row.digest)
             }
         };
         // The delivery's next photo may have the plain name.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
-use homing_ledger::{ItemId, Photo, Revoke};
+use homing_ledger::{ItemId, Photo, Revoke, key_time_us};
 use tokio::time::sleep;
 
 use super::{AT_ONCE, micros};
@@ -127,12 +127,14 @@ impl Found {
 }
 
 pub(super) fn photo((driver, item): (String, ItemId), object: Object) -> Photo {
+    // A copy may have the time of its copying.
+    let made_us = layout::below(layout::PHOTOS, &object.key).and_then(key_time_us);
     Photo {
         driver,
         item,
         bytes: object.bytes,
         key: object.key,
-        at_us: micros(object.stored),
+        at_us: micros(object.stored).min(made_us.unwrap_or(u64::MAX)),
         ..Photo::default()
     }
 }

@@ -12,7 +12,7 @@ use homing_ledger::{
 };
 
 use super::earlier::{self, Found};
-use super::source::Source;
+use super::source::{Source, key_of_imported};
 use super::take::Taking;
 use super::{AT_ONCE, Selection, places};
 use crate::PhotoStore;
@@ -93,6 +93,11 @@ impl Inner {
             return Err(io::Error::other(
                 "its ledger is not in the folder: move it by copying v1/ and v2/",
             ));
+        }
+        if let Some(label) = source.label.as_ref().filter(|_| !source.is_own)
+            && !self.has_first_receipt_in(&from.shelf).await.unwrap_or(true)
+        {
+            self.run(&Banish(key_of_imported(label.ledger))).await?;
         }
 
         let mut is_whole = true;
@@ -184,7 +189,7 @@ impl Taking<'_> {
             |it: &Photo| future::ready(items.contains_key(&(it.driver.clone(), it.item.clone())));
         let copies = places::all(&store.shelf, None).try_filter(is_erased);
         copies
-            .try_for_each_concurrent(AT_ONCE, |it| store.erase_copy(None, it))
+            .try_for_each_concurrent(AT_ONCE, |it| store.erase_copy(false, it))
             .await?;
         let forgotten = stream::iter(items.iter().filter(|it| *it.1).map(|it| Ok(it.0)));
         let forget = async |(driver, item): &(String, _)| match store.row(driver, item).await? {

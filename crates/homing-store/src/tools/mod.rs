@@ -24,7 +24,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 /// How many objects a command works on at once.
 const AT_ONCE: usize = 32;
 
-fn micros(time: SystemTime) -> u64 {
+pub(crate) fn micros(time: SystemTime) -> u64 {
     let since = time.duration_since(UNIX_EPOCH).unwrap_or_default();
     since.as_micros().try_into().unwrap_or(u64::MAX)
 }

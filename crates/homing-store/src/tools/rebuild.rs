@@ -23,8 +23,10 @@ pub(super) struct Candidates {
 pub(super) struct Loss {
     /// Consumers may have missed the events that a ledger lost, but not all that it ever had.
     pub announces: bool,
-    /// Only a write of this second or later is known to be newer than the ledger.
+    /// Only a write of this second or later can be newer than the ledger.
     pub since_s: u64,
+    /// The store is no copy, and no more of it is being copied in. So a photo that it lacks was erased.
+    pub is_store_whole: bool,
 }
 
 impl Inner {
@@ -123,9 +125,19 @@ impl Inner {
             return Ok(true);
         }
         let wants_digest = loss.announces || row.is_some();
-        let Candidates { photos, is_proved } = self
+        let Candidates {
+            mut photos,
+            is_proved,
+        } = self
             .candidates(&self.shelf, writes.clone(), wants_digest)
             .await?;
+        // One with the row's bytes would mend it, so it must not pass for the row's own write.
+        if let Some(same) = photos.iter().find(|it| {
+            row.iter()
+                .any(|row| row.digest.is_some() && row.digest == it.digest)
+        }) {
+            photos = vec![same.clone()];
+        }
         let photo = match (row.as_ref().filter(|it| !is_undecided(it)), &photos[..]) {
             (None, [photo]) => photo.clone(),
             (None, [_, _, ..]) => reconcile::undecided(&photos),
@@ -137,7 +149,7 @@ impl Inner {
                     .map_or(row.bytes == photo.bytes, |it| photo.digest == Some(it));
                 let replaces = match is_same {
                     true => is_newer && !row.erased && row.digest.is_some(),
-                    false => is_newer || is_proved,
+                    false => (is_newer && loss.is_store_whole) || is_proved,
                 };
                 if !replaces || matches!(reconcile::examine(self, row).await?, Held::Whole(_)) {
                     return Ok(false);

@@ -3,10 +3,10 @@
 use std::io;
 use std::path::Path;
 
-use homing_ledger::LedgerId;
+use homing_ledger::{LedgerId, Photo, PhotoKey};
 
 use crate::label::{self, Label};
-use crate::layout::LEDGER;
+use crate::layout::{LABEL, LEDGER};
 use crate::{Location, PhotoStore, Settings};
 
 pub(super) struct Source {
@@ -19,6 +19,14 @@ pub(super) struct Source {
     pub fault: Option<io::Error>,
     /// It is a backup of the store that imports it, or what is left of that.
     pub is_own: bool,
+}
+
+/// A ledger bars this before it takes another store's keys, so that it never takes that store for its own backup.
+pub(super) fn key_of_imported(ledger: LedgerId) -> PhotoKey {
+    PhotoKey {
+        key: format!("{LABEL}/imported/{ledger}"),
+        ..Photo::default().photo_key()
+    }
 }
 
 impl Source {

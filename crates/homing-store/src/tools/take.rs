@@ -27,6 +27,14 @@ pub(super) enum Step {
     Record(Box<Supplant>),
 }
 
+/// The key that a source's photo gets in this store.
+fn key_here(photo: &Photo) -> PhotoKey {
+    match photo.digest.filter(|_| !places::is_write(photo)) {
+        Some(digest) => key_by_content(photo, &digest),
+        None => photo.photo_key(),
+    }
+}
+
 impl Taking<'_> {
     pub fn from(&self) -> &Inner {
         &self.source.store.0
@@ -71,10 +79,7 @@ impl Taking<'_> {
             };
             photo.digest = Some(shelf::digest(std::slice::from_ref(&bytes)));
         }
-        let mut key = match photo.digest.filter(|_| !places::is_write(&photo)) {
-            Some(digest) => key_by_content(&photo, &digest),
-            None => photo.photo_key(),
-        };
+        let mut key = key_here(&photo);
         let bar = store.run(&ReadBar(key.clone())).await?;
         let is_erased = bar == Some(Barred::AsErased)
             || (self.source.is_own
@@ -261,9 +266,21 @@ impl Taking<'_> {
                 Ok(Imported::Present)
             }
             Verdict::Mends => {
+                // Only under that key do the source's later erasures reach it.
+                let key = key_here(photo);
+                let is_theirs = bearer == Bearer::Backup
+                    && self.source.has_ledger
+                    && !self.source.is_own
+                    && self.store.run(&ReadBar(key.clone())).await?.is_none();
                 let mended = self
                     .store
-                    .mend(row, &[bytes], digest, &self.accepted)
+                    .mend(
+                        row,
+                        is_theirs.then_some(key.key),
+                        &[bytes],
+                        digest,
+                        &self.accepted,
+                    )
                     .await?;
                 Ok(mended.map_or(Imported::Present, |_| Imported::New))
             }

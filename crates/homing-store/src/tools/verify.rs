@@ -144,6 +144,7 @@ impl Inner {
         let loss = Loss {
             announces: true,
             since_s: u64::MAX,
+            is_store_whole: false,
         };
         match left {
             Some(left) => self.rebuild(left, loss).await.map(|_| None),
@@ -192,7 +193,7 @@ impl Inner {
         let content = async { Ok(Some(bytes[0].clone())) };
         match reconcile(self, &row, &object, Bearer::Other, content).await? {
             Verdict::Mends => Ok(self
-                .mend(&row, &bytes, digest, store)
+                .mend(&row, None, &bytes, digest, store)
                 .await?
                 .map(Finding::Mended)),
             Verdict::Spare if is_named && !row.erased => Ok(None),
@@ -266,17 +267,18 @@ impl Inner {
             .await
     }
 
-    /// Writes a receipt's photo anew, since a spare copy's own key may be barred.
+    /// Writes a receipt's photo anew, under a fresh key unless one is given. A spare copy's own may be barred.
     pub(super) async fn mend(
         &self,
         row: &Photo,
+        key: Option<String>,
         bytes: &[Bytes],
         digest: Digest,
         store: &Accepted,
     ) -> io::Result<Option<Photo>> {
         let mend = ReplaceKey {
             old: row.photo_key(),
-            new_key: self.fresh_key(&row.driver, &row.item).await?,
+            new_key: key.unwrap_or(self.fresh_key(&row.driver, &row.item).await?),
             digest,
             origin: Origin::default(),
         };

@@ -34,3 +34,17 @@ def dead_backend_leaves_a_photo_unlinked(control: bool) -> None:
         need(not link.exists(), "the backend had made the link")
         site.start()
     expect(until(link.exists, 30), "a photo with a receipt has no link")
+
+
+@case()
+def failed_link_is_never_made(control: bool) -> None:
+    """For a while a file stands where the driver's links go. In the control none does."""
+    site = Site()
+    site.store("bob", "parcel", b"shed")
+    links = site.folder / "v1/photos/ann"
+    if not control:
+        links.touch()
+    site.store("ann", "parcel", b"porch")
+    if not control:
+        links.unlink()
+    expect(until((links / "parcel").exists, 30), "a photo with a receipt has no link")

@@ -32,7 +32,19 @@ def fence_spoils_other_programs_listings(control: bool) -> None:
     expect(is_plain, "a key has a control character")
 
 
+TYPES: dict[str, str] = {}
+
+
 class WithoutTabs(Request):
+    """Like every real service, it serves an object with the type that it was written with."""
+
+    def end_headers(self) -> None:
+        if self.command == "PUT":
+            TYPES[self.path] = self.headers.get("content-type", "binary/octet-stream")
+        elif self.path in TYPES:
+            self.send_header("content-type", TYPES[self.path])
+        super().end_headers()
+
     def act(self, objects: Objects, key: str, body: bytes) -> Answer:
         if "\t" in key or "%09" in self.path:
             return 400, b"<Error><Code>InvalidArgument</Code></Error>"

@@ -40,3 +40,25 @@ def recover_takes_an_imported_folder(control: bool) -> None:
         done.returncode == 2 and "delivered" in reads and not refuses,
         f"recover exits with {done.returncode}; the depot's small item reads as {reads}; the fleet's own store is refused: {refuses}",
     )
+
+
+@case()
+def recover_takes_an_idle_imported_folder(control: bool) -> None:
+    """The depot has given no receipt since. In the control it was never imported."""
+    depot = Site()
+    depot.store("ann", "first", b"porch")
+    depot.stop()
+    Path("store").mkdir()
+    ledger = f"--set=courier.ledger={Ledger().url()}"
+    store = f"--set=courier.photos={Path('store').absolute()}"
+    depot.photos("create", ledger, store)
+    Path("other/v1/photos/ann").mkdir(parents=True)
+    Path("other/v1/photos/ann/first").write_bytes(b"porch")
+    for _ in range(2):
+        depot.photos("import", "other" if control else depot.folder, ledger, store)
+
+    done = depot.photos("recover", ledger, check=False)
+    expect(done.returncode == 2, f"recover exits with {done.returncode}")
+    for settings in [], [ledger, store]:
+        verified = depot.photos("verify", *settings, check=False)
+        expect(verified.returncode == 0, f"a store is refused: {verified.stderr}")
