@@ -7,7 +7,7 @@
 //! | Concern | Operations |
 //! |---|---|
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`], [`ReadClock`], [`CountCommits`] |
-//! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`] |
+//! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`], [`ListRemnants`], [`DropRemnant`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`Supplant`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
@@ -69,6 +69,7 @@ pub use rules::photos::{
     Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest, Supplant,
 };
 pub use rules::receipts::{Claim, Claimed, Quota};
+pub use rules::remnants::{DropRemnant, ListRemnants};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
 pub use rules::witness::CountCommits;

@@ -193,7 +193,8 @@ impl Operation for ReadEvents {
             script,
             "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number,
                     coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
-                              AND photos.delivery = events.delivery AND photos.at_us + 0 = events.at_us), :unknown)
+                              AND photos.delivery = events.delivery
+                              AND photos.at_us + 0 IN (events.at_us, -1 - events.at_us)), :unknown)
              FROM events
              WHERE number > :after ORDER BY number LIMIT :limit",
             unknown = Extras::column(None),

@@ -26,7 +26,7 @@ pub fn key_time_us(key: &str) -> Option<u64> {
 
 pub(super) fn age_of(key: &str) -> Option<u64> {
     ending(key).map(|it| match it >> 92 {
-        DATED => (it >> 64) as u64 % AGES,
+        DATED => (it >> 68) as u64 % AGES,
         _ => (it >> 64) as u64,
     })
 }

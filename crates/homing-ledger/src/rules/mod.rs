@@ -12,6 +12,7 @@ pub(crate) mod marks;
 pub(crate) mod moves;
 pub(crate) mod photos;
 pub(crate) mod receipts;
+pub(crate) mod remnants;
 pub(crate) mod revocations;
 pub(crate) mod roll;
 pub(crate) mod tables;

@@ -246,7 +246,7 @@ impl Operation for LastReceipts {
         sql!(
             script,
             "SELECT coalesce(max(CASE WHEN extras <> :unknown THEN at_us END), 0), coalesce(min(at_us), 0)
-             FROM (SELECT at_us, extras FROM photos WHERE at_us < :before ORDER BY at_us DESC LIMIT 10000) AS latest",
+             FROM (SELECT at_us, extras FROM photos WHERE at_us >= 0 AND at_us < :before ORDER BY at_us DESC LIMIT 10000) AS latest",
             unknown = Extras::column(None),
             before = self.before_us,
         );

@@ -374,6 +374,9 @@ impl Inner {
             .try_buffer_unordered(4 * AT_ONCE)
             .try_fold(0, add)
             .await?;
+        for part in 0..losses.len() - 1 {
+            self.clear_remnants(part).await?;
+        }
         // A new ledger knows of no erasure.
         let announces = losses.iter().any(|it| it.announces);
         let plain =

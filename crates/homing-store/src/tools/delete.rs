@@ -2,8 +2,8 @@
 
 use std::io;
 
-use futures_util::{TryStreamExt, future};
-use homing_ledger::{Banish, Draft, Erase, Photo, TrimEvents};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use homing_ledger::{Banish, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, TrimEvents};
 
 use super::{AT_ONCE, Selection, earlier, micros, places};
 use crate::layout::{self, NAMED};
@@ -74,6 +74,10 @@ impl Inner {
         if photo.digest.is_none() && !photo.erased {
             reconcile::examine(self, &photo).await?;
         }
+        // A part is split only from earlier ones.
+        for part in 0..Part::of_driver(&photo.driver, self.ledger.parts()).index {
+            self.drop_remnant(part, &photo).await?;
+        }
         let was_whole = self
             .run(&Erase {
                 photo: photo.photo_key(),
@@ -110,6 +114,34 @@ impl Inner {
         let is_plain = layout::below(NAMED, &copy.key).is_some();
         if goes && (is_plain || self.run(&Banish(copy.photo_key())).await?) {
             self.shelf.delete(&copy.key).await?;
+        }
+        Ok(())
+    }
+
+    async fn drop_remnant(&self, part: usize, of: &Photo) -> io::Result<()> {
+        let (driver, item) = (of.driver.clone(), of.item.clone());
+        Ok(self
+            .ledger
+            .run_on(part, &DropRemnant { driver, item })
+            .await?)
+    }
+
+    /// Drops the remnants of erased receipts, which a part's restore can bring back.
+    pub(super) async fn clear_remnants(&self, part: usize) -> io::Result<()> {
+        let clear = |remnant: Photo| async move {
+            match self.row(&remnant.driver, &remnant.item).await? {
+                Some(row) if !row.erased && row.at_us == remnant.at_us => Ok(()),
+                _ => self.drop_remnant(part, &remnant).await,
+            }
+        };
+        let mut next = Some(ListRemnants::default());
+        while let Some(list) = next {
+            let page = self.ledger.run_on(part, &list).await?;
+            next = page.last().cloned().map(ListRemnants);
+            stream::iter(page)
+                .map(Ok)
+                .try_for_each_concurrent(AT_ONCE, clear)
+                .await?;
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 """A ledger is split, and its new part is away while a follower fetches the first part's events."""
 
+from base64 import b64decode
+from pathlib import Path
+
 import faults.cases.events  # noqa: F401  # The kit cannot be imported before it.
-from faults.kit.split import driver_in, split
+from faults.kit.split import driver_in, split, start_app
 from faults.kit.tools import Site
 from rig.case import case, expect, need, until
 from rig.postgres import Ledger
@@ -20,3 +23,30 @@ def absent_new_part_stops_the_first_parts_events(control: bool) -> None:
         second.kill()
     answer = site.events({"part": 0})
     expect(answer["result"] == "events", f"for 30 s the first part gives {answer}")
+
+
+@case()
+def first_part_keeps_an_erased_items_body(control: bool) -> None:
+    """One of two moved items is erased, and the first part is then restored. In the control it is not restored."""
+    site, driver = Site(dispatch=True, ledger=(first := Ledger())), driver_in(2)
+    app = start_app(site.fleet, driver)
+    for word in "porch", "shed":
+        Path(driver, word).write_text(word)
+        app.do(f"upload {word} status {word}")
+    app.kill()
+    need(until(lambda: site.events()["last"] == 2, 30), "there are no events")
+    second = split(site.fleet)
+    backup = first.back_up()
+    site.photos("delete", "--driver", driver, "--delivery", "porch", "--forget")
+    held = "SELECT count(*) FROM photos WHERE position('porch' IN extras) > 0"
+    expect(first.sql(held) == "0", "`delete` leaves the body")
+    if not control:
+        site.stop()
+        first.restore(backup)
+        site.photos("recover")
+        site.start()
+    expect(first.sql(held) == "0", "a restore brings the body back")
+    second.kill()
+    answer = site.events({"part": 0, "after": 1, "limit": 1})
+    bodies = [b64decode(it["body_base64"]) for it in answer.get("events", [])]
+    expect(bodies == [b"shed"], f"the first part gives {answer}")
