@@ -23,7 +23,7 @@ use homing_courier::{
     Activity, ActivityKind, Courier, Mark, Name, Ping, PingOutcome, PingOwner, PingTicket,
     Presence, Visit,
 };
-use homing_ledger::{Announced, Lease};
+use homing_ledger::{Announced, EventCursor, Lease};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::{Notify, watch};
@@ -31,6 +31,7 @@ use tokio::time::Instant;
 
 pub use self::check::StreamReport;
 use self::message::{Class, Kind, Message};
+use self::photos::Standstill;
 use self::queue::{Fate, Queue};
 pub use self::streams::Streams;
 use self::survey::Survey;
@@ -64,7 +65,8 @@ struct State {
     declined_pings: u64,
     /// The photos' events that have been settled, by part and number, until their relay takes them.
     published: Vec<(usize, u64)>,
-    /// The same for the ends of leases, until the agent takes them.
+    standstills: HashMap<usize, Standstill>,
+    /// The ends of leases that have been settled, until the agent takes them.
     announced: Vec<Announced>,
     /// The number of this backend's latest lease, or 0.
     lease: u64,
@@ -102,6 +104,7 @@ impl Events {
             fates: Default::default(),
             declined_pings: 0,
             published: Vec::new(),
+            standstills: HashMap::new(),
             announced: Vec::new(),
             lease: 0,
             sent_arrivals: HashMap::new(),
@@ -272,10 +275,11 @@ impl Events {
     pub fn stats(&self) -> EventStats {
         let state = self.state.lock();
         let (queue, [saved, sent, refused]) = (&state.queue, state.fates);
-        let since = queue.oldest().map(|it| it.1);
+        let queued = queue.oldest().map(|it| self.now().saturating_sub(it.1));
+        let waits = state.standstills.values().map(|it| it.length).chain(queued);
         EventStats {
             queued_bytes: Class::ALL.map(|it| queue.bytes(it)).iter().sum(),
-            oldest: since.map_or(Duration::ZERO, |it| self.now().saturating_sub(it)),
+            oldest: waits.max().unwrap_or_default(),
             outcomes: [
                 ("saved", saved),
                 ("sent", sent),
@@ -297,6 +301,16 @@ impl Events {
     fn add(&self, message: Message, source: Source) {
         self.state.lock().queue.add(self.now(), message, source);
         self.added.notify_one();
+    }
+
+    fn show(&self, message: Message) {
+        self.state.lock().queue.show(message);
+        self.added.notify_one();
+    }
+
+    fn see_cursor(&self, part: usize, cursor: &EventCursor) {
+        let standstills = &mut self.state.lock().standstills;
+        standstills.entry(part).or_default().see(self.now(), cursor);
     }
 
     /// A ping that finds no room stays on its phone, which is asked for it later.

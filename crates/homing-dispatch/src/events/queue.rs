@@ -76,6 +76,8 @@ pub struct Queue<S> {
     /// The events, each the first of its line, that go in the next batch.
     ready: BTreeSet<Serial>,
     early: BTreeSet<Serial>,
+    /// Early copies of events that their source still keeps.
+    passing: VecDeque<Arc<Message>>,
     /// The events whose latest try is unanswered, by the time at which it is overdue.
     awaited: BTreeSet<(Duration, Serial)>,
     overdue: [Overdue; Kind::ALL.len()],
@@ -126,6 +128,7 @@ impl<S> Queue<S> {
             lines: HashMap::new(),
             ready: BTreeSet::new(),
             early: BTreeSet::new(),
+            passing: VecDeque::new(),
             awaited: BTreeSet::new(),
             overdue: Default::default(),
             batch: Vec::new(),
@@ -141,6 +144,32 @@ impl<S> Queue<S> {
     pub fn has_room_for(&self, class: Class, driver: &Name) -> bool {
         let line = self.lines.get(&(class, driver.clone()));
         line.map_or(0, |it| it.bytes * SHARE) < self.room(class)
+    }
+
+    /// The same, but the last quarter is for drivers who have none here, since any number may be stuck.
+    pub fn has_room_for_photo(&self, driver: &Name) -> bool {
+        let class = Class::Photos;
+        self.has_room_for(class, driver)
+            && (self.room(class) > class.limit_bytes() / 4 || !self.has_line(class, driver))
+    }
+
+    pub fn has_line(&self, class: Class, driver: &Name) -> bool {
+        self.lines.contains_key(&(class, driver.clone()))
+    }
+
+    /// Whether the kind's stream is late, and all that was given to [`Self::show`] has gone.
+    pub fn wants_shown(&self, kind: Kind) -> bool {
+        self.has_stream[kind as usize]
+            && self.passing.is_empty()
+            && (self.lines.iter()).any(|((class, _), line)| line.is_late && *class == kind.class())
+    }
+
+    /// Publishes an early copy once, and keeps nothing.
+    pub fn show(&mut self, message: Message) {
+        let line = self.lines.get(&line_of(&message));
+        if line.is_none_or(|it| !self.events[&it.events[0]].is_denied) {
+            self.passing.push_back(Arc::new(message));
+        }
     }
 
     /// Whether one of the driver's events of this kind has yet to be published at all.
@@ -206,7 +235,7 @@ impl<S> Queue<S> {
 
     /// When [`Self::begin_batch`] next has something to do, unless more is added or heard.
     pub fn due_at(&self) -> Option<Duration> {
-        if !self.ready.is_empty() || !self.early.is_empty() {
+        if !self.ready.is_empty() || !self.early.is_empty() || !self.passing.is_empty() {
             return Some(Duration::ZERO);
         }
         let probes = self.overdue.iter().filter(|it| !it.by_try.is_empty());
@@ -259,9 +288,8 @@ impl<S> Queue<S> {
             batch.push((message, manner));
         }
         while bytes < allowed_bytes
-            && let Some(serial) = self.early.pop_first()
+            && let Some(message) = self.next_early()
         {
-            let message = Arc::clone(&self.events[&serial].message);
             bytes += message.weight();
             let fits = message.size() + EARLY_HEADER.len() <= max_payload;
             batch.extend(fits.then_some((message, Manner::Early)));
@@ -318,6 +346,14 @@ impl<S> Queue<S> {
     /// The events that have been settled since the last call, with each driver's in order.
     pub fn take_settled(&mut self) -> Vec<(S, Fate)> {
         std::mem::take(&mut self.settled)
+    }
+
+    fn next_early(&mut self) -> Option<Arc<Message>> {
+        let kept = self
+            .early
+            .pop_first()
+            .map(|it| Arc::clone(&self.events[&it].message));
+        kept.or_else(|| self.passing.pop_front())
     }
 
     fn note_try(&mut self, now: Duration, serial: Serial) {

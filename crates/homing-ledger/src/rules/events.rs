@@ -185,21 +185,52 @@ pub struct EventPage {
     pub cursor: EventCursor,
 }
 
+impl EventPage {
+    /// Whether numbered events follow its last.
+    pub fn has_more(&self) -> bool {
+        (self.events.last()).is_some_and(|it| it.number < self.cursor.numbered)
+    }
+}
+
+impl ReadEvents {
+    /// The same, but the page ends with the event that brings it to about this size.
+    pub fn within(self, bytes: u64) -> impl Operation<Output = EventPage> {
+        ReadWithin(self, bytes)
+    }
+}
+
 impl Operation for ReadEvents {
+    type Output = EventPage;
+
+    fn write(&self, script: &mut Script) {
+        self.within(u32::MAX.into()).write(script);
+    }
+
+    fn read(&self, results: &mut Results) -> EventPage {
+        self.within(u32::MAX.into()).read(results)
+    }
+}
+
+struct ReadWithin(ReadEvents, u64);
+
+impl Operation for ReadWithin {
     type Output = EventPage;
 
     fn write(&self, script: &mut Script) {
         sql!(
             script,
-            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number,
-                    coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
-                              AND photos.delivery = events.delivery
-                              AND photos.at_us + 0 IN (events.at_us, -1 - events.at_us)), :unknown)
-             FROM events
-             WHERE number > :after ORDER BY number LIMIT :limit",
+            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number, extras
+             FROM (SELECT *, sum(length(extras) + 256) OVER (ORDER BY number) - length(extras) - 256 AS earlier
+                   FROM (SELECT *,
+                            coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
+                                      AND photos.delivery = events.delivery
+                                      AND photos.at_us + 0 IN (events.at_us, -1 - events.at_us)), :unknown) AS extras
+                         FROM events WHERE number > :after ORDER BY number LIMIT :limit) AS page) AS sized
+             WHERE earlier < :room ORDER BY number",
             unknown = Extras::column(None),
-            after = self.after,
-            limit = self.limit,
+            after = self.0.after,
+            limit = self.0.limit,
+            room = self.1,
         );
         select_cursor(script);
     }

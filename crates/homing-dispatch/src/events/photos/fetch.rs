@@ -1,11 +1,11 @@
 //! Answers `homing.photos`, by which a program fetches the photos' events that it has missed.
 
 use futures_util::StreamExt;
-use homing_ledger::{Error, EventPage, ReadEvents, ReadHead};
+use homing_ledger::{Error, EventPage, NumberEvents, ReadEvents, ReadHead};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Parts, body};
+use super::{PAGE, Parts, body};
 use crate::events::Events;
 use crate::nats::Outgoing;
 
@@ -62,13 +62,25 @@ pub async fn answer(ledger: &impl Parts, request: &[u8], max_bytes: usize) -> Va
 
 async fn fetch(ledger: &impl Parts, request: &Request, max_bytes: usize) -> Result<Value, Error> {
     let part = request.part;
-    let read = async |after, limit| ledger.run_on(part, &ReadEvents { after, limit }).await;
     let mut after = request.after;
     if let (Some(seen), Some(epoch)) = (after, request.epoch) {
         after = Some(last_in_common(ledger, part, seen, epoch).await?);
     }
     let limit = request.limit.map_or(MOST_EVENTS, |it| it.min(MOST_EVENTS));
-    let EventPage { mut events, cursor } = read(after.unwrap_or(0), limit).await?;
+    let read = ReadEvents {
+        after: after.unwrap_or(0),
+        limit,
+    }
+    .within(max_bytes as u64);
+    let mut page = ledger.run_on(part, &read).await?;
+    // Nobody has caught up while an earlier receipt's event waits for its number.
+    if page.cursor.pending && !page.has_more() {
+        page = ledger
+            .run_on(part, &(NumberEvents { limit: PAGE }, read))
+            .await?
+            .1;
+    }
+    let EventPage { mut events, cursor } = page;
     super::split::complete(ledger, part, &mut events).await?;
     let mut answer = json!({"result": "events", "parts": ledger.parts(), "last": cursor.numbered});
     let (mut after, mut epoch) = (after.unwrap_or(cursor.trimmed), request.epoch);

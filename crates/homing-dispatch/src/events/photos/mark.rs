@@ -93,11 +93,28 @@ pub fn has_work(cursor: &EventCursor) -> bool {
     cursor.pending || cursor.published < cursor.numbered
 }
 
+/// For how long a part's oldest unpublished event has been seen to wait, whoever was its relay.
+#[derive(Default)]
+pub struct Standstill {
+    since: Option<(u64, Duration)>,
+    pub length: Duration,
+}
+
+impl Standstill {
+    pub fn see(&mut self, now: Duration, cursor: &EventCursor) {
+        let same = self.since.filter(|it| it.0 == cursor.published);
+        self.since = has_work(cursor).then(|| same.unwrap_or((cursor.published, now)));
+        self.length = self.since.map_or(Duration::ZERO, |it| now - it.1);
+    }
+}
+
 /// One backend's view of a part that it does not relay.
 #[derive(Default)]
 pub struct Watch {
     /// The cursor's version, and since when events have waited under it.
     waiting: Option<(u64, Duration)>,
+    /// The last event's number when that wait began. The relay has had time to show those early.
+    pub numbered_before: u64,
 }
 
 impl Watch {
@@ -105,6 +122,10 @@ impl Watch {
     pub fn sees(&mut self, now: Duration, cursor: &EventCursor, own: BackendId) -> bool {
         let mark = Mark::of(cursor);
         let same = self.waiting.filter(|it| it.0 == cursor.version);
+        if same.is_none() {
+            let is_followed = mark.relay.is_some_and(|it| it != own);
+            self.numbered_before = cursor.numbered * u64::from(is_followed);
+        }
         self.waiting = has_work(cursor).then(|| same.unwrap_or((cursor.version, now)));
         let patience = PATIENCE * (1 << mark.idle_turns.min(MOST_DOUBLINGS));
         mark.relay.is_none_or(|it| it == own)

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod mark;
+mod places;
 mod relay;
 mod split;
 
@@ -10,14 +11,21 @@ use std::sync::Arc;
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
+use homing_courier::Name;
 use homing_ledger::{Error, Event, Ledger, Operation};
 use serde::Serialize;
 
 #[cfg(test)]
 pub use self::fetch::answer;
+pub use self::mark::Standstill;
 use super::Events;
 use super::message::{Kind, Message};
 use crate::message::BackendId;
+
+/// A page and a mark take two commits, so this keeps up with the target while a commit takes under half a second.
+const PAGE: u64 = 8192;
+/// As much as a page of plain photos' events. Receipts and leases wait behind it.
+const PAGE_BYTES: u64 = 2 << 20;
 
 /// A ledger, which may be split into parts, or a simulator's model of one.
 pub trait Parts {
@@ -102,8 +110,7 @@ fn body(part: usize, event: &Event) -> Body<'_> {
     }
 }
 
-/// It gives `None` if the ledger's text is no driver's name.
-fn message(part: usize, event: &Event) -> Option<Message> {
+fn message(part: usize, driver: Name, event: &Event) -> Message {
     // A restored ledger gives its numbers again, but no two photos ever have one key.
     let mut id = hex::encode(&digest(&SHA256, event.key.as_bytes()).as_ref()[..16]);
     // One that was recovered with no headers is announced again once they are known.
@@ -111,6 +118,5 @@ fn message(part: usize, event: &Event) -> Option<Message> {
         id.push_str("-headers");
     }
     let body = serde_json::to_vec(&body(part, event)).expect("text and numbers are JSON");
-    let driver = event.driver.parse().ok()?;
-    Some(Message::new(Kind::Photo, driver, id, body.into()))
+    Message::new(Kind::Photo, driver, id, body.into())
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use homing_ledger::{Error, EventCursor, EventPage, NumberEvents, ReadEvents};
+use homing_courier::Name;
+use homing_ledger::{Error, Event, EventCursor, EventPage, NumberEvents, ReadEvents};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::mark::{Mark, Watch, has_work};
-use super::{Parts, message, split};
-use crate::events::message::Class;
+use super::places::Places;
+use super::{PAGE, PAGE_BYTES, Parts, message, split};
+use crate::events::message::{Class, Kind};
 use crate::events::{Events, Source};
 
 /// How often each other backend looks at the relay's progress.
@@ -16,8 +18,6 @@ const WATCH_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How often it records its progress. Its successor repeats what was published since.
 const MARK_EVERY: Duration = Duration::from_millis(200);
-/// A page and a mark take two commits, so this keeps up with the target while a commit takes under half a second.
-pub(super) const PAGE: u64 = 8192;
 
 /// Returns once the backend is finishing, and has no more to do here.
 pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: impl Fn() -> bool) {
@@ -30,11 +30,13 @@ pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: i
     loop {
         let is_finishing = *events.finishing.borrow();
         let may_relay = || events.client.is_connected() && is_joined();
-        match relay.read(0, 0).await.map(|it| it.cursor) {
+        match relay.cursor().await {
             Ok(cursor) => {
                 let is_turn = watch.sees(events.now(), &cursor, events.backend);
                 if is_turn && may_relay() {
-                    let is_done = relay.take_turn(cursor, may_relay).await;
+                    let is_done = relay
+                        .take_turn(cursor, watch.numbered_before, may_relay)
+                        .await;
                     events.withdraw_photos(part);
                     if is_done {
                         return;
@@ -68,8 +70,11 @@ struct Relay<'a, L> {
 struct Turn {
     mark: Mark,
     epoch: u64,
-    /// The unpublished events up to this one are in the queue.
-    queued: u64,
+    places: Places,
+    /// Up to this number, events that found no room have been shown early.
+    shown: u64,
+    /// How many events the next page may have.
+    limit: u64,
     /// More are likely to have come.
     is_busy: bool,
     busy_at: Instant,
@@ -78,6 +83,34 @@ struct Turn {
     last_owed: Option<u64>,
     /// When it last found that earlier events of its drivers wait in another part.
     waits_since: Option<Instant>,
+}
+
+impl Turn {
+    /// Whether the ledger is still the one in which this was a place.
+    fn fits(&self, place: u64, cursor: &EventCursor) -> bool {
+        cursor.epoch == self.epoch && cursor.numbered >= self.mark.skip_published(place)
+    }
+
+    fn unpublished<'a>(&mut self, page: &'a EventPage) -> Vec<(u64, Name, &'a Event)> {
+        let mut events = Vec::new();
+        for event in &page.events {
+            match event.driver.parse() {
+                _ if self.mark.is_published(event.number) => {}
+                Ok(driver) => events.push((event.number, driver, event)),
+                Err(_) => {
+                    tracing::error!(seq = event.number, "a photo's event names no driver");
+                    self.mark.publish(event.number);
+                }
+            }
+        }
+        events
+    }
+}
+
+fn end(page: &EventPage) -> u64 {
+    page.events
+        .last()
+        .map_or(page.cursor.numbered, |it| it.number)
 }
 
 enum Step {
@@ -91,7 +124,12 @@ enum Step {
 
 impl<L: Parts> Relay<'_, L> {
     /// Says whether the backend has finished.
-    async fn take_turn(&self, cursor: EventCursor, may_relay: impl Fn() -> bool) -> bool {
+    async fn take_turn(
+        &self,
+        cursor: EventCursor,
+        shown: u64,
+        may_relay: impl Fn() -> bool,
+    ) -> bool {
         let mut mark = Mark::of(&cursor);
         mark.take_over(self.events.backend);
         if self.write(&mark, &cursor).await != Ok(true) {
@@ -99,7 +137,9 @@ impl<L: Parts> Relay<'_, L> {
         }
         tracing::info!(part = self.part, "publishing photos' events");
         let mut turn = Turn {
-            queued: mark.published(),
+            places: Places::at(mark.published()),
+            shown,
+            limit: PAGE,
             mark,
             epoch: cursor.epoch,
             is_busy: true,
@@ -137,39 +177,24 @@ impl<L: Parts> Relay<'_, L> {
         if turn.waits_since.is_some() && is_finishing {
             turn.last_owed = Some(0);
         }
-        let has_room = self.events.room(Class::Photos) > 0 && turn.waits_since.is_none();
-        let after = turn.mark.skip_published(turn.queued);
-        let limit = PAGE * u64::from(has_room);
-        let both = (NumberEvents { limit }, ReadEvents { after, limit });
-        let EventPage { mut events, cursor } = match turn.is_busy && has_room {
-            true => self.ledger.run_on(self.part, &both).await?.1,
-            false => self.read(after, limit).await?,
-        };
-        let stored = Mark::of(&cursor);
-        if stored.relay != turn.mark.relay || cursor.epoch != turn.epoch || cursor.numbered < after
-        {
+        let may_queue = self.events.room(Class::Photos) > 0 && turn.waits_since.is_none();
+        let front = turn.places.front;
+        let page = self.page(turn, front, may_queue, turn.is_busy).await?;
+        let (cursor, stored) = (page.cursor.clone(), Mark::of(&page.cursor));
+        if stored.relay != turn.mark.relay || !turn.fits(front, &cursor) {
             return Ok(Step::End);
         }
-
-        split::complete(self.ledger, self.part, &mut events).await?;
-        for event in &events {
-            turn.queued = event.number;
-            if turn.mark.is_published(event.number) {
-                continue;
-            }
-            match message(self.part, event) {
-                Some(message) => self
-                    .events
-                    .add(message, Source::Ledger(self.part, event.number)),
-                None => {
-                    tracing::error!(seq = event.number, "a photo's event names no driver");
-                    turn.mark.publish(event.number);
-                }
-            }
-        }
-        let was_busy = std::mem::replace(&mut turn.is_busy, cursor.pending || !events.is_empty());
-        if !events.is_empty() {
+        let was_busy =
+            std::mem::replace(&mut turn.is_busy, cursor.pending || !page.events.is_empty());
+        if turn.is_busy {
             turn.busy_at = Instant::now();
+        }
+        if may_queue {
+            self.queue(turn, front, &page);
+        }
+        if turn.waits_since.is_none() && turn.places.rear() < cursor.numbered {
+            self.catch_up(turn).await?;
+            self.show_early(turn, cursor.numbered).await?;
         }
         for number in self.events.take_published(self.part) {
             turn.mark.publish(number);
@@ -185,21 +210,111 @@ impl<L: Parts> Relay<'_, L> {
             self.write(&mark, &cursor).await?;
             return Ok(if is_done { Step::Finish } else { Step::End });
         }
-        if turn.mark != stored && turn.marked_at.elapsed() >= MARK_EVERY {
+        // To read past stuck events is progress too, which a successor would have to repeat.
+        if (turn.mark != stored || page.has_more()) && turn.marked_at.elapsed() >= MARK_EVERY {
             turn.marked_at = Instant::now();
             self.write(&turn.mark, &cursor).await?;
         }
-        let has_more = events.len() as u64 == PAGE || cursor.pending && !was_busy;
+        let has_more = page.has_more() || cursor.pending && !was_busy;
         Ok(if has_more { Step::Again } else { Step::Wait })
+    }
+
+    /// Reads on from a place, or only the cursor.
+    async fn page(
+        &self,
+        turn: &mut Turn,
+        place: u64,
+        reads: bool,
+        numbers: bool,
+    ) -> Result<EventPage, Error> {
+        let (after, limit) = (
+            turn.mark.skip_published(place),
+            turn.limit * u64::from(reads),
+        );
+        let read = ReadEvents { after, limit }.within(PAGE_BYTES);
+        let page = match numbers {
+            true => (self
+                .ledger
+                .run_on(self.part, &(NumberEvents { limit: PAGE }, read))
+                .await)
+                .map(|it| it.1),
+            false => self.ledger.run_on(self.part, &read).await,
+        };
+        turn.limit = match &page {
+            // It may have been too much for the link.
+            Err(_) => turn.limit.div_ceil(8),
+            Ok(page) if page.has_more() => PAGE.min(2 * page.events.len() as u64),
+            Ok(_) => PAGE.min(2 * turn.limit),
+        };
+        let mut page = page?;
+        self.events.see_cursor(self.part, &page.cursor);
+        split::complete(self.ledger, self.part, &mut page.events).await?;
+        Ok(page)
+    }
+
+    fn queue(&self, turn: &mut Turn, place: u64, page: &EventPage) {
+        let unpublished = turn.unpublished(page);
+        turn.places
+            .advance((place, end(page)), unpublished, |driver, event| {
+                let has_room = self.events.state.lock().queue.has_room_for_photo(&driver);
+                if has_room {
+                    let source = Source::Ledger(self.part, event.number);
+                    self.events.add(message(self.part, driver, event), source);
+                }
+                has_room
+            });
+    }
+
+    /// Reads a page for the hindmost driver whose line has emptied.
+    async fn catch_up(&self, turn: &mut Turn) -> Result<(), Error> {
+        let place = {
+            let queue = &self.events.state.lock().queue;
+            let is_due = |it| queue.room(Class::Photos) > 0 && !queue.has_line(Class::Photos, it);
+            turn.places
+                .behind
+                .iter()
+                .filter(|it| is_due(it.0))
+                .map(|it| *it.1)
+                .min()
+        };
+        if let Some(place) = place {
+            let page = self.page(turn, place, true, false).await?;
+            if turn.fits(turn.places.front, &page.cursor) {
+                self.queue(turn, place, &page);
+                turn.busy_at = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    /// While the stream is late, gives subscribers a page of the events that found no room.
+    async fn show_early(&self, turn: &mut Turn, numbered: u64) -> Result<(), Error> {
+        let from = turn.shown.max(turn.places.rear());
+        let to = match self.events.room(Class::Photos) {
+            0 => numbered,
+            _ => turn.places.front,
+        };
+        if from < to && self.events.state.lock().queue.wants_shown(Kind::Photo) {
+            let page = self.page(turn, from, true, false).await?;
+            for (number, driver, event) in turn.unpublished(&page) {
+                if number <= to && number > turn.places.of(&driver) {
+                    self.events.show(message(self.part, driver, event));
+                }
+            }
+            (turn.shown, turn.busy_at) = (to.min(end(&page)), Instant::now());
+        }
+        Ok(())
     }
 
     async fn must_wait(&self) -> Option<Instant> {
         (split::must_wait(self.ledger, self.part).await != Ok(false)).then(Instant::now)
     }
 
-    async fn read(&self, after: u64, limit: u64) -> Result<EventPage, Error> {
-        let read = ReadEvents { after, limit };
-        self.ledger.run_on(self.part, &read).await
+    async fn cursor(&self) -> Result<EventCursor, Error> {
+        let read = ReadEvents { after: 0, limit: 0 };
+        let cursor = self.ledger.run_on(self.part, &read).await?.cursor;
+        self.events.see_cursor(self.part, &cursor);
+        Ok(cursor)
     }
 
     async fn write(&self, mark: &Mark, cursor: &EventCursor) -> Result<bool, Error> {

@@ -3,8 +3,8 @@
 use futures_util::future::try_join_all;
 use homing_ledger::{Error, Event, EventPage, Get, Part, ReadEvents};
 
-use super::Parts;
 use super::mark::Mark;
+use super::{PAGE, PAGE_BYTES, Parts};
 
 const AT_ONCE: usize = 250;
 
@@ -45,18 +45,22 @@ pub async fn must_wait(ledger: &impl Parts, part: usize) -> Result<bool, Error> 
         }
         let mut read = ReadEvents { after: 0, limit: 0 };
         loop {
-            let EventPage { events, cursor } = ledger.run_on(part % earlier_parts, &read).await?;
+            let page = ledger
+                .run_on(part % earlier_parts, &read.within(PAGE_BYTES))
+                .await?;
+            let is_last = read.limit > 0 && !page.has_more();
+            let EventPage { events, cursor } = page;
             let mark = Mark::of(&cursor);
             if events
                 .iter()
                 .any(|it| !mark.is_published(it.number) && home(ledger, it) == part)
             {
                 return Ok(true);
-            } else if (events.len() as u64) < read.limit {
+            } else if is_last {
                 break;
             }
             read.after = mark.skip_published(events.last().map_or(0, |it| it.number));
-            read.limit = super::relay::PAGE;
+            read.limit = PAGE;
         }
     }
     Ok(false)
