@@ -16,6 +16,8 @@ Cause: crates/homing-dispatch/src/events/photos/relay.rs:127 always asks for 8,1
 
 By calculation, a page with full headers needs about 150 Mbit/s, or 300 if they are all escaped. The page also ignores the queue's room of 16 MiB.
 
-Fix: bound `ReadEvents` by bytes as well as by count, and halve the page after a timeout. Reading a driver's kept updates and `homing.photos` may need the same.
+**Fix.** The ledger ends a page at 2 MiB, or for `homing.photos` at NATS's `max_payload`. After a failure the relay asks for an eighth as many events.
 
-**Open.** The case `backlog-of-events-never-fits-one-request` shows it, as an expected failure.
+**Cost.** A running sum in each reading of events.
+
+**Test.** `faults/run backlog-of-events-never-fits-one-request`.

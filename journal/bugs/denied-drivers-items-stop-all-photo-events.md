@@ -16,6 +16,8 @@
 
 **Elsewhere.** One event over its stream's `max_msg_size` blocks its driver's line for good (events/queue.rs:361), with the same end. So should a full subject under `discard_new_per_subject`. Neither was run.
 
-**Fix.** Skip a driver's events once that line has its share. Leave them unpublished in the mark, which already keeps gaps, and read them again when the line has room.
+**Fix.** A driver gets a share of the relay's room, and the last quarter is kept for drivers who have nothing queued. The relay reads on past a driver who is full, notes the place, and returns there when that line has emptied. Reading on counts as progress, or each relay would be replaced before it reached the others' events.
 
-**Open.** The case `denied-drivers-items-stop-all-photo-events` shows it, as an expected failure.
+**Cost.** A backlog can be read twice. Over 600 drivers who are all stuck can still fill the room.
+
+**Test.** `faults/run denied-drivers-items-stop-all-photo-events`.

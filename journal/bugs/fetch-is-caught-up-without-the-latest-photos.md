@@ -16,6 +16,8 @@
 
 **Elsewhere.** With more backends, each new relay numbers a further page or few, but turns grow to 32 s apart. It shows subscribers only the oldest events again.
 
-**Fix.** Number events whether or not the queue has room. Publish early copies from a cursor of their own, which needs no memory.
+**Fix.** The relay numbers events whether or not it has room, and `homing.photos` numbers any that wait before it says that a program has caught up. While the stream is late, the relay shows subscribers the events that found no room, a page at a time.
 
-**Open.** The case `fetch-is-caught-up-without-the-latest-photos` shows it, as an expected failure.
+**Cost.** The last request of a catch-up may take a commit.
+
+**Test.** `faults/run fetch-is-caught-up-without-the-latest-photos`.

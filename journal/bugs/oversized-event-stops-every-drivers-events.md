@@ -18,6 +18,8 @@ With just one later item, that one is held too, and Bob's goes on (2 of 2).
 
 **Elsewhere.** An event that is over an account's `max_payload` takes the same way (queue.rs:233).
 
-**Fix.** Have `check` refuse a stream that cannot take its kinds' largest event, and give that size in the manual. Log the driver and the cause. Give each driver a share of the relay.
+**Fix.** [Each driver has a share](denied-drivers-items-stop-all-photo-events.md). The check fails a stream that cannot take its kinds' largest event, and the log names the driver, the size and the remedy.
 
-**Open.** The case `oversized-event-stops-every-drivers-events` shows it, as an expected failure.
+**Cost.** None.
+
+**Test.** `faults/run oversized-event-stops-every-drivers-events`.

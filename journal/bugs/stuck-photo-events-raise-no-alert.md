@@ -14,6 +14,8 @@ It showed in 3 of 3 runs. The control, which the case describes, was quiet in ea
 
 Cause: backends replace a relay that makes no progress, at least every 32 s (crates/homing-dispatch/src/events/photos/mark.rs:16-17). Each then withdraws its events (relay.rs:38), and the gauge counts from when the next one queued them (events/mod.rs:248).
 
-Fix: time the wait from when this backend first saw the part's `published` stand still with work left, whoever relays. That also covers a ledger from which no relay can read.
+**Fix.** Each backend times how long it has seen a part's `published` stand still with events waiting, whoever relays.
 
-**Open.** The case `stuck-photo-events-raise-no-alert` shows it, as an expected failure.
+**Cost.** Every backend then raises the alert.
+
+**Test.** `faults/run stuck-photo-events-raise-no-alert`.
