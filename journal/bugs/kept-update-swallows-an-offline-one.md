@@ -13,6 +13,8 @@ By the same rule, a dispatcher whose keyed sequences run above its plain ones lo
 
 Cause: cab0a5fe makes any confirmed kept update overtake all of its sender's lower plain ones (`Memory::recall`). It added that to docs/away.md, so it is deliberate, and the changelog has a step for it.
 
-Fix: narrow it to tries that are known to be replaced.
+**Fix.** The phone again compares a plain update only with plain ones. It cannot tell this update from [a replaced route's plain retry](superseded-update-is-shown-by-its-retry.md), since it saw neither first try. Backends can, so they give such a retry its key back.
 
-**Open.** The case of this name is an expected failure.
+**Cost.** Only the backends that handled the keyed try know, and only for their latest 65,536. So the older bug returns if those restart or the driver leaves them before the retry. The expected failure `superseded-update-is-shown-after-a-restart` shows that. To close it, the ledger would have to be asked about every plain update.
+
+**Test.** `faults/run kept-update-swallows-an-offline-one`.

@@ -16,6 +16,10 @@
 
 **Elsewhere.** A backend that is paused or cut from NATS while the app restarts should do the same with a healthy stream. That was not run.
 
-**Fix.** No phone was told that those pings are saved. So drop a session's waiting pings once its driver has a newer session of another run. Otherwise promise order only within a run, and document how to tell runs apart.
+**Fix.** With each heartbeat, a backend names the drivers who have moved on while their pings wait with it. The keeper tells their other backends, which show later runs' pings to subscribers and save them only afterwards. Dropping the dead run's pings would have been simpler, but an app of 0.2 has been told that they arrived.
 
-**Open.** The case `restarted-apps-pings-are-saved-out-of-order` shows it, as an expected failure.
+**Still open** if the first backend is paused or cut from NATS, or if the stream returns within a heartbeat of the new session. For the first, the second backend cannot tell a pause from a death, and must not wait for the dead.
+
+**Cost.** Such a driver's pings are saved up to 6 s later. In an outage, a backend sends up to 2,000 names with each heartbeat.
+
+**Test.** `faults/run restarted-apps-pings-are-saved-out-of-order`.

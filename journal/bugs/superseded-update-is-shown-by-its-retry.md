@@ -4,8 +4,8 @@ The independent test of the phone's fixes found it. A route that had been answer
 
 **Cause.** A plain try was compared only with plain updates.
 
-**Fix.** It is compared with all that its sender has had confirmed.
+**Fix.** A backend that handled the keyed try gives the retry its key back. The first fix had the phone compare it with all of its sender's updates, which [lost plain ones](kept-update-swallows-an-offline-one.md).
 
-**Cost.** A plain update that a higher kept one has overtaken is `superseded`, as it would be by a plain one.
+**Still open** once that backend has forgotten it.
 
 **Test.** `faults/run superseded-update-is-shown-by-its-retry`.

@@ -11,7 +11,7 @@ use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
 use crate::lease::Query;
 use crate::message::{
-    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Verdict,
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Stranded, Verdict,
 };
 use crate::outbox::Letter;
 use crate::queries::{Queries, enforce};
@@ -151,6 +151,14 @@ impl Host for Link {
 
     fn repeat_arrivals(&mut self, within: Duration) {
         self.shared.events.repeat_arrivals(&self.courier, within);
+    }
+
+    fn late_pings(&self) -> Vec<Stranded> {
+        self.shared.events.late_pings()
+    }
+
+    fn hold_pings(&mut self, behind: Stranded, time: Duration) {
+        self.shared.events.hold_pings(&behind, time);
     }
 
     fn announce_end(&mut self, lease: &Lease) {

@@ -60,6 +60,10 @@ pub enum Message {
     Outranked(Vec<String>),
     /// Backends of a895c637 send padding under this number.
     Unused,
+    /// To a keeper, with each heartbeat: the sender has yet to save pings of drivers who have moved on.
+    Stranded(Vec<Stranded>),
+    /// The same, from the keeper to those drivers' other backends.
+    Earlier(Vec<Stranded>),
 }
 
 impl Message {
@@ -113,6 +117,15 @@ impl FleetName {
     pub fn differs_from(&self, other: &Self) -> bool {
         !self.0.is_empty() && !other.0.is_empty() && !self.0.iter().any(|it| other.0.contains(it))
     }
+}
+
+/// Pings that one run of a driver's app has left with a backend, whose stream is away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stranded {
+    pub driver: String,
+    pub run: u64,
+    /// How long the first has waited.
+    pub age: Duration,
 }
 
 /// What a [`Push`] asks for.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use homing_courier::UpdateOutcome;
 use homing_ledger::{IsReplaced, Keep, Kept, KeptPage, Part, Retire};
 
+use super::keys::Keys;
 use super::mailboxes::Mailboxes;
 use super::{Agent, Host};
 use crate::lease::{Query, TERM};
@@ -24,6 +25,7 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 
 pub struct Keeping {
     pub mailboxes: Mailboxes,
+    pub keys: Keys,
     /// The requests that wait for each part.
     waiting_bytes: Vec<usize>,
     /// Its lease may have lapsed while roll calls could not reach it. The next renewal shows.
@@ -34,6 +36,7 @@ impl Keeping {
     pub fn new(parts: usize) -> Self {
         Self {
             mailboxes: Mailboxes::new(parts),
+            keys: Keys::default(),
             waiting_bytes: vec![0; parts],
             may_have_missed_news: false,
         }
@@ -100,7 +103,10 @@ impl<H: Host> Agent<H> {
     pub(super) fn checked(&mut self, now: Duration, is_replaced: Option<bool>, push: Push) {
         self.keeping.release(&push);
         match is_replaced {
-            Some(true) => self.tell(&push, Verdict::Superseded),
+            Some(true) => {
+                self.keeping.keys.remember(now, &push);
+                self.tell(&push, Verdict::Superseded);
+            }
             _ => self.deliver(now, push),
         }
     }
@@ -147,6 +153,9 @@ impl<H: Host> Agent<H> {
 
     pub(super) fn kept(&mut self, now: Duration, kept: Option<Kept>, push: Push) {
         self.keeping.release(&push);
+        if kept != Some(Kept::Full) {
+            self.keeping.keys.remember(now, &push);
+        }
         match kept {
             Some(Kept::Yes) => {
                 self.lease.renew_soon();

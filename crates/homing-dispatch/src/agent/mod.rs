@@ -9,6 +9,7 @@ mod former;
 mod gaps;
 mod hints;
 mod keeping;
+mod keys;
 mod leaseless;
 mod mailboxes;
 mod pauses;
@@ -16,6 +17,7 @@ mod ranks;
 mod regions;
 mod revoking;
 mod roster;
+mod stranded;
 mod updates;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -37,7 +39,8 @@ use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
 use crate::lease::{Lease, Query, Reach, couriers, listeners};
 use crate::message::{
-    Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Sighting, Since, Verdict,
+    Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Sighting, Since, Stranded,
+    Verdict,
 };
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
@@ -81,6 +84,10 @@ pub trait Host {
     fn announce_again(&mut self, lease: u64);
     /// Publishes `arrived` for every session whose latest was only sent, and within this time.
     fn repeat_arrivals(&mut self, within: Duration);
+    /// The drivers whose pings have waited for their stream.
+    fn late_pings(&self) -> Vec<Stranded>;
+    /// For this time, saves no later ping of another run of that driver's.
+    fn hold_pings(&mut self, behind: Stranded, time: Duration);
     /// Publishes `gone`, and calls [`Agent::announced`] once its next owner has it.
     fn announce_end(&mut self, lease: &homing_ledger::Lease);
 }
@@ -262,6 +269,13 @@ impl<H: Host> Agent<H> {
             Message::Route(push) => self.route(now, push),
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
+            Message::Stranded(pings) => self.pass_on_stranded(from, pings),
+            Message::Earlier(pings) => {
+                let time = 3 * self.heartbeat_interval();
+                pings
+                    .into_iter()
+                    .for_each(|it| self.host.hold_pings(it, time));
+            }
             Message::Former(gone) => self.former.learn(&gone),
             Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
             Message::Here(drivers) => self.found(now, from, drivers),
@@ -408,6 +422,7 @@ impl<H: Host> Agent<H> {
         self.host.send(None, &Message::Heartbeat(heartbeat));
         self.tell_new_keepers();
         self.review_ranks(now);
+        self.report_stranded();
         // NATS says that it has dropped a backend only to one who writes to it.
         for late in self.roster.late_keepers() {
             self.send(late, Message::Here(Vec::new()));

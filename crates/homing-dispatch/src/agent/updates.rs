@@ -24,6 +24,7 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
+        self.keeping.keys.restore(now, &mut push);
         let places = self.hints.places(&push.driver);
         push.others = places.filter(|&id| self.roster.may_reach(id)).collect();
         if let Some(newest) = push.others.pop() {
@@ -44,6 +45,7 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update for a driver who may be here.
     pub fn deliver(&mut self, now: Duration, mut push: Push) {
+        self.keeping.keys.restore(now, &mut push);
         if push.direct && self.outranked.contains_key(&push.driver) {
             push.direct = false;
             return self.push(now, push);

@@ -38,6 +38,8 @@ pub struct Message {
     pub driver: Name,
     pub headers: Headers,
     pub body: Arc<[u8]>,
+    /// The run of the app that sent it, if it is a ping with a mark.
+    pub run: Option<u64>,
 }
 
 impl Kind {
@@ -101,6 +103,7 @@ impl Message {
             driver,
             headers,
             body,
+            run: None,
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod allowance;
 mod check;
+mod holds;
 mod jetstream;
 mod message;
 mod photos;
@@ -325,6 +326,7 @@ impl Events {
             ),
         };
         let mut message = Message::new(Kind::Ping, driver.clone(), id, bytes);
+        message.run = mark.map(|it| it.instance);
         message.headers.add("Homing-Time-Ms", unix_micros() / 1000);
         let mut state = self.state.lock();
         if state.queue.has_room_for(Class::Pings, &driver) {

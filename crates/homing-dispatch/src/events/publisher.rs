@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::Events;
 use super::allowance::Allowance;
 use super::message::{EARLY_HEADER, Message};
-use super::queue::{Manner, Try};
+use super::queue::{Answer, Manner, Try};
 use crate::nats::Outgoing;
 
 /// New events wait until the last batch is this old, which bounds what batches cost NATS.
@@ -138,6 +138,9 @@ impl Events {
             };
             let (kind, driver) = (message.kind, message.driver.as_str());
             let answer = self.streams.read_reply(kind, &reply.payload);
+            if answer == Ok(Answer::TooLarge) {
+                self.state.lock().queue.doubt_size(tried.event);
+            }
             match answer.and_then(|it| self.weigh(kind, message.size(), it)) {
                 Ok(answer) => {
                     if self.change(|queue| queue.hear(tried, answer)) {

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use homing_courier::Name;
 
+use super::holds::Holds;
 use super::message::{Class, EARLY_HEADER, Kind, Message};
 
 /// How long an event's first try may go unanswered. Each later try gets twice as long.
@@ -88,6 +89,7 @@ pub struct Queue<S> {
     last_try: u64,
     /// How many tries were not an event's first.
     pub repeats: u64,
+    pub holds: Holds,
 }
 
 struct Event<S> {
@@ -99,6 +101,8 @@ struct Event<S> {
     due_at: Duration,
     /// The server would not take its latest try.
     is_denied: bool,
+    /// Some stream has called it too large.
+    may_never_fit: bool,
 }
 
 /// One driver's events of one class.
@@ -137,6 +141,7 @@ impl<S> Queue<S> {
             last_serial: 0,
             last_try: 0,
             repeats: 0,
+            holds: Holds::default(),
         }
     }
 
@@ -200,6 +205,25 @@ impl<S> Queue<S> {
         (self.events.values().next()).map(|it| (it.message.kind, it.added_at))
     }
 
+    /// The first of each line of pings that its stream has kept waiting and can take, with its age.
+    pub fn late_pings(&self, now: Duration) -> impl Iterator<Item = (&Message, Duration)> {
+        let lines = self
+            .lines
+            .iter()
+            .filter(|it| it.0.0 == Class::Pings && self.has_stream[Kind::Ping as usize]);
+        let firsts = lines.map(|(_, line)| &self.events[&line.events[0]]);
+        let late = firsts.filter(move |it| {
+            now >= it.added_at + FIRST_WAIT && !it.is_denied && !it.may_never_fit
+        });
+        late.map(move |it| (&*it.message, now - it.added_at))
+    }
+
+    pub fn doubt_size(&mut self, serial: Serial) {
+        self.events
+            .entry(serial)
+            .and_modify(|it| it.may_never_fit = true);
+    }
+
     pub fn add(&mut self, now: Duration, message: Message, source: S) {
         self.last_serial += 1;
         let serial = self.last_serial;
@@ -221,6 +245,7 @@ impl<S> Queue<S> {
             last_try: 0,
             due_at: now,
             is_denied: false,
+            may_never_fit: false,
         };
         self.events.insert(serial, event);
     }
@@ -261,6 +286,12 @@ impl<S> Queue<S> {
             let is_first = !followers.remove(&serial);
             let event = &self.events[&serial];
             let (message, was_denied) = (Arc::clone(&event.message), event.is_denied);
+            let has_stream = self.has_stream[message.kind as usize];
+            if has_stream && self.holds.covers(now, &message, event.added_at) {
+                self.passing.extend((event.tries == 0).then_some(message));
+                self.note_try(now, serial);
+                continue;
+            }
             if message.size() > max_payload {
                 if is_first {
                     self.note_try(now, serial);
@@ -272,7 +303,7 @@ impl<S> Queue<S> {
             if is_first {
                 self.note_try(now, serial);
             }
-            let manner = if self.has_stream[message.kind as usize] {
+            let manner = if has_stream {
                 let (event, number) = (serial, self.last_try);
                 Manner::Awaited(Try { event, number })
             } else {

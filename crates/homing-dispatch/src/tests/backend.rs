@@ -10,7 +10,7 @@ use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Outcome, Query};
 use crate::message::{
-    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Verdict, mix,
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Stranded, Verdict, mix,
 };
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
@@ -214,6 +214,13 @@ impl Host for SimulatedHost {
 
     /// No arrival is lost here.
     fn repeat_arrivals(&mut self, _: Duration) {}
+
+    /// There are no pings here.
+    fn late_pings(&self) -> Vec<Stranded> {
+        Vec::new()
+    }
+
+    fn hold_pings(&mut self, _: Stranded, _: Duration) {}
 
     fn announce_end(&mut self, lease: &Lease) {
         if self.planted != Some(Planted::AnnouncesNoEnd) {

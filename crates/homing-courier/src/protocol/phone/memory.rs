@@ -74,9 +74,7 @@ impl Memory {
                     is_doubtful |= place < self.older.len() && is_after(it.identity, label.identity)
                 }
             }
-            // A plain try may be of a route that has been replaced, so it follows all of its sender's.
-            is_overtaken |= it.is_confirmed
-                && is_after(if label.is_kept { it.id } else { it.identity }, label.id);
+            is_overtaken |= it.is_confirmed && is_after(it.id, label.id);
         }
         if is_overtaken && (label.is_kept || !is_doubtful) {
             return Some(UpdateOutcome::Overtaken);
@@ -135,19 +133,10 @@ mod tests {
                     Some(UpdateOutcome::Read) => {}
                     Some(UpdateOutcome::Unknown) => assert!(!label.is_kept, "seed {seed}"),
                     Some(UpdateOutcome::Overtaken) => {
-                        let sender = |it: &UpdateLabel| {
-                            if label.is_kept {
-                                it.id.sender
-                            } else {
-                                it.identity.sender
-                            }
-                        };
-                        let mut rivals =
-                            confirmed.iter().filter(|it| sender(it) == label.id.sender);
-                        assert!(
-                            rivals.any(|it| it.identity.sequence > sequence),
-                            "seed {seed}"
-                        );
+                        let mut rivals = confirmed
+                            .iter()
+                            .filter(|it| it.id.sender == label.id.sender);
+                        assert!(rivals.any(|it| it.id.sequence > sequence), "seed {seed}");
                     }
                     None => {
                         let is_confirmed = dice.bool();

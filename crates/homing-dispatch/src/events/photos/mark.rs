@@ -24,17 +24,35 @@ pub struct Mark {
     /// The first and last numbers of each run of unpublished events. The last run has no end.
     /// So one driver whose events are stuck neither holds up the others' nor has them repeated.
     unpublished: BTreeMap<u64, u64>,
+    /// How far the relay has read into a backlog. That is progress too, which a successor would have
+    /// to repeat. This and `shown` follow the rest, where a backend of a895c637 ignores them.
+    #[serde(skip)]
+    pub read: u64,
+    /// Subscribers have had early copies up to this number. That is no progress, since nothing confirms them.
+    #[serde(skip)]
+    pub shown: u64,
 }
 
 impl Mark {
     /// If the note is absent or is another release's, only the cursor's own count is used.
     pub fn of(cursor: &EventCursor) -> Self {
-        let noted = postcard::from_bytes::<Self>(&cursor.note).ok();
+        let noted = postcard::take_from_bytes::<Self>(&cursor.note)
+            .ok()
+            .map(|(mark, rest)| {
+                let (read, shown) = postcard::from_bytes(rest).unwrap_or_default();
+                Self {
+                    read,
+                    shown,
+                    ..mark
+                }
+            });
         let fits = |it: &Self| it.published() == cursor.published;
         noted.filter(fits).unwrap_or_else(|| Self {
             relay: None,
             idle_turns: 0,
             unpublished: [(cursor.published + 1, u64::MAX)].into(),
+            read: 0,
+            shown: 0,
         })
     }
 
@@ -44,7 +62,8 @@ impl Mark {
             epoch: cursor.epoch,
             version: cursor.version,
             published: self.published(),
-            note: postcard::to_allocvec(self).expect("a Vec takes any write"),
+            note: postcard::to_allocvec(&(self, self.read, self.shown))
+                .expect("a Vec takes any write"),
         }
     }
 
@@ -111,25 +130,22 @@ impl Standstill {
 /// One backend's view of a part that it does not relay.
 #[derive(Default)]
 pub struct Watch {
-    /// The cursor's version, and since when events have waited under it.
-    waiting: Option<(u64, Duration)>,
-    /// The last event's number when that wait began. The relay has had time to show those early.
-    pub numbered_before: u64,
+    /// The relay's progress, and since when events have waited with no more.
+    waiting: Option<(Mark, Duration)>,
 }
 
 impl Watch {
     /// Says whether backend `own` should take over, given what it has just read.
     pub fn sees(&mut self, now: Duration, cursor: &EventCursor, own: BackendId) -> bool {
-        let mark = Mark::of(cursor);
-        let same = self.waiting.filter(|it| it.0 == cursor.version);
-        if same.is_none() {
-            let is_followed = mark.relay.is_some_and(|it| it != own);
-            self.numbered_before = cursor.numbered * u64::from(is_followed);
-        }
-        self.waiting = has_work(cursor).then(|| same.unwrap_or((cursor.version, now)));
+        let mark = Mark {
+            shown: 0,
+            ..Mark::of(cursor)
+        };
+        let since = (self.waiting.take().filter(|it| it.0 == mark)).map_or(now, |it| it.1);
         let patience = PATIENCE * (1 << mark.idle_turns.min(MOST_DOUBLINGS));
-        mark.relay.is_none_or(|it| it == own)
-            || (self.waiting).is_some_and(|(_, since)| now >= since + patience)
+        let is_free = mark.relay.is_none_or(|it| it == own);
+        self.waiting = has_work(cursor).then_some((mark, since));
+        is_free || has_work(cursor) && now >= since + patience
     }
 }
 

@@ -34,9 +34,7 @@ pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: i
             Ok(cursor) => {
                 let is_turn = watch.sees(events.now(), &cursor, events.backend);
                 if is_turn && may_relay() {
-                    let is_done = relay
-                        .take_turn(cursor, watch.numbered_before, may_relay)
-                        .await;
+                    let is_done = relay.take_turn(cursor, may_relay).await;
                     events.withdraw_photos(part);
                     if is_done {
                         return;
@@ -71,7 +69,7 @@ struct Turn {
     mark: Mark,
     epoch: u64,
     places: Places,
-    /// Up to this number, events that found no room have been shown early.
+    /// Up to this number, events that found no room have been passed on to be shown early.
     shown: u64,
     /// How many events the next page may have.
     limit: u64,
@@ -124,12 +122,7 @@ enum Step {
 
 impl<L: Parts> Relay<'_, L> {
     /// Says whether the backend has finished.
-    async fn take_turn(
-        &self,
-        cursor: EventCursor,
-        shown: u64,
-        may_relay: impl Fn() -> bool,
-    ) -> bool {
+    async fn take_turn(&self, cursor: EventCursor, may_relay: impl Fn() -> bool) -> bool {
         let mut mark = Mark::of(&cursor);
         mark.take_over(self.events.backend);
         if self.write(&mark, &cursor).await != Ok(true) {
@@ -138,7 +131,7 @@ impl<L: Parts> Relay<'_, L> {
         tracing::info!(part = self.part, "publishing photos' events");
         let mut turn = Turn {
             places: Places::at(mark.published()),
-            shown,
+            shown: mark.shown,
             limit: PAGE,
             mark,
             epoch: cursor.epoch,
@@ -210,8 +203,10 @@ impl<L: Parts> Relay<'_, L> {
             self.write(&mark, &cursor).await?;
             return Ok(if is_done { Step::Finish } else { Step::End });
         }
-        // To read past stuck events is progress too, which a successor would have to repeat.
-        if (turn.mark != stored || page.has_more()) && turn.marked_at.elapsed() >= MARK_EVERY {
+        if page.has_more() {
+            turn.mark.read = turn.places.front;
+        }
+        if turn.mark != stored && turn.marked_at.elapsed() >= MARK_EVERY {
             turn.marked_at = Instant::now();
             self.write(&turn.mark, &cursor).await?;
         }
@@ -289,12 +284,16 @@ impl<L: Parts> Relay<'_, L> {
 
     /// While the stream is late, gives subscribers a page of the events that found no room.
     async fn show_early(&self, turn: &mut Turn, numbered: u64) -> Result<(), Error> {
+        if !self.events.state.lock().queue.wants_shown(Kind::Photo) {
+            return Ok(());
+        }
+        turn.mark.shown = turn.shown;
         let from = turn.shown.max(turn.places.rear());
         let to = match self.events.room(Class::Photos) {
             0 => numbered,
             _ => turn.places.front,
         };
-        if from < to && self.events.state.lock().queue.wants_shown(Kind::Photo) {
+        if from < to {
             let page = self.page(turn, from, true, false).await?;
             for (number, driver, event) in turn.unpublished(&page) {
                 if number <= to && number > turn.places.of(&driver) {

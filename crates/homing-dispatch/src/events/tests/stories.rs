@@ -88,6 +88,24 @@ fn a_denied_driver_fills_only_a_share_and_has_no_other_drivers_photos_repeated()
 }
 
 #[test]
+fn photos_events_past_a_relays_room_are_shown_early_and_saved_in_order() {
+    for (phones, each) in [(2, 3000), (120, 220)] {
+        on_a_virtual_clock(async {
+            let mut world = world(true, phones);
+            world.cluster.lock().has_no_leader = true;
+            (0..phones * each).for_each(|it| world.upload(it % phones));
+            world.wait(10.0).await;
+            let taken = world.cluster.lock().taken.clone().into_iter();
+            let photos = taken.filter(|it| it.subject.contains("photo"));
+            let shown = std::collections::HashSet::<_>::from_iter(photos.map(|it| it.id));
+            assert_eq!(shown.len(), phones * each);
+            world.heal();
+            world.settle().await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn full_backends_leave_pings_on_their_phones_and_lose_none() {
     on_a_virtual_clock(async {
         let mut world = world(true, 120);
