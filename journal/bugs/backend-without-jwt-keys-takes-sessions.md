@@ -16,6 +16,8 @@ Cause: `has_keys` reaches only the admin endpoint (`homing-cli/src/node/courier.
 
 Elsewhere, untested: since it stays empty, placement favours it up to four times, and after a minute the sound backends should send it their idle sessions.
 
-Fix: call `set_impaired` while there are no keys, as the store and NATS do. Better, derive `/ready` and the heartbeat's state from one function.
+**Fix.** `Courier::has_keys` now decides both `/ready` and whether the backend is impaired.
 
-**Open.** The case `backend-without-jwt-keys-takes-sessions` shows it, as an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** None.

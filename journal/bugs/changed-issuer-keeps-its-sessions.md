@@ -14,6 +14,8 @@ It showed in 3 of 3 runs at 7fbf524d. The control, whose new URL works: 0 of 2.
 
 Cause: the terms are only in each key's fingerprint, and `jwt.rs::has_withdrawn` says no until the new verifier has a set. No keys are needed to know that the issuer has changed.
 
-Fix, untried: record the terms apart from the key, and compare them first.
+**Fix.** A part of each key's fingerprint stands for the issuer, audience and claim, and is compared without any keys.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** None.

@@ -14,6 +14,8 @@ It showed in 3 of 3 runs at 7fbf524d. The control, with the folder's own ledger:
 
 Cause: `check` calls `gateway_ledger`, which only sees that the folder exists. The ledger is never opened.
 
-Fix, untried: open it, and check its ID too (`gateway_follows_a_leftover_ledger`).
+**Fix.** `check` accepts that folder by the same code as any store, and its error names both remedies.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** None.

@@ -21,6 +21,8 @@
 - an RSA key of 1,024 bits;
 - a key or token whose `alg` is `Ed25519`, as RFC 9864 names it.
 
-**Fix.** Bring each number to its proper length, and parse each key when the set is read. Name every key that is skipped, in the log and in `check`.
+**Fix.** Each number is brought to its proper length and alphabet as the set is read. A key that is off its curve, or too short, is skipped with a warning, so `check` fails if no other is left. A token must still call its algorithm `EdDSA`.
 
-**Open.** The case `check-passes-keys-that-verify-nothing` shows it, as an expected failure.
+**Tests.** The case of this name, and those of `jwt/numbers.rs`.
+
+**Cost.** None.

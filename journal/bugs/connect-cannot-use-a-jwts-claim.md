@@ -12,6 +12,8 @@
 
 **Cause.** It uses `with_options`, which takes the driver from `sub` (crates/homing-cli/src/connect.rs:119), and has no option to name one.
 
-**Fix.** Add `--driver`, and use `for_driver`.
+**Fix.** It has no folder to protect, so it sends the JWT as it is and lets the backend say whose it is. An option for the driver's name would have worked too, but every user would first have met the error.
 
-**Open.** The case `connect-cannot-use-a-jwts-claim` shows it, as an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** If its file comes to hold another driver's JWT, its next session is that driver's.

@@ -14,6 +14,8 @@ It showed in 3 of 3 runs at 7fbf524d. The control, whose store is `photos`: 0 of
 
 Cause: `node/warden.rs::gateway_ledger` asks only whether `photos` exists, which it always does after `init`. It then takes `store.ledger()` without the store's check of `ledger.id`.
 
-Fix, untried: compare the ledger's ID with `ledger.id` before serving.
+**Fix.** The gateway takes no ledger but the one that `ledger.id` names. Beside another it stays unready, and serves no certificate.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** None.

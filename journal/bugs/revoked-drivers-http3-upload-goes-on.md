@@ -14,6 +14,8 @@ It showed in 3 of 3 runs at 7fbf524d. The control, by TCP forwarding: 0 of 2.
 
 Cause: only `tcp.rs::forward` waits for `Session::disowned`. `http3/exchange.rs` does not, and passes on a whole request however its session ended.
 
-Fix, untried: race `exchange::run`, with its `see_off_service`, against `disowned`, and reset the socket.
+**Fix.** Each exchange also waits for its session to be disowned, and then resets its connection.
 
-**Open.** The case of this name is an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** One more wait for each request.

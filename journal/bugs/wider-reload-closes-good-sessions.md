@@ -8,6 +8,6 @@
 
 **Fix.** Under them a session is judged by the issuers that last vouched for it. Skipping the judgement would be simpler, but services are still told of its certificate, so that must still expire and be revocable.
 
-**Test.** The fault case `wider-reload-closes-good-sessions`. `wider-reload-closes-good-sessions-without-a-courier` shows the part that is open.
+**Test.** The fault case `wider-reload-closes-good-sessions`. `wider-reload-closes-good-sessions-without-a-courier` plays it on a backend with only gateways.
 
-**Cost.** Removing `[forward]` is no way to distrust an issuer. A backend with no courier still closes these sessions if the reload ends its following of revocations, and a handshake that spans the reload is refused.
+**Cost.** Removing `[forward]` is no way to distrust an issuer. A backend with no courier keeps its lease after such a reload, until it restarts or `forward.revocable` is turned off. A handshake that spans the reload is refused.

@@ -119,6 +119,8 @@ impl Control {
                 }
             }
             self.core.set_lacks_route(self.uplink.is_lost(&self.shared));
+            let unix = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+            (self.core).set_wall_clock(self.shared.now(), unix.as_secs() as u32);
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;

@@ -68,6 +68,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         ),
         _ => {
             let (report, doubt) = backend(&config)?;
+            node::check_gateway_ledger(&config).await?;
             lines.extend(report);
             lack = doubt.or(lack);
             if config.served_courier().is_some_and(|it| !it.discard) {
@@ -150,7 +151,6 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
             named.with_context(|| config.origin.at("backend.tunnel"))?;
         }
     }
-    node::gateway_ledger(config)?;
     if let Some(courier) = config.served_courier() {
         node::courier_settings(config, &courier)?;
     }

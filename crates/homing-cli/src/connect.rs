@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use homing::{Client, Destination};
-use homing_courier::{ClientOptions, CourierClient, Name, TokenSource};
+use homing_courier::{CourierClient, Name, TokenSource};
 use homing_gateway::{Standby, connect_with, open_forwarded};
 use rustls::RootCertStore;
 use tokio::net::TcpListener;
@@ -116,14 +116,9 @@ fn cache_folder() -> Option<PathBuf> {
 }
 
 fn log_in(client: &Client, token_file: PathBuf) -> Result<CourierClient> {
-    let options = ClientOptions {
-        token: Some(read_token(&token_file)?),
-        token_source: Some(TokenSource::new(move || {
-            std::future::ready(read_token(&token_file).ok())
-        })),
-        ..ClientOptions::default()
-    };
-    Ok(CourierClient::with_options(client.clone(), options)?.0)
+    let token = read_token(&token_file)?;
+    let source = TokenSource::new(move || std::future::ready(read_token(&token_file).ok()));
+    Ok(CourierClient::for_bearer(client.clone(), token, source))
 }
 
 fn read_token(path: &Path) -> Result<String> {

@@ -40,8 +40,8 @@ impl Standing {
         self.lacks_dispatch.get_or_init(|| Box::new(is_left_out));
     }
 
-    /// Has the server also be impaired while it cannot read the revocations. Not knowing them counts
-    /// as a store that fails.
+    /// Has the server also be impaired while it cannot read the revocations, or lacks the keys of JWTs.
+    /// Not knowing who is revoked counts as a store that fails. The courier also learns the fleet's time.
     pub fn follow_revocations(&self, courier: Courier) {
         self.courier.get_or_init(|| courier);
     }
@@ -57,6 +57,7 @@ impl Standing {
         move |store| {
             let server = self.server.upgrade()?;
             let (others, courier) = (server.others(), self.courier.get());
+            courier.inspect(|it| it.compare_clocks(&server));
             let is_holding = !courier.is_none_or(Courier::is_serving);
             let store = if is_holding {
                 Condition::Failing
@@ -70,7 +71,7 @@ impl Standing {
             let is_emptying = left_out_of.is_some();
             let is_impaired = is_emptying
                 || comparison.is_impaired(store)
-                || !courier.is_none_or(Courier::is_in_touch);
+                || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys());
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }

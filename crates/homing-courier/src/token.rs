@@ -27,6 +27,18 @@ impl KeyId {
     pub fn from_digest(digest: impl AsRef<[u8]>) -> Self {
         Self(*digest.as_ref().first_chunk().expect("a digest is longer"))
     }
+
+    /// The same key under these terms, which [`Self::has_terms`] can tell without the key.
+    #[cfg(feature = "server")]
+    pub fn under(mut self, terms: Self) -> Self {
+        self.0[..3].copy_from_slice(&terms.0[..3]);
+        self
+    }
+
+    #[cfg(feature = "server")]
+    pub fn has_terms(self, terms: Self) -> bool {
+        self == self.under(terms)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -103,6 +115,11 @@ pub(crate) fn prepare(token: &str, expected: Option<&Name>) -> Option<(Name, Str
     let driver = (names.find(|it| Some(it) == expected)).or_else(|| name_in(&claims["sub"]))?;
     let carried = format!("jwt.{}.{token}", BASE64.encode(driver.as_bytes()));
     (token.len() <= MAX_JWT_BYTES).then_some((driver, carried))
+}
+
+#[cfg(feature = "client")]
+pub(crate) fn is_jwt(token: &str) -> bool {
+    token.len() <= MAX_JWT_BYTES && claims_of(token).is_some()
 }
 
 /// A JWT's claims, whoever signed it.

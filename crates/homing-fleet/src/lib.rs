@@ -26,6 +26,7 @@ mod shed;
 mod stored;
 mod ticket;
 mod timing;
+mod wall_clocks;
 pub mod worker;
 
 pub use balancer::{Action, Balancer, BalancerConfig, Forwarder, Notices, Sightings, View};

@@ -86,6 +86,9 @@ pub(crate) struct BackendBeat {
     /// It is so impaired that it admits nobody.
     #[serde(deserialize_with = "unless_absent")]
     pub is_holding: bool,
+    /// Its wall clock.
+    #[serde(deserialize_with = "unless_absent")]
+    pub unix_s: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +134,9 @@ pub(crate) struct BalancerBeat {
     /// How many workers it reaches by any way, and how many it knows of.
     #[serde(deserialize_with = "unless_absent")]
     pub workers_reached: (u32, u32),
+    /// The middle two of its own wall clock and its backends'.
+    #[serde(deserialize_with = "unless_absent")]
+    pub fleet_unix_s: Option<[u32; 2]>,
 }
 
 /// The best sort of worker that a balancer can give a new session to, from the worst up. A full worker

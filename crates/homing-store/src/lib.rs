@@ -44,7 +44,7 @@ pub use homing_ledger::{Draft, ItemId, Ledger, Photo};
 pub use item::{Item, headers};
 pub use receipt::Sender;
 pub use shelf::Location;
-pub use store::{Limits, PhotoStore, Settings};
+pub use store::{Limits, PhotoStore, Settings, read_ledger_id};
 pub use tools::{Created, Finding, Imported, Selection};
 pub use upload::{Progress, Upload};
 pub use watch::{Condition, Outlook, REVIEW_EVERY};

@@ -145,21 +145,7 @@ impl Inner {
         let Some(path) = self.id_file() else {
             return Ok(None);
         };
-        blocking(move || {
-            let id = match std::fs::read_to_string(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                text => text.and_then(|it| {
-                    it.trim_start_matches('\u{feff}')
-                        .trim()
-                        .parse()
-                        .map_err(io::Error::other)
-                }),
-            };
-            let remedy = "mend it, or run `homing photos create`";
-            let fault = |error| io::Error::other(format!("{}: {error}; {remedy}", path.display()));
-            id.map(Some).map_err(fault)
-        })
-        .await
+        blocking(move || read_ledger_id(&path)).await
     }
 
     /// Reads the label and the ledger, and says whether they go together. From then on the ledger's
@@ -207,6 +193,23 @@ impl Inner {
     pub fn id_file(&self) -> Option<PathBuf> {
         (self.settings.id_file.clone()).filter(|_| self.settings.ledger.is_none())
     }
+}
+
+/// The ledger that a file such as [`Settings::id_file`] names, if the file exists.
+pub fn read_ledger_id(path: &Path) -> io::Result<Option<LedgerId>> {
+    let parse = |text: String| {
+        text.trim_start_matches('\u{feff}')
+            .trim()
+            .parse()
+            .map_err(io::Error::other)
+    };
+    let id = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        text => text.and_then(parse),
+    };
+    let remedy = "mend it, or run `homing photos create`";
+    let fault = |error| io::Error::other(format!("{}: {error}; {remedy}", path.display()));
+    id.map(Some).map_err(fault)
 }
 
 impl PhotoStore {

@@ -107,10 +107,8 @@ impl Pass {
         };
         let chain = || (self.session).with_connection(|it| it.client_chain().to_vec());
         let now_s = host::unix_time();
-        // Settings that ask for no certificate distrust no issuer. But services are still told of
-        // this one, so it must stay within a revocation's reach.
-        let escapes_revocation = known.guard.is_some() && applications.warden.is_none();
-        let issuers = match applications.issuers.is_empty() && !escapes_revocation {
+        // Settings that ask for no certificate distrust no issuer.
+        let issuers = match applications.issuers.is_empty() {
             true => known.issuers.clone(),
             false => applications.issuers.clone(),
         };

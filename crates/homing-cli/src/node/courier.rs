@@ -53,6 +53,9 @@ impl CourierSlot {
                 None => Some(Arc::new(Warden::start(config, ledger)?)),
                 running => running,
             };
+        } else if config.forward.as_ref().is_none_or(|it| it.revocable) {
+            // No certificate is asked for any more, but open sessions may have shown one.
+            warden = self.warden.load_full();
         }
         let is_needed = warden.is_some();
         if let Some(old) = self.warden.swap(warden).filter(|_| !is_needed) {
@@ -162,9 +165,8 @@ impl CourierSlot {
 
     /// A backend is unready while it holds its sessions to learn who is revoked, or lacks the keys of JWTs.
     pub fn is_dispatch_ready(&self) -> bool {
-        let has_keys = self.jwks.load().iter().all(|it| it.verifier.has_keys());
-        has_keys
-            && self.warden().is_none_or(|it| it.is_serving())
+        self.warden()
+            .is_none_or(|it| it.is_serving() && it.has_keys())
             && self.dispatch().is_none_or(Dispatch::is_ready)
     }
 

@@ -40,7 +40,7 @@ pub use jwks::Jwt;
 pub use metrics::Metrics;
 use renewal::CertificateFiles;
 pub use tls::Tls;
-pub use warden::gateway_ledger;
+pub use warden::check_gateway_ledger;
 
 use crate::config::{Config, ConfigArgs, Override};
 use crate::host::{raise_file_limit, unix_time};

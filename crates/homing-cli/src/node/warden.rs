@@ -2,15 +2,17 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use homing::Server;
 use homing_courier::{Courier, protocol};
 use homing_dispatch::{BackendId, Follower, Hold, Membership};
-use homing_store::{Ledger, Location, REVIEW_EVERY};
+use homing_store::{Ledger, Location, REVIEW_EVERY, read_ledger_id};
 
 use super::Role;
 use crate::config::Config;
 use crate::{host, photos};
+
+const REMEDY: &str = "give it the fleet's [courier] and [dispatch] tables, or set forward.revocable = false if the fleet has no ledger";
 
 /// A courier that no phone can reach, and its lease.
 pub struct Warden {
@@ -31,10 +33,22 @@ pub fn gateway_ledger(config: &Config) -> Result<Option<Ledger>> {
     ensure!(
         photos::settings::expect_one_machine(config).is_ok()
             && matches!(store.location(), Location::Folder(root) if root.exists()),
-        "{}: this backend has no ledger, so it would serve revoked drivers' certificates: give it the fleet's [courier] and [dispatch] tables, or set forward.revocable = false if the fleet has no ledger",
+        "{}: this backend has no ledger, so it would serve revoked drivers' certificates: {REMEDY}",
         config.origin.at("forward.revocable")
     );
+    let stated = read_ledger_id(&config.origin.path(photos::settings::ID_FILE))?;
+    stated.inspect(|&id| store.ledger().expect(id));
     Ok(Some(store.ledger().clone()))
+}
+
+/// Fails unless that ledger is the fleet's, and is open.
+pub async fn check_gateway_ledger(config: &Config) -> Result<()> {
+    if gateway_ledger(config)?.is_some() {
+        let at = config.origin.at("forward.revocable");
+        let accepted = photos::settings::store(config, 0)?.accept().await;
+        accepted.with_context(|| format!("{at}: the folder beside these settings does not have the fleet's ledger, so this backend would serve nobody: {REMEDY}"))?;
+    }
+    Ok(())
 }
 
 impl Warden {

@@ -45,6 +45,13 @@ impl fmt::Debug for TokenSource {
     }
 }
 
+pub(super) enum Whose {
+    /// One driver's, whom the application may have named.
+    Driver(Option<Name>),
+    /// Whoever's a backend finds its JWT to be.
+    Bearer,
+}
+
 pub(super) struct Credentials {
     /// The token for the next session.
     token: Option<String>,
@@ -60,6 +67,8 @@ pub(super) struct Credentials {
     pub hurry: Arc<Notify>,
     /// The one driver whom the client serves. It never changes once it is known.
     driver: Option<Name>,
+    /// It has nothing of any driver's, so backends alone say whom its JWTs name.
+    is_nameless: bool,
     /// Another driver, if the source's last token was theirs. That is who is using the phone.
     stranger: Option<String>,
     claims: Claims,
@@ -81,9 +90,8 @@ enum Doubt {
 const SOMEONE_ELSE: &str = "the bearer of the last token";
 
 impl Credentials {
-    /// `named` is the driver whom the application has named, by itself or with `token`.
     pub fn new(
-        named: Option<Name>,
+        whose: Whose,
         token: Option<String>,
         source: Option<TokenSource>,
         claims: Claims,
@@ -97,7 +105,11 @@ impl Credentials {
             fetching: None,
             fetches: 0,
             hurry: Arc::default(),
-            driver: named,
+            is_nameless: matches!(whose, Whose::Bearer),
+            driver: match whose {
+                Whose::Driver(named) => named,
+                Whose::Bearer => None,
+            },
             stranger: None,
             claims,
             doubt: None,
@@ -162,6 +174,10 @@ impl Credentials {
     /// The first token that names a driver makes the client that driver's. A token that is not taken
     /// leaves the present one in use.
     pub fn set(&mut self, token: String) -> Result<(), ClientError> {
+        if self.is_nameless && token::is_jwt(&token) {
+            (self.token, self.stranger) = (Some(token), None);
+            return Ok(());
+        }
         let Some((named, token)) = token::prepare(&token, self.driver.as_ref()) else {
             self.refusal = Some(ClientError::MalformedToken);
             return Err(ClientError::MalformedToken);

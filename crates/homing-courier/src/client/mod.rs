@@ -25,8 +25,8 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 
 use self::claims::Claims;
-use self::credentials::Credentials;
 pub use self::credentials::TokenSource;
+use self::credentials::{Credentials, Whose};
 use self::driver::{Command, Driver, Reply};
 use self::folder::Folder;
 use self::gate::Gate;
@@ -119,7 +119,13 @@ impl CourierClient {
     /// `client` must speak [`ALPN`](crate::ALPN). Keep a clone of it to tell it of new paths. It
     /// carries one courier at a time, so a second waits for the first to close.
     pub fn new(client: Client, token: &str) -> (Self, Updates) {
-        Self::start(client, None, Some(token.to_owned()), None, None)
+        Self::start(
+            client,
+            Whose::Driver(None),
+            Some(token.to_owned()),
+            None,
+            None,
+        )
     }
 
     /// Like [`Self::new`]. It reads the folder before it returns, and starts to send what it finds.
@@ -142,6 +148,12 @@ impl CourierClient {
         options: ClientOptions,
     ) -> io::Result<(Self, Updates)> {
         Self::open(client, Some(driver), options)
+    }
+
+    /// For a program that only opens streams, and does not know which claim of a JWT names its driver.
+    /// Each session is that of whoever its JWT names.
+    pub fn for_bearer(client: Client, token: String, source: TokenSource) -> Self {
+        Self::start(client, Whose::Bearer, Some(token), Some(source), None).0
     }
 
     /// Returns once the photo is in the fleet's store, however many sessions that takes, and however
@@ -336,7 +348,7 @@ impl CourierClient {
         let folder = options.folder.map(open);
         Ok(Self::start(
             client,
-            driver,
+            Whose::Driver(driver),
             token,
             source,
             folder.transpose()?,
@@ -345,7 +357,7 @@ impl CourierClient {
 
     fn start(
         client: Client,
-        driver: Option<Name>,
+        whose: Whose,
         token: Option<String>,
         source: Option<TokenSource>,
         folder: Option<(Folder, Vec<HandedOver>)>,
@@ -364,7 +376,7 @@ impl CourierClient {
         });
         let gate = (folder.as_ref()).map_or_else(|| Gate::new(None).into(), |it| it.gate.clone());
         let (updates, reader) = updates::channel(gate.clone(), folder.clone());
-        let credentials = Credentials::new(driver, token, source, Claims::new(folder.clone()));
+        let credentials = Credentials::new(whose, token, source, Claims::new(folder.clone()));
         let hurry_source = credentials.hurry.clone();
         let task = Driver::new(client, (phone, instance), credentials, updates);
         let (rejection, progress) = (task.rejection.subscribe(), task.progress.subscribe());

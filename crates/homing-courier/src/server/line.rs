@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use homing::quic::Connection;
 use homing::{CloseReason, Session};
@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::observe::TimedUploads;
+use super::wall_clock::WallClock;
 use super::{Courier, Departure, Presence, Visit};
 use crate::protocol::BackendSession;
 use crate::{Fault, UpdateError, UpdateId, UpdateLabel, UpdateOutcome};
@@ -81,8 +82,8 @@ impl Future for PendingUpdate {
 }
 
 impl Line {
-    pub fn new(session: Session) -> Self {
-        let clock = Clock::start();
+    pub fn new(session: Session, wall: &WallClock) -> Self {
+        let clock = Clock::start(wall.unix_us());
         let state = Mutex::new(State {
             protocol: BackendSession::new(clock.now_us()),
             timed: TimedUploads::default(),
@@ -199,18 +200,18 @@ impl Line {
     }
 
     /// Says whether that moves the protocol's deadline.
-    pub fn follow_wall_clock(&self, protocol: &mut BackendSession) -> bool {
+    pub fn follow_wall_clock(&self, protocol: &mut BackendSession, wall: &WallClock) -> bool {
         // A pause between the two readings must not pass for a step ahead.
-        let unix_us = unix_us();
+        let unix_us = wall.unix_us();
         protocol.follow_wall_clock(self.clock.now_us(), unix_us)
     }
 
     /// Judges its token again, by these settings and the wall clock.
-    pub fn review(&self, config: &crate::Config) {
+    pub fn review(&self, config: &crate::Config, wall: &WallClock) {
         let mut state = self.state.lock();
         state.protocol.renew(config, self.clock.now_us());
         let verdict = state.protocol.check_key(config);
-        let has_stepped = self.follow_wall_clock(&mut state.protocol);
+        let has_stepped = self.follow_wall_clock(&mut state.protocol, wall);
         drop(state);
         match verdict {
             Err(Fault::InvalidToken) => self.dismiss(),
@@ -263,10 +264,6 @@ impl Line {
     }
 }
 
-fn unix_us() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
-}
-
 /// Unix time, read once for each session, so that a step of the wall clock moves only its token's deadline.
 pub(super) struct Clock {
     unix_us: u64,
@@ -274,9 +271,9 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    pub fn start() -> Self {
+    pub fn start(unix_us: u64) -> Self {
         Self {
-            unix_us: unix_us(),
+            unix_us,
             started: Instant::now(),
         }
     }

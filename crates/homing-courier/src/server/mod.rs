@@ -9,6 +9,7 @@ mod roster;
 mod task;
 mod tunnels;
 mod vetting;
+mod wall_clock;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,6 +33,7 @@ use self::roster::Roster;
 use self::task::SessionTask;
 pub use self::tunnels::{Guard, Tunnel};
 use self::vetting::Vetting;
+use self::wall_clock::WallClock;
 use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId, UpdateLabel};
 
 const NOTICE_BACKLOG: usize = 4096;
@@ -54,6 +56,7 @@ struct Shared {
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     records: Records,
+    wall_clock: WallClock,
     vetting: Arc<Vetting>,
     /// Shut while no driver is served. Some phones take an acknowledgement for a ping's outcome.
     valve: Arc<Valve>,
@@ -79,6 +82,7 @@ impl Courier {
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
             records: Records::new(),
+            wall_clock: WallClock::new(),
             vetting: vetting.clone(),
             valve: Valve::new(move || vetting.is_serving()),
             sender: crate::random_number(),
@@ -97,7 +101,12 @@ impl Courier {
     /// wall clock has been stepped.
     pub fn review(&self) {
         let lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
-        (lines.iter()).for_each(|line| line.review(&self.0.config.load()));
+        (lines.iter()).for_each(|line| line.review(&self.0.config.load(), &self.0.wall_clock));
+    }
+
+    /// False while it is to accept JWTs, and has had no set of keys.
+    pub fn has_keys(&self) -> bool {
+        self.0.config.load().jwt.iter().all(|it| it.has_keys())
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.

@@ -36,7 +36,7 @@ pub(super) struct SessionTask {
 
 impl SessionTask {
     pub fn new(shared: Arc<Shared>, session: Session) -> Self {
-        let line = Arc::new(Line::new(session));
+        let line = Arc::new(Line::new(session, &shared.wall_clock));
         line.session.load_with_events(&*line);
         let mut task = Self {
             clerk: Clerk::new(shared.clone(), line.session.id()),
@@ -55,7 +55,12 @@ impl SessionTask {
     /// Ready when the session has ended.
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         if let Err(fault) = ready!(self.serve(cx)) {
-            self.line.refuse(fault);
+            // To a slow clock, a fresh JWT has yet to begin.
+            let is_unsure = fault == Fault::InvalidToken
+                && self.listed.is_none()
+                && self.shared.wall_clock.is_wrong();
+            self.line
+                .refuse(if is_unsure { Fault::Busy } else { fault });
             // A phone that keeps no pings has forgotten those that the transport acknowledged.
             if matches!(
                 fault,
@@ -156,7 +161,8 @@ impl SessionTask {
     fn handle_part(&mut self, event: Event) -> Result<Option<Event>, Fault> {
         let config = self.shared.config.load();
         let (outcome, reports) = self.line.act(|protocol, session, now_us| {
-            self.line.follow_wall_clock(protocol);
+            self.line
+                .follow_wall_clock(protocol, &self.shared.wall_clock);
             let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
             self.clerk.token_expiry_s = protocol.expiry_s();
             (outcome, protocol.take_reports())
@@ -213,7 +219,8 @@ impl SessionTask {
         self.listed = Some((driver, visit));
         self.announce(ActivityKind::Arrived);
         // A review of the roster may have passed since the token was verified.
-        self.line.review(&self.shared.config.load());
+        self.line
+            .review(&self.shared.config.load(), &self.shared.wall_clock);
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use super::{Balancer, Sightings};
 use crate::message::{Answer, BackendBeat, BalancerBeat, Body, Message, Progress, WorkerNews};
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, UNHEARD};
+use crate::wall_clocks::WallClock;
 use crate::{Cause, Event, Report, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of more.
@@ -92,6 +93,7 @@ impl Balancer {
         let (contact, takers) = (process.contact, process.takers);
         if is_fresh {
             process.speaker = Some(sender);
+            process.wall_clock = beat.unix_s.map(|it| WallClock::new(sent, it));
             self.members.last_read.hear(sent, beat.ledger_unread_ms);
         }
         let mut answer = Answer {
@@ -367,6 +369,7 @@ impl Balancer {
             takes_bundles: self.config.takes_bundles,
             answer,
             offer: self.offer,
+            fleet_unix_s: (self.totals.wall_clocks).map(|both| both.map(|it| it.unix_s(now))),
             ledger_unread_ms: self.members.last_read.age_ms(now),
             workers_reached: (
                 self.totals.heard + self.totals.relayed,

@@ -17,6 +17,7 @@ use crate::message::{Progress, WorkerNews};
 use crate::node::Contact;
 use crate::share::Pool;
 use crate::timing::{MEMORY, NEXT_BEAT, SILENCE, THREE_BEATS};
+use crate::wall_clocks::WallClock;
 use crate::{Report, State, Takers, Zone};
 
 /// Workers that are known only from IDs stop being added at this many members.
@@ -55,6 +56,7 @@ pub(super) struct Process {
     clock: (u64, Time),
     /// As of the last count.
     pub takers: Takers,
+    pub wall_clock: Option<WallClock>,
 }
 
 impl Process {
@@ -125,6 +127,7 @@ pub(super) struct Totals {
     /// The other workers that have reported, and those of them that a relay reaches.
     pub unheard: u32,
     pub relayed: u32,
+    pub wall_clocks: Option<[WallClock; 2]>,
     pub takers: Takers,
     pub ready: Pool,
     pub oldest_epoch: Option<u32>,
@@ -283,7 +286,7 @@ impl Members {
         std::iter::from_fn(move || heap.pop()).map(|Reverse(it)| (it, &self.by_address[&it]))
     }
 
-    pub fn totals(&mut self) -> Totals {
+    pub fn totals(&mut self, own_clock: Option<WallClock>) -> Totals {
         let mut totals = Totals::default();
         self.processes
             .values_mut()
@@ -312,6 +315,9 @@ impl Members {
                 totals.relayed += u32::from(member.relay().is_some());
             }
         }
+        let serving = self.processes.values().filter(|it| it.takers.workers > 0);
+        totals.wall_clocks =
+            WallClock::middle(serving.filter_map(|it| it.wall_clock).chain(own_clock));
         totals
     }
 

@@ -36,6 +36,7 @@ use self::{members::Members, peers::Peers};
 use crate::message::Offer;
 use crate::node::Node;
 use crate::timing::{BEAT, CATCH_UP, NEXT_BEAT, PAUSE, PHONE_MEMORY, SLOW_ROUTER, UNHEARD};
+use crate::wall_clocks::WallClock;
 use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, Shed, State};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -138,6 +139,7 @@ pub struct Balancer {
     loads_changed: bool,
     /// From the members, as of the last beat or change.
     totals: members::Totals,
+    wall_clock: Option<WallClock>,
     /// The secrets that its workers' phones need, as of the last tick.
     needs: Vec<Fingerprint>,
     rotation_overdue: bool,
@@ -198,6 +200,7 @@ impl Balancer {
             changed: false,
             loads_changed: false,
             totals: members::Totals::default(),
+            wall_clock: None,
             needs: Vec::new(),
             rotation_overdue: false,
             stop_at: Time::NEVER,
@@ -215,6 +218,11 @@ impl Balancer {
 
     pub fn workers_heard(&self) -> u32 {
         self.totals.heard
+    }
+
+    /// Gives it a vote on what time it is, by which backends judge tokens.
+    pub fn set_wall_clock(&mut self, now: Time, unix_s: u32) {
+        self.wall_clock = Some(WallClock::new(now, unix_s));
     }
 
     /// Whether it passes its health check, as it does while degraded. It forwards whatever it gets regardless.
@@ -285,7 +293,7 @@ impl Balancer {
         let sought = self.search(now);
         self.judge(now, sought);
         if self.changed || self.published >= last_tick || now >= self.next_beat {
-            self.totals = self.members.totals();
+            self.totals = self.members.totals(self.wall_clock);
         }
         self.count_needs(now);
         self.choose_placer(now);

@@ -67,6 +67,7 @@ fn largest() -> Vec<Message> {
             zone: Some(Zone::named("a")),
             ledger_unread_ms: Some(u32::MAX),
             is_holding: true,
+            unix_s: Some(u32::MAX),
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -95,6 +96,7 @@ fn largest() -> Vec<Message> {
             offer: Offer::Ready,
             ledger_unread_ms: Some(u32::MAX),
             workers_reached: (u32::MAX, u32::MAX),
+            fleet_unix_s: Some([u32::MAX; 2]),
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {
@@ -130,7 +132,7 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
 fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
     let is_beat = |it: &Message| matches!(it.body, Body::Balancer(_));
     let sealed = (largest().into_iter().find(is_beat).unwrap()).seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 17]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 28]).unwrap();
     let Body::Balancer(beat) = earlier.body else {
         panic!("{earlier:?}")
     };
@@ -141,7 +143,7 @@ fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
 #[test]
 fn a_backend_of_a_release_that_did_not_speak_of_the_ledger_is_no_reader() {
     let sealed = largest()[0].seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 7]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 13]).unwrap();
     let Body::Backend(beat) = earlier.body else {
         panic!("{earlier:?}")
     };

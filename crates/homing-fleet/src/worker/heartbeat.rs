@@ -17,6 +17,7 @@ use crate::message::{
 use crate::node::{Contact, Node};
 use crate::share::Pool;
 use crate::timing::{BEAT, FRESH, MEMORY, UNANSWERED};
+use crate::wall_clocks::WallClock;
 use crate::{Event, Fingerprint, Role, SecretUse, State, Takers, Zone};
 
 pub(super) const MAX_BALANCERS: usize = 1024;
@@ -40,6 +41,8 @@ pub(super) struct Heartbeat {
     pub zone: Option<Zone>,
     pub reads: super::reads::Reads,
     pub is_holding: bool,
+    pub wall_clock: Option<WallClock>,
+    pub fleet_clocks: Option<[WallClock; 2]>,
     pub packing: super::packing::Packing,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
@@ -119,6 +122,8 @@ impl Heartbeat {
             counted: None,
             reads: Default::default(),
             is_holding: false,
+            wall_clock: None,
+            fleet_clocks: None,
             zone: None,
         };
         remembered.iter().for_each(|it| heartbeat.hear_of(now, *it));
@@ -339,6 +344,8 @@ impl Heartbeat {
         };
         if state.is_fit() && self.counted.as_ref().is_none_or(gives_way) {
             self.counted = Some((now, answer.clone()));
+            self.fleet_clocks =
+                (beat.fleet_unix_s).map(|both| both.map(|it| WallClock::new(asked, it)));
         }
     }
 
@@ -448,6 +455,7 @@ impl Heartbeat {
             zone: self.zone,
             ledger_unread_ms: self.reads.own.age_ms(now),
             is_holding: self.is_holding,
+            unix_s: self.wall_clock.map(|it| it.unix_s(now)),
         };
         self.posts.chunks(PAGE).map(page).collect()
     }

@@ -7,6 +7,7 @@ use homing_quic::{SessionId, Time};
 use super::Worker;
 use super::drain::{ASKING_GAP, STEP};
 use crate::Takers;
+use crate::wall_clocks::WallClock;
 
 /// The wait before each pass over the sessions.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -77,6 +78,13 @@ impl Worker {
     /// `None` if that was over 3 s ago.
     pub fn ledger_unread_for(&self, now: Time) -> Option<Duration> {
         self.heartbeat().reads.unread_for(now)
+    }
+
+    /// Takes this backend's Unix time, and gives the middle two of the fleet's clocks.
+    pub fn compare_clocks(&self, now: Time, unix_s: u32) -> Option<[u32; 2]> {
+        let mut heartbeat = self.heartbeat();
+        heartbeat.wall_clock = Some(WallClock::new(now, unix_s));
+        Some(heartbeat.fleet_clocks?.map(|it| it.unix_s(now)))
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {

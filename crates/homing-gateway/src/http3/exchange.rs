@@ -37,7 +37,7 @@ struct Exchange<'a> {
 }
 
 /// Ends when the response and the request's body have been passed on, or when either has failed. A
-/// request that has arrived whole is passed on even if its session ends.
+/// request that has arrived whole is passed on even if its session ends, but not if its driver is revoked.
 pub(super) async fn run(client: Arc<Client>, mut send: SendStream, mut recv: RecvStream) {
     let must_wait = client.tab.should_wait() || client.departed.is_full();
     let deadline = must_wait.then(|| Instant::now() + client.gateway.response_timeout);
@@ -95,7 +95,12 @@ async fn is_admitted(client: &Client, send: &mut SendStream, deadline: Instant) 
 
 impl Exchange<'_> {
     async fn run(mut self) {
-        let outcome = self.pass_on().await;
+        let session = self.client.tab.session();
+        let outcome = tokio::select! {
+            biased;
+            () = session.disowned() => return self.link.into_iter().for_each(|it| it.socket.reset()),
+            outcome = self.pass_on() => outcome,
+        };
         // A response that comes before the request's end is still good (RFC 9114 §4.1).
         self.frames.stream.stop(Code::H3_NO_ERROR.value());
         drop(self.frames);
@@ -108,7 +113,12 @@ impl Exchange<'_> {
             self.reply.fail(failure).await;
         }
         if let Some(socket) = departed {
-            Box::pin(self.client.departed.count(socket.see_off_service())).await;
+            // Once it has been polled, dropping it resets the connection.
+            tokio::select! {
+                biased;
+                _ = Box::pin(self.client.departed.count(socket.see_off_service())) => {}
+                () = session.disowned() => {}
+            }
         }
     }
 

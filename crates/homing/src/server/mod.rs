@@ -211,6 +211,15 @@ impl Server {
         }
     }
 
+    /// Tells the fleet this backend's Unix time, and gives the middle two of the fleet's clocks.
+    pub fn compare_clocks(&self, unix_s: u32) -> Option<[u32; 2]> {
+        let hub = &self.workers.hubs[0];
+        match &hub.state.lock().core.engine {
+            Engine::Member(worker) => worker.compare_clocks(hub.clock.now(), unix_s),
+            Engine::Alone(_) => None,
+        }
+    }
+
     /// Replaces [`FleetConfig::drain_grace`].
     pub fn set_drain_grace(&self, grace: Duration) {
         *self.workers.grace.lock() = grace;

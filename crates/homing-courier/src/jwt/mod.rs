@@ -1,12 +1,12 @@
 //! A company's own tokens: JWTs (RFC 7519), checked against a set of public keys (RFC 7517).
 
-use std::collections::HashSet;
+mod numbers;
+
+use std::collections::{HashMap, HashSet};
 
 use arc_swap::ArcSwapOption;
 use aws_lc_rs::digest::{SHA256, digest};
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use jsonwebtoken::jwk::{AlgorithmParameters, Jwk, PublicKeyUse};
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -18,12 +18,16 @@ use crate::{Fault, Name, token};
 /// A token may say that it begins this much later than the backend's clock shows.
 const CLOCK_SKEW_S: u64 = 60;
 const MAX_UNKNOWN_KEYS: usize = 256;
+/// A key that was sought in vain is sought in this many more fetches, and then forgotten.
+const FETCHES_FOR_AN_ABSENT_KEY: u8 = 24;
 
 /// Says which JWTs are accepted. Whoever fetches the keys passes them to [`Self::set_keys`].
 #[derive(Debug)]
 pub struct JwtVerifier {
     validation: Validation,
     claim: String,
+    /// Stands for the issuer, audience and claim.
+    terms: KeyId,
     /// `None` until a set has been read.
     keys: ArcSwapOption<Vec<Key>>,
     unknown: Mutex<Unknown>,
@@ -50,8 +54,10 @@ struct Unknown {
     new: HashSet<String>,
     /// Named before the latest fetch began.
     sought: HashSet<String>,
-    /// Sought in vain.
-    absent: HashSet<String>,
+    /// Sought in vain, with the fetches that each has left.
+    absent: HashMap<String, u8>,
+    /// How many fetches have begun since one succeeded.
+    tries: u32,
 }
 
 impl JwtVerifier {
@@ -66,6 +72,7 @@ impl JwtVerifier {
         Self {
             validation,
             claim: claim.into(),
+            terms: fingerprint(&json!([issuer, audience, claim])),
             keys: ArcSwapOption::empty(),
             unknown: Mutex::default(),
             wanted: Notify::new(),
@@ -81,21 +88,29 @@ impl JwtVerifier {
     pub fn begin_fetch(&self) {
         let unknown = &mut *self.unknown.lock();
         unknown.sought = std::mem::take(&mut unknown.new);
+        unknown.tries = unknown.tries.saturating_add(1);
     }
 
     /// Replaces the keys with those of a JWKS, and gives how many it can use, which may be none.
     /// Then call [`Courier::review`](crate::Courier::review). After an error the old keys stay.
     pub fn set_keys(&self, jwks: &[u8]) -> serde_json::Result<usize> {
         let set: KeySet = serde_json::from_slice(jwks)?;
-        let terms = json!([self.validation.iss, self.validation.aud, self.claim]);
-        let keys = Vec::from_iter(set.keys.iter().filter_map(|it| Key::read(it, &terms)));
+        let keys = Vec::from_iter(set.keys.iter().filter_map(|it| Key::read(it, self.terms)));
         let count = keys.len();
+        let ids = Vec::from_iter(keys.iter().map(|it| it.id.clone().unwrap_or_default()));
         self.keys.store(Some(keys.into()));
         let unknown = &mut *self.unknown.lock();
         if unknown.absent.len() > MAX_UNKNOWN_KEYS {
             unknown.absent.clear();
         }
-        unknown.absent.extend(unknown.sought.drain());
+        unknown.tries = 0;
+        unknown.absent.values_mut().for_each(|left| *left -= 1);
+        let sought = unknown.sought.drain();
+        (unknown.absent).extend(sought.map(|id| (id, FETCHES_FOR_AN_ABSENT_KEY)));
+        (unknown.absent).retain(|id, left| *left > 0 && !ids.contains(id));
+        if !unknown.absent.is_empty() {
+            self.wanted.notify_one();
+        }
         Ok(count)
     }
 
@@ -106,7 +121,9 @@ impl JwtVerifier {
 
     /// Whether the key is known to be no longer accepted.
     pub(crate) fn has_withdrawn(&self, key: KeyId) -> bool {
-        (self.keys.load().as_ref()).is_some_and(|all| all.iter().all(|it| it.fingerprint != key))
+        !key.has_terms(self.terms)
+            || (self.keys.load().as_ref())
+                .is_some_and(|all| all.iter().all(|it| it.fingerprint != key))
     }
 
     #[cfg(test)]
@@ -126,7 +143,12 @@ impl JwtVerifier {
             .filter(is_named)
             .peekable();
         if named.peek().is_none() {
-            return Err(self.seek(header.kid.clone().unwrap_or_default()));
+            // No key would make it good, and its phone should get another.
+            let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
+            return Err(match expiry_s.is_some_and(|it| it as u64 <= now_s) {
+                true => Fault::ExpiredToken,
+                false => self.seek(header.kid.clone().unwrap_or_default()),
+            });
         }
         let signed = named.find_map(|key| {
             let mut validation = self.validation.clone();
@@ -159,11 +181,11 @@ impl JwtVerifier {
             .ok_or(Fault::ExpiredToken)
     }
 
-    /// A phone is asked to come again until a fetch has shown that there is no such key.
+    /// A phone is asked to come again unless the latest fetch has shown that there is no such key.
     fn seek(&self, id: String) -> Fault {
         let mut unknown = self.unknown.lock();
         self.wanted.notify_one();
-        if unknown.absent.contains(&id) {
+        if unknown.absent.contains_key(&id) && unknown.tries <= 1 {
             return Fault::InvalidToken;
         }
         if unknown.new.len() < MAX_UNKNOWN_KEYS {
@@ -175,14 +197,12 @@ impl JwtVerifier {
 
 impl Key {
     /// Gives `None` for anything but a public key for signatures.
-    fn read(listed: &Value, terms: &Value) -> Option<Self> {
-        let mut jwk: Jwk = serde_json::from_value(listed.clone()).ok()?;
-        // Java writes a modulus with a leading zero (RFC 7518, 6.3.1.1), under which nothing verifies.
-        if let AlgorithmParameters::RSA(rsa) = &mut jwk.algorithm
-            && let Ok([0, modulus @ ..]) = BASE64.decode(&rsa.n).as_deref()
-        {
-            rsa.n = BASE64.encode(modulus);
-        }
+    fn read(listed: &Value, terms: KeyId) -> Option<Self> {
+        let Some(listed) = &numbers::mend(listed) else {
+            tracing::warn!(kid = %listed["kid"], "skipped a key of JWTs that is malformed, too short or of an unknown kind");
+            return None;
+        };
+        let jwk: Jwk = serde_json::from_value(listed.clone()).ok()?;
         let key = DecodingKey::from_jwk(&jwk).ok()?;
         let mut algorithms = key.family().algorithms().to_vec();
         if let Some(stated) = listed["alg"].as_str() {
@@ -194,9 +214,8 @@ impl Key {
         ) && (listed["key_ops"].as_array())
             .is_none_or(|uses| uses.iter().any(|it| it == "verify" || it == "sign"));
         let is_usable = signs && key.family() != AlgorithmFamily::Hmac && !algorithms.is_empty();
-        let whole = json!([terms, jwk.algorithm]).to_string();
         is_usable.then_some(Self {
-            fingerprint: KeyId::from_digest(digest(&SHA256, whole.as_bytes())),
+            fingerprint: fingerprint(&json!(jwk.algorithm)).under(terms),
             id: jwk.common.key_id,
             algorithms,
             key,
@@ -204,8 +223,14 @@ impl Key {
     }
 }
 
+fn fingerprint(value: &Value) -> KeyId {
+    KeyId::from_digest(digest(&SHA256, value.to_string().as_bytes()))
+}
+
 #[cfg(test)]
 mod tests {
+    use base64::Engine;
+    use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
     use jsonwebtoken::{EncodingKey, Header};
     use serde_json::json;
 
@@ -298,7 +323,7 @@ mod tests {
         ] {
             let words = Vec::from_iter(terms.split(' '));
             let other = JwtVerifier::new(words[0], words[1], words[2]);
-            assert!(!other.has_withdrawn(key), "it cannot know yet");
+            assert_eq!(other.has_withdrawn(key), words.contains(&"x"));
             other.set_keys(&jwks).unwrap();
             assert_eq!(other.has_withdrawn(key), words.contains(&"x"));
         }
@@ -312,6 +337,22 @@ mod tests {
         assert!(verifier.verify(&sign(&key, "a", &json!({})), 0).is_err());
         let wanted = tokio::time::timeout(Default::default(), verifier.wants_keys());
         assert!(wanted.await.is_ok());
+    }
+
+    #[test]
+    fn a_key_is_not_called_unknown_by_a_stale_fetch() {
+        let [(_, old), (key, _)] = ["a", "b"].map(new_key);
+        let token = sign(&key, "b", &json!({}));
+        for (later, count) in [(&old[..], FETCHES_FOR_AN_ABSENT_KEY), (b"503", 2)] {
+            let verifier = JwtVerifier::new("login", "homing", "sub");
+            let fetch = |jwks| (verifier.begin_fetch(), verifier.set_keys(jwks)).0;
+            assert_eq!(verifier.verify(&token, 2000), Err(Fault::ExpiredToken));
+            assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
+            fetch(&old);
+            assert_eq!(verifier.verify(&token, 0), Err(Fault::InvalidToken));
+            (0..count).for_each(|_| fetch(later));
+            assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
+        }
     }
 
     #[test]
