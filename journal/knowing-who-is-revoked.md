@@ -44,6 +44,8 @@ The east receives the same packets in both, so it cannot both serve in the first
 | Always go on | A revoked driver is served even where nobody can reach the backend to tell it |
 | **Hold if the backend has no NATS either** | Chosen. It could pass on no update, ping or photo anyway. One that has NATS can be sent the revocation there |
 
+The expected failure `cut-off-region-with-its-own-nats-serves-on` shows what is left.
+
 ## One rule of merging
 
 Memory took only a request that refused more, while the ledger took the higher sequence. Both now take the higher sequence, so a lift works in an outage too. The ledger gives a request without a sequence the highest, so the driver's uncommitted entry is committed before it.

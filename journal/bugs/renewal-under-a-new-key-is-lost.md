@@ -16,6 +16,8 @@
 
 **Elsewhere.** The same should happen to an app whose source gives the new token once and then fails.
 
-**Fix.** On `TokenWanted`, also send the present token if it differs from that session's hello. Or have the backend keep a renewal that got `Busy`, and verify it again after the fetch.
+**Fix.** The backend keeps a renewal whose key is being fetched. It verifies that again within the session's allowance, and before the old token ends the session. This mends released apps too.
 
-**Open.** The case `renewal-under-a-new-key-is-lost` shows it, as an expected failure.
+**Tests.** The case of this name.
+
+**Cost.** None.

@@ -16,6 +16,8 @@
 
 **Elsewhere.** A plain update that is pushed on `arrived` should do it too. Such a session's `Visit` also lacks its origin for good, so it is ranked by the backends' clocks.
 
-**Fix.** Have the hello itself say that an origin follows, and list the driver only then. Or send each update's ID whether or not an origin has come.
+**Fix.** A driver whose origin has begun arrives once that is whole. If a packet ends exactly with the hello, the backend cannot tell this phone from one that sends no origin. So until another message comes, it sends each update's ID, and skips the answer if there is one. A flag in the hello would not have mended released apps.
 
-**Open.** The case `token-of-one-length-breaks-every-session` shows it, as an expected failure.
+**Tests.** The case of this name, and `an_update_has_its_id_wherever_a_packet_ends_in_the_greeting`, which splits the greeting at every byte.
+
+**Cost.** At that one length, an update that comes between the two packets is answered `unknown`, and the session is ranked by the backends' clocks.

@@ -44,7 +44,9 @@ mod tests {
     #[test]
     fn any_spelling_of_a_point_is_mended_and_one_off_its_curve_is_refused() {
         let write = |x: String, y: &[u8]| json!({"kty": "EC", "crv": "P-256", "x": x, "y": BASE64.encode(y)});
-        let pairs = std::iter::repeat_with(|| rcgen::KeyPair::generate().unwrap());
+        let pairs = std::iter::repeat_with(|| {
+            rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap()
+        });
         let mut points = pairs.map(|it| it.public_key_raw().to_vec());
         let point = points.find(|it| it[1] == 0).unwrap();
         let (x, y) = point[1..].split_at(32);

@@ -201,6 +201,12 @@ pub enum Report {
 pub struct BackendSession {
     started_us: u64,
     driver: Option<Name>,
+    /// The hello has been accepted, and no origin was half read behind it.
+    has_arrived: bool,
+    /// No message has followed the hello, so the next packet may bring an origin.
+    may_get_origin: bool,
+    /// The updates that were sent meanwhile. Only such a phone answers them, and nobody waits for that.
+    unawaited_answers: u16,
     /// The driver whom a refused token named.
     claimant: Option<Name>,
     /// Until the hello has been accepted, it never expires.
@@ -249,6 +255,9 @@ impl BackendSession {
         Self {
             started_us: now_us,
             driver: None,
+            has_arrived: false,
+            may_get_origin: false,
+            unawaited_answers: 0,
             claimant: None,
             lease: Lease::new(u64::MAX, now_us),
             key: None,
@@ -271,9 +280,9 @@ impl BackendSession {
         }
     }
 
-    /// Known once the hello has been accepted.
+    /// Known once the hello has been accepted, with any origin that had begun to follow it.
     pub fn driver(&self) -> Option<&Name> {
-        self.driver.as_ref()
+        self.driver.as_ref().filter(|_| self.has_arrived)
     }
 
     /// The driver whom the hello named, if its token was refused. Anyone can claim any name.
@@ -354,7 +363,7 @@ impl BackendSession {
         }
         match event {
             #[cfg(feature = "server")]
-            Event::Connected if self.driver.is_none() => session.set_account(Account::Stranger),
+            Event::Connected if !self.has_arrived => session.set_account(Account::Stranger),
             // What the transport has acknowledged is read even after a close.
             Event::Readable(CONTROL_STREAM) | Event::Closed => {
                 self.read_control(session, desk, config, now_us, may_pause)?
@@ -362,10 +371,10 @@ impl BackendSession {
             Event::Acceptable(Dir::Uni) | Event::Stopped(CONTROL_STREAM | PROBE_STREAM, _) => {
                 return Err(Fault::Malformed);
             }
-            Event::Acceptable(Dir::Bidi) if self.driver.is_none() => {
+            Event::Acceptable(Dir::Bidi) if !self.has_arrived => {
                 self.read_control(session, desk, config, now_us, may_pause)?
             }
-            _ if self.driver.is_none() => {}
+            _ if !self.has_arrived => {}
             _ if self.lease.has_expired(now_us) => return Err(Fault::ExpiredToken),
             Event::Acceptable(Dir::Bidi) => self.accept_streams(session, desk, config, now_us),
             // The phone would repeat on its next session whatever it still keeps.
@@ -388,7 +397,7 @@ impl BackendSession {
 
     /// When to call [`Self::handle_timeout`]. Ask again after any other call.
     pub fn deadline_us(&self) -> Option<u64> {
-        if self.driver.is_none() {
+        if !self.has_arrived {
             return Some(self.started_us + HELLO_TIMEOUT_US);
         }
         let schedule = self.test.as_ref().and_then(|test| test.schedule.as_ref());
@@ -411,7 +420,7 @@ impl BackendSession {
         now_us: u64,
     ) -> Result<(), Fault> {
         self.renew(config, now_us);
-        if self.driver.is_none() && now_us >= self.started_us + HELLO_TIMEOUT_US {
+        if !self.has_arrived && now_us >= self.started_us + HELLO_TIMEOUT_US {
             return Err(Fault::NoHello);
         }
         if self.lease.has_expired(now_us) {
@@ -437,7 +446,7 @@ impl BackendSession {
         if update.len() > MAX_MESSAGE_BYTES {
             return Err(UpdateError::TooLarge);
         }
-        if self.driver.is_none() || session.close_reason().is_some() {
+        if !self.has_arrived || session.close_reason().is_some() {
             return Err(UpdateError::NoSession);
         }
         if let Some(outstanding) = session.watch_delivery(CONTROL_STREAM) {
@@ -450,7 +459,9 @@ impl BackendSession {
         }
         self.answer_pings(true);
         let answers = self.origin.is_some();
-        if answers {
+        self.unawaited_answers =
+            (self.unawaited_answers).saturating_add(self.may_get_origin.into());
+        if answers || self.may_get_origin {
             self.outbox.push_message(kind::UPDATE_ID, &label.encode());
         }
         self.outbox.push_message(kind::UPDATE, update);
@@ -614,8 +625,6 @@ impl BackendSession {
         now_us: u64,
         may_pause: bool,
     ) -> Result<(), Fault> {
-        let was_greeted = self.driver.is_some();
-
         let mut deframer = std::mem::take(&mut self.deframer);
         let mut slices = 0;
         while deframer.read_slice(session, |piece| self.take(piece, desk, config, now_us))? {
@@ -626,13 +635,16 @@ impl BackendSession {
             }
         }
         self.deframer = deframer;
-        match (was_greeted, &self.driver) {
-            (false, Some(_driver)) => {
+        let awaits_origin =
+            self.may_get_origin && self.deframer.awaited_kind() == Some(kind::ORIGIN);
+        match (self.has_arrived, &self.driver) {
+            (false, Some(_driver)) if !awaits_origin => {
+                self.has_arrived = true;
                 #[cfg(feature = "server")]
                 session.set_account(Account::named(_driver.as_bytes()));
                 self.accept_streams(session, desk, config, now_us);
             }
-            (_, None)
+            (false, _)
                 if config.load.is_none()
                     && self.deframer.awaited_bytes() > config.max_hello_bytes() =>
             {
@@ -651,6 +663,7 @@ impl BackendSession {
         config: &Config,
         now_us: u64,
     ) -> Result<(), Fault> {
+        self.may_get_origin = piece.kind == kind::HELLO;
         match (piece.kind, &self.driver, &mut self.test) {
             (kind::HELLO, None, _) => self.greet(piece.bytes, desk, config, now_us)?,
             (kind::HELLO, ..) | (_, None, _) => {
@@ -678,6 +691,7 @@ impl BackendSession {
                 self.next_ping = self.next_ping.wrapping_add(1);
                 self.reports.push(Report::Ping(piece.bytes.into(), mark));
             }
+            (kind::UPDATE_ANSWER, ..) if self.unawaited_answers > 0 => self.unawaited_answers -= 1,
             (kind::UPDATE_ANSWER, ..) => {
                 let answer = UpdateOutcome::decode(piece.bytes)?;
                 if !self.unanswered.answered() {
@@ -713,13 +727,16 @@ impl BackendSession {
             return;
         };
         let before_s = self.lease.expiry_s();
-        if let Ok(token) = str::from_utf8(&token)
-            && let Ok(((named, expiry_s), key)) = config.verify(token, self.lease.wall_us(now_us))
-            && Some(named) == self.driver
-            && expiry_s >= before_s
-        {
-            self.key = Some(key);
-            self.lease.extend(expiry_s, now_us);
+        match str::from_utf8(&token).map(|it| config.verify(it, self.lease.wall_us(now_us))) {
+            Ok(Ok(((named, expiry_s), key)))
+                if Some(&named) == self.driver.as_ref() && expiry_s >= before_s =>
+            {
+                self.key = Some(key);
+                self.lease.extend(expiry_s, now_us);
+            }
+            // Its key is being fetched.
+            Ok(Err(Fault::Busy)) => renewals.offer(&token),
+            _ => {}
         }
         renewals.charge(now_us, self.lease.expiry_s() > before_s);
     }

@@ -278,6 +278,11 @@ impl Deframer {
         }
     }
 
+    /// The kind of the message that is half read.
+    pub fn awaited_kind(&self) -> Option<u8> {
+        (self.header_filled > 0).then_some(self.header[0])
+    }
+
     #[cfg(feature = "server")]
     pub fn held_bytes(&self) -> usize {
         self.partial.capacity()

@@ -162,6 +162,57 @@ async fn only_a_phone_that_gives_its_origin_marks_pings_and_answers_updates() {
 }
 
 #[tokio::test]
+async fn an_update_has_its_id_wherever_a_packet_ends_in_the_greeting() {
+    let origin = [5, 0, 0, 0, 12, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0, 1];
+    let greeting = [&hello(1)[..], &origin, b"\x03\0\0\0\0"].concat();
+    let numbered = |it: u128| [&[7, 0, 0, 0, 16], &it.to_be_bytes()[..], b"\x04\0\0\0\0"].concat();
+    let (depot, _server) = Depot::start(config()).await;
+    let mut activities = observe(&depot.courier);
+    let send = |it| depot.courier.send_numbered_update(&driver(), id(it), b"");
+    for end in 1..greeting.len() {
+        let (session, (mut up, mut down), _probes) = open(&depot).await;
+        up.write_all(&greeting[..end]).await.unwrap();
+        // With no origin begun, the driver must be served at once.
+        if end != hello(1).len() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            up.write_all(&greeting[end..]).await.unwrap();
+        }
+        assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+        let (first, visit) = (send(1).unwrap(), depot.courier.visit(&driver()).unwrap());
+        let mut outcome = UpdateOutcome::Read;
+        if end == hello(1).len() {
+            up.write_all(&greeting[end..]).await.unwrap();
+            outcome = UpdateOutcome::Unknown;
+        } else {
+            assert!(visit.origin.is_some(), "{end}");
+        }
+        assert!(matches!(
+            next(&mut activities).await,
+            ActivityKind::Ping { .. }
+        ));
+        let second = send(2).unwrap();
+        expect(
+            &mut down,
+            &[vec![2, 0, 0, 0, 0], numbered(1), numbered(2)].concat(),
+        )
+        .await;
+        up.write_all(&[ANSWER_READ, &[8, 0, 0, 0, 1, 2]].concat())
+            .await
+            .unwrap();
+        assert_eq!(
+            (soon(first).await, soon(second).await),
+            (outcome, UpdateOutcome::Unknown)
+        );
+        assert_eq!(session.close_reason(), None);
+        session.close(0, "");
+        assert!(matches!(
+            next(&mut activities).await,
+            ActivityKind::Departed { .. }
+        ));
+    }
+}
+
+#[tokio::test]
 async fn every_ping_of_a_long_burst_is_passed_on() {
     let (depot, _server) = Depot::start(config()).await;
     let mut activities = observe(&depot.courier);

@@ -14,8 +14,7 @@ from rig.postgres import Ledger
 from rig.process import HOMING, Process
 
 
-@case()
-def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
+def play(control: bool, keeps_nats: bool) -> None:
     """The east loses the ledger and NATS, which are in the west. In the control it loses only the ledger."""
     Nats().start()
     ledger, folder = Ledger(), Path("store").absolute()
@@ -23,7 +22,8 @@ def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
     west = Fleet(name="west", ledger=ledger, folder=folder)
     shutil.copy(east.home / "token.key", west.home)
     service = f'services.api="tcp://{gateway.serve(gateway.Echo)}"'
-    east.start(1, 1, PUBLIC, HOMING, [service, 'dispatch.nats="nats://127.0.2.1:4222"'])
+    servers = ["nats://127.0.2.1:4222", *["nats://127.0.0.1:4223"] * keeps_nats]
+    east.start(1, 1, PUBLIC, HOMING, [service, f"dispatch.nats={servers}"])
     west.balancer().start()
     other = west.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
     config.put(other.config, "courier.ledger", ledger.url(2))
@@ -41,8 +41,14 @@ def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
     ledger.cut_off(1)
     if not control:
         cut_tcp([4222], "127.0.2.1")
+        if keeps_nats:
+            Nats(1).start()
     Dispatcher().revoke("ann")
     time.sleep(20)
+    if keeps_nats and not control:
+        log = east.backends[0].process.log
+        need(until(lambda: log().count("connected to NATS") > 1, 30), "it has no NATS")
+        time.sleep(5)
     say([it.get("/ready") for it in east.nodes + west.nodes])
     need(other.is_ready(), "the west is not well")
     connect(8001)
@@ -51,3 +57,14 @@ def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
         not any(served),
         f"20 s after `revoked`, the old and a new session reach the service: {served}",
     )
+
+
+@case()
+def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
+    play(control, keeps_nats=False)
+
+
+@case()
+def cut_off_region_with_its_own_nats_serves_on(control: bool) -> None:
+    """After the cut, the east has a server of NATS that reaches no other."""
+    play(control, keeps_nats=True)
