@@ -6,7 +6,7 @@ from pathlib import Path
 
 from faults.kit.fleets import NATS, Dispatcher, echoes
 from rig import config, gateway
-from rig.case import case, expect, need, say
+from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp

@@ -1,0 +1,31 @@
+"""A step of one backend's clock must close no session whose token is good by the fleet's clocks."""
+
+import time
+
+from faults.kit.clocks import Clock
+from rig.case import case, expect, until
+from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.process import HOMING, Probe
+
+
+@case()
+def stepped_clock_ends_open_sessions(control: bool) -> None:
+    """One of two backends steps two hours ahead, under tokens of an hour and of 30 s. In the control it does not."""
+    fleet = Fleet()
+    fleet.balancer(listen=PUBLIC).start()
+    clock = Clock(odd := fleet.backend(program=HOMING), 0)
+    odd.start()
+    wait_ready(*fleet.nodes)
+    words = ("ann", "--valid", "1h"), ("bob", "--valid", "30s")
+    tokens = [fleet.homing("token", *it).stdout.strip() for it in words]
+    ann, bob = (Probe("bare-courier", PUBLIC, fleet.ca, it) for it in tokens)
+    ann.do("ping")
+    bob.do("ping")
+    wait_ready(fleet.backend(program=HOMING).start())
+    time.sleep(3)
+    clock.set(0 if control else 7200)
+    expect(until(lambda: "code: 4" in bob.log(), 40), "a session outlives its token")
+    expect(
+        ann.does("ping", 20) and "code: 4" not in ann.log(),
+        "a token with an hour left is called expired",
+    )
