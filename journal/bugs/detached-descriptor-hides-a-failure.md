@@ -7,4 +7,11 @@
 **What was tried.** A TCP connection on loopback reported the reset in a unit test. But it needs a listener for a moment, and a loopback that is up.
 The Swift app's check in `homing-mobile/e2e/services.py` takes loopback down, and its MQTT client stopped, so that change was undone.
 
-**Open.** It has no case yet.
+Linux reports a reset on a Unix socket whose peer closes with bytes unread, so the library could always leave one there. That was not built. By our knowledge of Apple's kernel it does nothing there, which is where Swift apps run,
+and on Linux the kept byte pins its whole buffer, which can stall an app that has a small `SO_SNDBUF`.
+
+**What was fixed.** `checkDescriptor()` throws the failure, which is noted before the end can be read. And a service that refused an upload no longer cuts its own answer off, which had read as an end too.
+
+**Open.** The read itself still gives an end.
+
+**Tests.** `an_early_answer_arrives_and_a_failure_is_noted_before_its_end_is_read`, and `the_read_itself_fails` as an expected failure.

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod courier;
+mod descriptor;
 mod error;
 mod item;
 mod link;

@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::os::fd::{IntoRawFd, OwnedFd};
+use std::os::fd::IntoRawFd;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -13,14 +13,11 @@ use homing::quic::Inflow;
 use homing::{RecvStream, SendStream, StreamError};
 use homing_courier::{CourierClient, Name, ServiceCode};
 use parking_lot::Mutex;
-use socket2::{Domain, Socket, Type};
-use tokio::net::UnixStream;
 use tokio::sync::SetOnce;
 
 use crate::HomingError;
+use crate::descriptor::{relay, socket_pair};
 use crate::runtime::RUNTIME;
-
-const RELAY_BYTES: usize = 64 << 10;
 
 /// One thread may read while another writes. A timeout of 0 is none. Releasing it resets the connection.
 #[derive(uniffi::Object)]
@@ -29,6 +26,8 @@ pub struct ServiceSocket {
     service: Name,
     output: Half<SendStream>,
     input: Half<RecvStream>,
+    /// What cut a detached descriptor's input off.
+    failure: Arc<SetOnce<HomingError>>,
 }
 
 struct Half<S> {
@@ -96,17 +95,21 @@ impl ServiceSocket {
     }
 
     /// Hands a connected socket over to the descriptor of a Unix socket, which has no address, and
-    /// which the caller must close. There a failure reads as an end, so use a protocol that has frames.
+    /// which the caller must close. There a failure reads as an end, so call `check_descriptor` at the end.
     pub fn detach_descriptor(&self) -> Result<i32, HomingError> {
         let halves = self.input.end().zip(self.output.end());
         let (recv, send) = halves.ok_or(HomingError::StreamEnded)?;
-        let (mut near, far) = socket_pair().map_err(HomingError::invalid)?;
-        RUNTIME.spawn(async move {
-            let stream = &mut tokio::io::join(recv, send);
-            tokio::io::copy_bidirectional_with_sizes(&mut near, stream, RELAY_BYTES, RELAY_BYTES)
-                .await
-        });
+        let (near, far) = socket_pair().map_err(HomingError::invalid)?;
+        let failure = self.failure.clone();
+        RUNTIME.spawn(relay(near, recv, send, move |error| {
+            _ = failure.set(error.downcast().map_or(HomingError::StreamEnded, explain));
+        }));
         Ok(far.into_raw_fd())
+    }
+
+    /// Throws what `read` would have, if the end that was read from the detached descriptor was a failure.
+    pub fn check_descriptor(&self) -> Result<(), HomingError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -124,16 +127,9 @@ impl ServiceSocket {
             service,
             output,
             input,
+            failure: Arc::default(),
         }
     }
-}
-
-/// `socket2` turns off `SIGPIPE` on Apple's systems, where it would end the app.
-fn socket_pair() -> io::Result<(UnixStream, Socket)> {
-    let (near, far) = Socket::pair(Domain::UNIX, Type::STREAM, None)?;
-    near.set_nonblocking(true)?;
-    let _entered = RUNTIME.enter();
-    Ok((UnixStream::from_std(OwnedFd::from(near).into())?, far))
 }
 
 impl<S> Half<S> {
