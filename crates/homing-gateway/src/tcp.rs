@@ -79,6 +79,7 @@ impl TcpGateway {
     /// Like [`Self::serve`], but asks for a gateway at each stream. It stops at the first `None`.
     pub async fn serve_with(session: Session, mut current: impl FnMut() -> Option<Self>) {
         session.allow_moving(0);
+        session.with_connection(|it| it.set_only_streams());
         let tab = Tab::open(session.clone());
         while let Ok((send, recv)) = session.accept_bi().await
             && let Some(gateway) = current()

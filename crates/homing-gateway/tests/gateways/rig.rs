@@ -56,10 +56,9 @@ impl Rig {
         let (evicts, evicting) = watch::channel(false);
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, move |session| {
             let serving = serve(service.clone(), session.clone());
-            let leaving = leave_when_drained(session.clone());
             let overfilling = overfill(session, evicting.clone());
             async {
-                tokio::select! { () = serving => {}, () = overfilling => {}, () = leaving => {} }
+                tokio::select! { () = serving => {}, () = overfilling => {} }
             }
         })
         .unwrap();
@@ -112,16 +111,6 @@ fn is_connected_to(service: SocketAddr) -> bool {
         (socket.peer_addr()).is_ok_and(|it| it.as_socket() == Some(service))
             && socket.r#type().is_ok_and(|it| it == Type::STREAM)
     })
-}
-
-/// A server on its own has no other backend that would draw an idle client away. Never ends.
-async fn leave_when_drained(session: Session) {
-    session.draining().await;
-    while session.look(|it, _| it.open_streams()) > 0 {
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-    session.close(0, "");
-    std::future::pending().await
 }
 
 /// Never ends.

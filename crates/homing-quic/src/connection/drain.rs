@@ -19,6 +19,7 @@ pub(super) struct Drain {
     due: Time,
     /// See [`Connection::allow_moving`].
     lasting_streams: Option<u8>,
+    is_only_streams: bool,
 }
 
 impl Drain {
@@ -28,6 +29,7 @@ impl Drain {
             notice: None,
             due: Time::NEVER,
             lasting_streams: None,
+            is_only_streams: false,
         }
     }
 
@@ -91,6 +93,15 @@ impl Connection {
     /// `lasting_streams` are open. Those are the ones that the application would simply open again.
     pub fn allow_moving(&mut self, lasting_streams: u8) {
         self.drain.lasting_streams = Some(lasting_streams);
+    }
+
+    /// Server: says that the application owes nothing while no stream is open, so a drain need not wait for it then.
+    pub fn set_only_streams(&mut self) {
+        self.drain.is_only_streams = true;
+    }
+
+    pub fn is_only_streams(&self) -> bool {
+        self.drain.is_only_streams
     }
 
     /// Whether moving is allowed now, and the client can be asked.

@@ -101,8 +101,8 @@ impl Alone {
         for id in open {
             if let Some(session) = self.listener.session_mut(id) {
                 // Another vendor's client cannot be asked, and would stay to the end.
-                let is_asked = session.ask_to_move();
-                if over || (!is_asked && session.open_streams() == 0) {
+                let is_awaited = session.ask_to_move() && !session.is_only_streams();
+                if over || (!is_awaited && session.open_streams() == 0) {
                     session.close(now, DRAINED, "the server is stopping");
                 }
             }
