@@ -21,6 +21,7 @@ No client's bytes can become part of another request. Clients share no connectio
 Without `Connection: close`, Python's server runs an unread body that begins with a request line, though with no identity. The gateway cannot tell that server from Node, which must not be told to close.
 To refuse all such bodies was tried, and broke a test of the release that sends one. So a head waits up to 250 ms for a body of up to 4 KiB, and says `close` only if that begins as a request.
 Both then go in one write, which Node reads whole. A larger or later one is refused, which is loud where the header would lose it in silence. Chunks need none of this, since a chunk's size is no request line.
+The fuzzed bodies of `fuzzed-bodies-pass-for-requests` showed that `GET` and any one word must count as a request line.
 
 A server that reads part of a body and keeps its connection can still take the rest for a request with no identity. To refuse every request line would refuse the batches of OData and Google's APIs.
 

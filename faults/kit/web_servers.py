@@ -41,6 +41,11 @@ class Site(gateway.Web):
     def log_message(self, format: str, *args: object) -> None:
         pass
 
+    def send_response(self, code: int, message: str | None = None) -> None:
+        """nginx would pass on an answer in HTTP/0.9 and keep its connection, so its client would wait."""
+        self.request_version = self.protocol_version
+        super().send_response(code, message)
+
     def do_GET(self) -> None:
         headers = {name.lower(): it.strip() for name, it in self.headers.items()}
         with SEEN.open("a") as seen:

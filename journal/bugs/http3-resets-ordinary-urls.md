@@ -1,6 +1,6 @@
 # The HTTP/3 gateway refused some requests and responses that its manual did not list
 
-Status: partly fixed
+Status: the targets, the extensions and `identity` [now pass](http3-refuses-what-a-service-takes.md).
 
 The independent test of the clients found these.
 

@@ -104,8 +104,7 @@ impl Line {
     }
 
     fn is_whole_request(&self) -> bool {
-        let is_old = self.count == 2 && self.last_words[2].is_path();
-        (self.as_request()).is_some_and(|it| it == RequestLine::Plain || is_old)
+        (self.as_request()).is_some_and(|it| it == RequestLine::Plain || self.count == 2)
     }
 }
 

@@ -195,7 +195,8 @@ mod tests {
             ("\r\nGET /a HTTP/1.1\r\n\r\n", true, false),
             ("DELETE /a HTTP/1.1", true, false),
             ("GET /a\n", true, false),
-            ("GET milk\n", false, false),
+            ("GET a\n", true, false),
+            ("GET some milk\n", false, false),
             ("DELETE FROM vans\n", false, false),
             (
                 "--batch\r\n\r\nGET /a HTTP/1.1\r\n\r\n--batch--",

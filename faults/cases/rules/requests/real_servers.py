@@ -119,13 +119,18 @@ def proxied() -> dict[str, str]:
     }
 
 
-def play(pairs: dict[str, list[Ask]], control: bool) -> dict[str, str]:
+def play(
+    pairs: dict[str, list[Ask]],
+    control: bool,
+    draw: Callable[[random.Random, bool], list[str]] = hostile,
+    rounds: int = ROUNDS,
+) -> dict[str, str]:
     """For each way, an answer that Bob got in place of his page."""
     rng, wrong = random.Random(1), {}
     for way, (ann, bob) in pairs.items():
         need(bob("/bob/first", []) == "/bob/first", f"{way} does not work")
-        for n in range(ROUNDS):
-            ann(f"/ann/{n}", hostile(rng, control))
+        for n in range(rounds):
+            ann(f"/ann/{n}", draw(rng, control))
             if (answer := bob(f"/bob/{n}", [])) != f"/bob/{n}":
                 wrong[way] = answer
     return wrong
@@ -172,7 +177,7 @@ def bodies_forge_identities_behind_nginx(control: bool) -> None:
 
 @case()
 def bodies_forge_signatures_behind_nginx(control: bool) -> None:
-    """The services have a key, so no body is refused. In the control Ann sends none."""
+    """The services have a key, so a forged header is not refused. In the control Ann sends none."""
     pairs = clients(proxied(), is_signed=True)
     play(pairs, control)
     expect_no_forgery(is_signed)
