@@ -16,6 +16,9 @@
 
 **Elsewhere.** Under a higher limit, 30,000 is still more than the 28,232 ports that Linux gives for one service. `[forward]` and `[http3]` have no cap in that code either. These were not run.
 
-**Fix.** Budget connections as memory is: keep a reserve of descriptors for the node itself, and give each client a small share of the rest, over all its sessions.
+**Fix.** Every socket to a service has a place, of any gateway, whether it is connecting, in use or kept (`homing-gateway/src/places.rs`). The node keeps a reserve, and a client's share is of what is free, so the largest are refused first.
+Fixed caps keep one client from taking every port. A stream that has arrived whole is not refused, since its sender may have left. It waits for a place.
 
-**Open.** The case `one-drivers-streams-use-up-descriptors` shows it, as an expected failure.
+**Cost.** A backend holds an eighth fewer connections under one limit on open files, and a driver 1,024 at most. Each connection takes a lock twice, and one more system call.
+
+**Tests.** The cases `one-drivers-streams-use-up-descriptors`, `hostile-streams-to-services` and `hostile-gateway-clients`, and `greedy_clients_leave_the_reserve_and_room_for_a_newcomer`.

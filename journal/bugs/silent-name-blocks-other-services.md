@@ -16,6 +16,10 @@
 
 **Elsewhere.** `forward.to` and `http3.to` use the same code, and an HTTP/3 client needs no token. The store makes a lookup for each connection too (crates/homing-store/src/client.rs:133). These were not run.
 
-**Fix.** Have at most one lookup under way for each service, which all its connections await. Keep the last answer while the resolver fails.
+**Fix.** A service has one lookup under way at most, and all its connections wait for that one.
 
-**Open.** The case `silent-name-blocks-other-services` shows it, as an expected failure.
+**Not chosen.** The last answer is not kept while the resolver fails. An address that has passed to another program would then be sent drivers' requests.
+
+**Cost.** One lost query delays all of that service's new connections until the resolver repeats it, where it delayed one.
+
+**Test.** The case `silent-name-blocks-other-services`.

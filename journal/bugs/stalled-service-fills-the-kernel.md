@@ -18,6 +18,11 @@ Linux charges a socket's memory to its process's control group, so a container o
 
 **Elsewhere.** Unread answers wait in the kernel too: one run had 241 MiB there, beside 118 counted. Forwarding and HTTP/3 were not run.
 
-**Fix.** Set a small `TCP_NOTSENT_LOWAT`, cap the receive buffer, and charge what a socket holds to its tab.
+**Fix.** Each socket's buffers are bounded before it connects. A service has 256 wide connections, which hold 128 MiB at most. The rest are narrow, and their sessions are charged for what those hold. [Budgets](../budgets.md) has the other options.
 
-**Open.** The case `stalled-service-fills-the-kernel` shows it, as an expected failure.
+**Tried.** Charging an HTTP/3 response's buffer only once it had filled broke `burst-of-downloads-closes-sessions`: the requests had all been admitted by then. It is now charged before the service is dialled.
+
+**Cost.** Past a service's first 128, an HTTP/3 request counts for 32 KiB more, so a full worker has half as many under way. A wide connection brings about 200 KiB in a round trip to its service, where the kernel had allowed megabytes. A narrow one brings about 24 KiB, and takes two more system calls for each read or write.
+One that began narrow and was widened may bring only 64 KiB, since its window's scale is fixed. If a service answers and resets a narrow connection at once, less of that answer arrives ahead of the reset.
+
+**Tests.** The cases `stalled-service-fills-the-kernel`, `hostile-streams-to-services` and `hostile-gateway-clients`.

@@ -8,6 +8,8 @@ mod caller;
 mod connect;
 mod http1;
 mod http3;
+mod line;
+mod places;
 mod relay;
 mod rewrite;
 mod service;

@@ -2,45 +2,105 @@
 
 use std::net::SocketAddr;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use http::uri::Authority;
+use parking_lot::Mutex;
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
+
+use crate::line::{Grant, Line, Widths};
+use crate::places::Place;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one address is tried alone (RFC 8305 §5).
 const HEAD_START: Duration = Duration::from_millis(250);
 
-/// The `HOST:PORT` of the service behind a gateway. A name is resolved at each connection.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Service(pub(crate) Authority);
+/// The `HOST:PORT` of the service behind a gateway. A name is resolved at each connection, unless that is under way.
+#[derive(Clone, Debug)]
+pub struct Service(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    authority: Authority,
+    widths: Widths,
+    /// The latest. Each holds a thread until the resolver gives up, however soon its askers do.
+    lookup: Mutex<Option<Lookup>>,
+}
+
+type Lookup = watch::Receiver<Option<Result<Vec<SocketAddr>, Arc<io::Error>>>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not of the form HOST:PORT")]
 pub struct InvalidService(String);
 
 impl Service {
+    pub(crate) fn grant(&self, place: Arc<Place>) -> Grant {
+        Grant::new(place, &self.0.widths)
+    }
+
     /// Connects to whichever of its addresses answers first.
-    pub(crate) async fn connect(&self) -> io::Result<TcpStream> {
+    pub(crate) async fn connect(&self, grant: Grant) -> io::Result<Line> {
         let connecting = async {
-            match self.0.as_str().parse::<SocketAddr>() {
-                Ok(address) => TcpStream::connect(address).await,
-                Err(_) => Box::pin(race(lookup_host(self.0.as_str()).await?)).await,
+            match self.0.authority.as_str().parse::<SocketAddr>() {
+                Ok(address) => grant.dial(address).await,
+                Err(_) => Box::pin(race(self.resolve().await?.into_iter(), &grant)).await,
             }
         };
-        tokio::time::timeout(CONNECT_TIMEOUT, connecting).await?
+        let tcp = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
+        Ok(Line::new(tcp, grant))
+    }
+
+    async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        let mut lookup = self.lookup();
+        _ = lookup.changed().await;
+        let found = lookup.borrow().clone().ok_or(io::ErrorKind::Interrupted)?;
+        found.map_err(io::Error::other)
+    }
+
+    fn lookup(&self) -> Lookup {
+        let mut latest = self.0.lookup.lock();
+        latest.take_if(|it| it.has_changed().unwrap_or(true));
+        let begin = || {
+            let ((answer, lookup), name) = (watch::channel(None), self.to_string());
+            tokio::spawn(async move {
+                let found = lookup_host(name).await.map(Vec::from_iter);
+                answer.send_replace(Some(found.map_err(Arc::new)));
+            });
+            lookup
+        };
+        latest.get_or_insert_with(begin).clone()
     }
 }
 
+impl PartialEq for Service {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.authority == other.0.authority
+    }
+}
+
+impl Eq for Service {}
+
 /// Tries each address once the one before it has failed or had its head start.
-async fn race(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
-    let mut tries = JoinSet::new();
+async fn race(
+    mut addresses: impl ExactSizeIterator<Item = SocketAddr>,
+    grant: &Grant,
+) -> io::Result<TcpStream> {
+    let (mut tries, mut places) = (JoinSet::new(), Vec::new());
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
     loop {
-        if let Some(address) = addresses.next() {
-            tries.spawn(TcpStream::connect(address));
+        // Each try beside the first has a place of its own.
+        places.truncate(tries.len());
+        if places.len() < tries.len() && addresses.len() > 0 {
+            places.extend(grant.place.another());
+        }
+        if places.len() == tries.len()
+            && let Some(address) = addresses.next()
+        {
+            tries.spawn(grant.dial(address));
         }
         match tokio::time::timeout(HEAD_START, tries.join_next()).await {
             Ok(Some(outcome)) => match outcome? {
@@ -60,15 +120,17 @@ impl FromStr for Service {
         let is_plain =
             |it: &Authority| it.port().is_some() && !it.host().is_empty() && !text.contains('@');
         let authority = text.parse().ok().filter(is_plain);
-        authority
-            .map(Self)
-            .ok_or_else(|| InvalidService(text.to_owned()))
+        Ok(Self(Arc::new(Shared {
+            authority: authority.ok_or_else(|| InvalidService(text.to_owned()))?,
+            widths: Widths::default(),
+            lookup: Mutex::default(),
+        })))
     }
 }
 
 impl fmt::Display for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.0.authority.fmt(f)
     }
 }
 
@@ -94,10 +156,12 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let working = listener.local_addr().unwrap();
 
-        let racing = race([silent, refusing, working].into_iter());
+        let place = Place::take(homing::quic::Account::Own).unwrap();
+        let grant = Grant::new(place.into(), &Widths::default());
+        let racing = race([silent, refusing, working].into_iter(), &grant);
         let tcp = tokio::time::timeout(Duration::from_secs(30), racing).await;
         assert_eq!(tcp.unwrap().unwrap().peer_addr().unwrap(), working);
-        let refused = race([refusing].into_iter()).await.unwrap_err();
+        let refused = race([refusing].into_iter(), &grant).await.unwrap_err();
         assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

@@ -12,6 +12,7 @@ use homing::quic::{Account, Connection};
 use homing::{Session, StreamId};
 use tokio::time::Instant;
 
+use crate::places::Place;
 use crate::relay::{CHUNK_BYTES, LEAST_CHUNK_BYTES, STALL};
 
 /// The session is told of a change only in these steps, since that takes its worker's lock.
@@ -30,6 +31,8 @@ const DRIVER_STALL: Duration = Duration::from_secs(3);
 const DRIVER_STREAMS: usize = 4;
 /// A phone with this many streams will soon have to wait for one to end.
 const CROWDED_STREAMS: usize = 48;
+/// It does not count those that have arrived whole, so past this many they take its items' streams.
+const MOST_STREAMS: usize = 64;
 
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
@@ -176,6 +179,31 @@ impl Tab {
         !self.0.is_drivers
             || still < DRIVER_STALL
             || (still < STALL && self.session().with_connection(has_room))
+    }
+
+    /// Whether such an upload, though it has arrived whole, must make way for its driver's items.
+    pub fn is_in_the_way(&self, still: Duration) -> bool {
+        let is_full = |it: &mut Connection| {
+            it.lasting_streams() > MOST_STREAMS && it.close_reason().is_none()
+        };
+        self.0.is_drivers && still >= DRIVER_STALL && self.session().with_connection(is_full)
+    }
+
+    /// A place for one more connection. It waits for one until the deadline, unless `may_refuse` agrees.
+    pub async fn place(
+        &self,
+        patience: Duration,
+        may_refuse: impl Fn(&mut Connection) -> bool,
+    ) -> Option<Place> {
+        let (session, deadline) = (self.session(), Instant::now() + patience);
+        loop {
+            let place = Place::take(session.with_connection(|it| it.account()));
+            if place.is_some() || Instant::now() >= deadline || session.with_connection(&may_refuse)
+            {
+                return place;
+            }
+            Box::pin(tokio::time::sleep(MEMORY_CHECK)).await;
+        }
     }
 
     /// How much of an upload to take from its stream. That frees its buffer only once it is empty, so

@@ -3,14 +3,15 @@
 use std::io;
 use std::net::SocketAddr;
 
-use homing::quic::Inflow;
+use homing::quic::{Connection, Inflow};
 use homing::{RecvStream, SendStream, Session};
 use homing_courier::{Name, ServiceStream};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 
 use crate::caller::{self, Vouched};
-use crate::relay::{self, Owner, Requests, Route};
+use crate::line::Line;
+use crate::places::Place;
+use crate::relay::{self, Owner, Requests, Route, STALL};
 use crate::tab::Tab;
 use crate::{Service, SigningKey, StreamCode};
 
@@ -130,13 +131,25 @@ impl TcpGateway {
         route: Route,
     ) -> Outcome {
         // The sender of a whole stream may have left already, trusting it to be passed on.
-        if tab.refuses(|it| it.inflow(recv.id()) == Inflow::Open) {
+        let id = recv.id();
+        let may_refuse = move |it: &mut Connection| it.inflow(id) == Inflow::Open;
+        if tab.refuses(may_refuse) {
             tracing::debug!("refused a connection for want of memory");
             StreamCode::Unreachable.abort(&mut send, &mut recv);
             return Outcome::NoMemory;
         }
         let _charge = tab.charge(CONNECTION_BYTES);
-        match self.dial(tab.session(), driver.as_ref()).await {
+        let place = tokio::select! {
+            biased;
+            place = tab.place(STALL, move |it| it.inflow(id) != Inflow::Over) => place,
+            () = tab.session().disowned() => return Outcome::Reset,
+        };
+        let Some(place) = place else {
+            tracing::debug!("refused a connection, since its client has its share of open files");
+            StreamCode::Unreachable.abort(&mut send, &mut recv);
+            return Outcome::NoMemory;
+        };
+        match self.dial(tab.session(), driver.as_ref(), place).await {
             Ok(tcp) => {
                 let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
                 let requests =
@@ -164,8 +177,16 @@ impl TcpGateway {
         }
     }
 
-    async fn dial(&self, session: &Session, driver: Option<&Name>) -> io::Result<TcpStream> {
-        let mut tcp = self.service.connect().await?;
+    async fn dial(
+        &self,
+        session: &Session,
+        driver: Option<&Name>,
+        place: Place,
+    ) -> io::Result<Line> {
+        let mut tcp = self
+            .service
+            .connect(self.service.grant(place.into()))
+            .await?;
         relay::prepare(&tcp)?;
         if let Some(public) = self.proxy_destination {
             tcp.write_all(&caller::proxy_header(session, driver, public)?)

@@ -121,7 +121,7 @@ fn code_of(error: &io::Error) -> Option<StreamCode> {
 async fn carry(stream: impl Future<Output = io::Result<Stream>>, tcp: TcpStream) -> io::Result<()> {
     relay::prepare(&tcp)?;
     let stream = stream.await?;
-    relay::relay(tcp, relay::Owner::Application, stream, None, None).await
+    relay::relay(tcp.into(), relay::Owner::Application, stream, None, None).await
 }
 
 /// The client gives a refused session once, however old it is. That is no answer to a new connection.

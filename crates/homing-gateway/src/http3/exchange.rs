@@ -17,6 +17,7 @@ use super::head::Head;
 use super::pool::connect;
 use super::response::{Link, Reply};
 use super::{Client, Failure};
+use crate::line::Line;
 use crate::relay::{Owner, Socket};
 use crate::smuggling::is_request;
 use crate::tab::Charge;
@@ -172,12 +173,12 @@ impl Exchange<'_> {
             let tcp = match kept.take() {
                 Some(tcp) => tcp,
                 None => tokio::select! {
-                    tcp = Box::pin(connect(&gateway.service, gateway.response_timeout)) => tcp.map_err(|it| self.client.bad_gateway(it))?,
+                    tcp = Box::pin(dial(self.client)) => tcp?,
                     Ok(_) = self.reply.send.stopped() => return Err(Failure::Cancelled),
                 },
             };
             let link = self.link.insert(Link {
-                socket: Socket::new(tcp, Owner::Service, Some(tab.clone())),
+                socket: Socket::new(tcp, Owner::Service, Some(tab.clone())).expecting_answer(),
                 has_body,
                 awaits_client: false.into(),
                 is_reset: false.into(),
@@ -213,6 +214,15 @@ impl Exchange<'_> {
         };
         Ok(keeps_alive && !has_body)
     }
+}
+
+async fn dial(client: &Client) -> Result<Line, Failure> {
+    let (service, timeout) = (&client.gateway.service, client.gateway.response_timeout);
+    let place = client.tab.place(timeout, |_| false).await;
+    let place = place.ok_or(Failure::Status(StatusCode::SERVICE_UNAVAILABLE))?;
+    let grant = service.grant(place.into());
+    let _charge = client.tab.charge(grant.receive_charge());
+    (connect(service, timeout, grant).await).map_err(|it| client.bad_gateway(it))
 }
 
 /// If the service takes no more, that is no failure, since a response may have come first.

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Service;
+use crate::line::{Grant, Line};
 
 /// Shorter than any common server's keep-alive, so that few requests race the service's close.
 const IDLE: Duration = Duration::from_secs(1);
@@ -26,15 +26,15 @@ pub(super) struct Pool(Arc<Mutex<Kept>>);
 #[derive(Default)]
 struct Kept {
     /// With the times at which they are closed, which rise. A reload may change the service.
-    connections: VecDeque<(TcpStream, Instant, Service)>,
+    connections: VecDeque<(Line, Instant, Service)>,
     is_swept: bool,
 }
 
 impl Pool {
     /// One on which the service has said nothing since its last response.
-    pub fn take(&self, service: &Service) -> Option<TcpStream> {
+    pub fn take(&self, service: &Service) -> Option<Line> {
         let connections = &mut self.0.lock().connections;
-        let is_quiet = |tcp: &TcpStream| {
+        let is_quiet = |tcp: &Line| {
             tcp.try_read(&mut [0])
                 .is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
         };
@@ -43,7 +43,7 @@ impl Pool {
             .find(is_quiet)
     }
 
-    pub fn keep(&self, service: &Service, tcp: TcpStream) {
+    pub fn keep(&self, service: &Service, tcp: Line) {
         let mut kept = self.0.lock();
         (kept.connections).push_back((tcp, Instant::now() + IDLE, service.clone()));
         if !std::mem::replace(&mut kept.is_swept, true) {
@@ -55,11 +55,12 @@ impl Pool {
 pub(super) async fn connect(
     service: &Service,
     response_timeout: Duration,
-) -> io::Result<TcpStream> {
-    let tcp = service.connect().await?;
+    grant: Grant,
+) -> io::Result<Line> {
+    let tcp = service.connect(grant).await?;
     crate::relay::tune(&tcp)?;
     // Nothing else ends a write to a service that has answered and reads no more.
-    SockRef::from(&tcp).set_tcp_user_timeout(Some(PHONE_PATIENCE.max(response_timeout * 2)))?;
+    SockRef::from(&*tcp).set_tcp_user_timeout(Some(PHONE_PATIENCE.max(response_timeout * 2)))?;
     Ok(tcp)
 }
 

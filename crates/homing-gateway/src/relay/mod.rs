@@ -25,6 +25,7 @@ pub(crate) use self::requests::{Requests, Route};
 pub(crate) use self::socket::{Owner, STALL, Socket};
 use crate::StreamCode;
 use crate::http1::NotHttp;
+use crate::line::Line;
 use crate::rewrite::{LastAnswer, Pulled};
 use crate::tab::Tab;
 
@@ -54,7 +55,7 @@ pub(crate) fn prepare(tcp: &TcpStream) -> io::Result<()> {
 /// Ends when each end has all that it will get. Dropping it before then resets both.
 /// `tcp` must have been through [`prepare`]. Chunks that have to wait are counted on `tab`.
 pub(crate) async fn relay(
-    mut tcp: TcpStream,
+    mut tcp: Line,
     owner: Owner,
     (send, recv): (SendStream, RecvStream),
     tab: Option<Tab>,
@@ -64,6 +65,7 @@ pub(crate) async fn relay(
     let Stream(send, recv) = &mut stream;
     let requests = requests.as_deref();
     loop {
+        let place = tcp.place();
         let relay = Relay {
             socket: Socket::new(tcp, owner, tab.clone()),
             requests,
@@ -82,7 +84,8 @@ pub(crate) async fn relay(
         };
         relay.socket.leave();
         if end != End::Finished
-            && let Some(next) = Box::pin(requests.reconnect()).await
+            && let Some(place) = place
+            && let Some(next) = Box::pin(requests.reconnect(place)).await
         {
             tcp = next;
             continue;
@@ -316,7 +319,7 @@ impl Relay<'_> {
             let writing = pin!(send.write_all(&chunk));
             if self
                 .socket
-                .holding(id, chunk.capacity(), writing)
+                .holding(id, chunk.capacity() + self.socket.receive_charge(), writing)
                 .await?
                 .is_err()
             {

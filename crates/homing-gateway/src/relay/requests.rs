@@ -1,13 +1,15 @@
 //! Runs a [`Rewriter`] between the two directions of a relay.
 
 use std::io;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use crate::caller::Vouched;
 use crate::http1::NotHttp;
+use crate::line::Line;
+use crate::places::Place;
 use crate::rewrite::{LastAnswer, Pulled, Rewriter};
 use crate::smuggling::SMALL_BODY_PATIENCE;
 use crate::tab::{Charge, Tab};
@@ -73,11 +75,12 @@ impl Requests {
     }
 
     /// Makes the connection for the next request, unless the service is no longer listed or reached.
-    pub(super) async fn reconnect(&self) -> Option<TcpStream> {
+    pub(super) async fn reconnect(&self, place: Arc<Place>) -> Option<Line> {
         let (service, _) = (self.route)()?;
         let warn =
             |error: &io::Error| tracing::warn!(%service, %error, "cannot connect to the service");
-        let tcp = service.connect().await.inspect_err(warn).ok()?;
+        let grant = service.grant(place);
+        let tcp = service.connect(grant).await.inspect_err(warn).ok()?;
         super::prepare(&tcp).ok()?;
         let mut state = self.state.lock();
         state.rewriter.reconnect();

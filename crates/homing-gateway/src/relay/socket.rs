@@ -17,7 +17,8 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use super::{CHUNK_BYTES, LEAST_CHUNK_BYTES};
-use crate::tab::{Progress, Tab};
+use crate::line::Line;
+use crate::tab::{Charge, Progress, Tab};
 
 /// How long a socket may take nothing of what it is owed, once the peer has gone or others wait for it.
 pub(crate) const STALL: Duration = Duration::from_secs(180);
@@ -44,8 +45,11 @@ pub(crate) enum Owner {
 }
 
 pub(crate) struct Socket {
-    tcp: TcpStream,
+    tcp: Line,
     tab: Option<Tab>,
+    /// What the kernel holds while the line is narrow, as of the last read or write.
+    in_kernel: Option<Mutex<Charge>>,
+    expects_answer: bool,
     written: AtomicU64,
     /// Nothing more will be written.
     is_written: AtomicBool,
@@ -58,9 +62,11 @@ pub(crate) struct Socket {
 
 impl Socket {
     /// Chunks that have to wait are counted on `tab`.
-    pub fn new(tcp: TcpStream, owner: Owner, tab: Option<Tab>) -> Self {
+    pub fn new(tcp: Line, owner: Owner, tab: Option<Tab>) -> Self {
         Self {
             tcp,
+            in_kernel: tab.as_ref().map(|it| it.charge(0).into()),
+            expects_answer: false,
             tab,
             written: AtomicU64::new(0),
             is_written: AtomicBool::new(false),
@@ -70,7 +76,14 @@ impl Socket {
         }
     }
 
-    pub fn into_tcp(self) -> TcpStream {
+    /// Charges its receive buffer from the start, so that a burst of requests waits for room for the answers.
+    pub fn expecting_answer(mut self) -> Self {
+        self.expects_answer = true;
+        self.charge_kernel(0);
+        self
+    }
+
+    pub fn into_tcp(self) -> Line {
         self.tcp
     }
 
@@ -88,11 +101,11 @@ impl Socket {
 
     /// If the socket is gone, reading it will say how it ended.
     pub fn half_close(&self) {
-        _ = SockRef::from(&self.tcp).shutdown(std::net::Shutdown::Write);
+        _ = SockRef::from(&*self.tcp).shutdown(std::net::Shutdown::Write);
     }
 
     pub fn close(self) -> io::Result<()> {
-        SockRef::from(&self.tcp).set_linger(None)
+        SockRef::from(&*self.tcp).set_linger(None)
     }
 
     /// Closes a connection that the service would have kept. Whoever closes first holds a port for a minute,
@@ -116,7 +129,7 @@ impl Socket {
 
     pub async fn write_chunk(&self, id: StreamId, chunk: &Vec<u8>) -> io::Result<()> {
         if let Some(tab) = &self.tab {
-            tab.note_chunk(id, || is_behind(&self.tcp));
+            tab.note_chunk(id, || unsent(&self.tcp) > 0);
         }
         self.holding(id, chunk.capacity(), pin!(self.write_all(chunk)))
             .await?
@@ -159,7 +172,23 @@ impl Socket {
                 length => Ok(length),
             }
         });
+        self.charge_kernel(read.unwrap_or(0));
         unless_blocked(emptying).map(|_| read)
+    }
+
+    fn charge_kernel(&self, carried: usize) {
+        self.tcp.carry(carried);
+        if let Some(charge) = &self.in_kernel {
+            charge.lock().set(match self.tcp.receive_charge() {
+                0 => 0,
+                bytes => unsent(&self.tcp) + usize::from(self.expects_answer) * bytes,
+            });
+        }
+    }
+
+    /// What the kernel may hold behind a chunk that was read and has to wait.
+    pub fn receive_charge(&self) -> usize {
+        self.tcp.receive_charge()
     }
 
     async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
@@ -167,6 +196,7 @@ impl Socket {
             poll_fn(|cx| self.tcp.poll_write_ready(cx)).await?;
             let length = unless_blocked(self.tcp.try_write(bytes))?.unwrap_or(0);
             self.written.fetch_add(length as u64, Relaxed);
+            self.charge_kernel(length);
             let (mut read_by, now) = (self.read_by.lock(), Instant::now());
             *read_by = (now.max(*read_by) + time_to_read(length as u64)).min(now + STALL);
             bytes = &bytes[length..];
@@ -283,7 +313,7 @@ impl Socket {
             let still = since.elapsed();
             let is_kept = match is_arriving() {
                 true => self.keeps_unanswered(still),
-                false => still < STALL,
+                false => still < STALL && !self.tab.iter().any(|it| it.is_in_the_way(still)),
             };
             if !is_kept {
                 return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
@@ -301,9 +331,9 @@ fn queued(tcp: &TcpStream) -> io::Result<libc::c_int> {
     count(tcp, libc::TIOCOUTQ)
 }
 
-/// Whether some of what was written has yet to be sent.
-fn is_behind(tcp: &TcpStream) -> bool {
-    count(tcp, libc::SIOCOUTQNSD as _).is_ok_and(|it| it > 0)
+/// What was written and has yet to be sent.
+fn unsent(tcp: &TcpStream) -> usize {
+    count(tcp, libc::SIOCOUTQNSD as _).unwrap_or(0) as usize
 }
 
 fn count(tcp: &TcpStream, request: libc::Ioctl) -> io::Result<libc::c_int> {
