@@ -76,7 +76,7 @@ impl Secret {
         ResetKey(self.derive("reset", &[]))
     }
 
-    fn id_key_bytes(&self, epoch: u32) -> [u8; 16] {
+    pub(crate) fn id_key_bytes(&self, epoch: u32) -> [u8; 16] {
         self.derive("id", &epoch.to_be_bytes())
     }
 }

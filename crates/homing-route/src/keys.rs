@@ -2,8 +2,8 @@
 
 use core::{array, fmt};
 
-use aes::Aes128;
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aes::{Aes128, Aes128Dec};
 
 use crate::id::first_byte;
 use crate::{ATTEMPTS, Attempt, BackendRange, Decoded, ID_LEN, Id, IdKeys, LABELS, label_of};
@@ -68,6 +68,30 @@ impl fmt::Debug for IdKey {
         f.debug_struct("IdKey")
             .field("epoch", &self.epoch)
             .finish_non_exhaustive()
+    }
+}
+
+/// An [`IdKey`] that only opens IDs, in half the memory.
+pub struct OpeningKey {
+    epoch: u32,
+    cipher: Aes128Dec,
+}
+
+impl OpeningKey {
+    pub fn new(epoch: u32, bytes: [u8; 16]) -> Self {
+        let cipher = Aes128Dec::new(&bytes.into());
+        Self { epoch, cipher }
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Opens an ID that has this key's label. The caller must check whose it is.
+    pub fn decode(&self, [_, block @ ..]: &[u8; ID_LEN]) -> Option<Id> {
+        let mut block = (*block).into();
+        self.cipher.decrypt_block(&mut block);
+        Id::from_block(&block.into())
     }
 }
 

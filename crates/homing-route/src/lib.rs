@@ -19,6 +19,6 @@ pub use id::{
     ATTEMPTS, Attempt, Decoded, ID_LEN, Id, IdKeys, LABELS, Owner, decode, label_in, label_of,
 };
 #[cfg(feature = "aes")]
-pub use keys::{IdKey, KeyTable};
+pub use keys::{IdKey, KeyTable, OpeningKey};
 pub use range::{BackendRange, RangeError};
 pub use route::{Decision, MIN_INITIAL_LEN, MIN_SHORT_LEN, Unroutable, route};

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use homing_quic::Time;
-use homing_route::{BackendRange, ID_LEN, IdKey, LABELS, label_in, label_of};
+use homing_route::{BackendRange, ID_LEN, LABELS, OpeningKey, label_in, label_of};
 use siphasher::sip::SipHasher13;
 
 use super::Balancer;
@@ -60,7 +60,7 @@ pub(super) struct Search {
     pub scope: Scope,
     held: Arc<Keys>,
     /// Derived when they are first needed.
-    by_label: [OnceLock<Vec<IdKey>>; LABELS as usize],
+    by_label: [OnceLock<Vec<OpeningKey>>; LABELS as usize],
     met: OnceLock<Box<[AtomicU32]>>,
     left: AtomicU32,
     made: AtomicU64,
@@ -98,17 +98,20 @@ impl Search {
             let epoch = held.epoch();
             let ahead = epoch.saturating_add(LABELS + 1)..epoch.saturating_add(EPOCHS_SEARCHED);
             let behind = epoch.saturating_sub(EPOCHS_SEARCHED)..oldest_routable(epoch);
-            (ahead.filter(|_| self.scope.ahead))
+            let wanted = (ahead.filter(|_| self.scope.ahead))
                 .chain(behind.filter(|_| self.scope.behind))
                 .filter(|epoch| label_of(*epoch) == label)
-                .flat_map(|epoch| held.secrets.iter().map(move |it| it.id_key(epoch)))
+                .flat_map(|epoch| held.secrets.iter().map(move |it| (epoch, it)));
+            // With its length known, the table is one allocation, which the next table can reuse.
+            (Vec::from_iter(wanted).iter())
+                .map(|&(epoch, it)| OpeningKey::new(epoch, it.id_key_bytes(epoch)))
                 .collect()
         });
-        let opens = |key: &&IdKey| {
+        let opens = |key: &&OpeningKey| {
             key.decode(id)
                 .is_some_and(|it| range.contains(it.owner.worker))
         };
-        let Some(epoch) = keys.iter().find(opens).map(IdKey::epoch) else {
+        let Some(epoch) = keys.iter().find(opens).map(OpeningKey::epoch) else {
             place.store(tag | IS_JUNK, Relaxed);
             return None;
         };
@@ -169,5 +172,25 @@ impl Balancer {
         // A silent worker may only be paused, so its last word stands here as it does in our report.
         let oldest = oldest.chain(self.totals.oldest_epoch).min();
         oldest.filter(|oldest| *oldest < oldest_routable(self.node.epoch.number()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn junk_under_every_label_leaves_tables_of_under_2_mib_for_a_secret() {
+        let keys = Keys::new(crate::Secrets::new([1; 32]), 2 * EPOCHS_SEARCHED);
+        let (ahead, behind) = (true, true);
+        let search = Search::new(keys.into(), Scope { ahead, behind }, 0);
+        let range = BackendRange::new([10, 0, 0, 0].into(), 24, 7000..=7000).unwrap();
+        for epoch in 0..LABELS {
+            let junk = homing_route::IdKey::new(epoch, [2; 16]).encode_block([3; 16]);
+            assert!(search.find(&junk, &range).is_none());
+        }
+        let tables = search.by_label.iter().map(|it| it.get().unwrap());
+        let bytes: usize = tables.map(|it| it.capacity() * size_of_val(&it[0])).sum();
+        assert!(bytes < 2 << 20, "{bytes}");
     }
 }
