@@ -51,9 +51,15 @@ def service(name: str) -> bytes:
 class Phone:
     """It does nothing until it is given to `pump`."""
 
-    def __init__(self, fleet: Fleet, token: str, **settings: Any) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        token: str | None,
+        alpn: str = "homing/courier",
+        **settings: Any,
+    ) -> None:
         config = QuicConfiguration(
-            alpn_protocols=["homing/courier"],
+            alpn_protocols=[alpn],
             server_name="localhost",
             idle_timeout=170,
             **settings,
@@ -63,12 +69,17 @@ class Phone:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setblocking(False)
         self.quic.connect(ADDRESS, now=time.monotonic())
-        self.tell(1, b"\1" + struct.pack(">H", len(token)) + token.encode())
-        self.quic.send_stream_data(4, bytes(32))
+        self.is_due = True
+        if token is not None:
+            self.greet(token)
         self.got: dict[int, bytes] = defaultdict(bytes)
         # Each ended stream's code, or RECEIPT if it was finished.
         self.ends: dict[int, int] = {}
         self.closed: int | None = None
+
+    def greet(self, token: str) -> None:
+        self.tell(1, b"\1" + struct.pack(">H", len(token)) + token.encode())
+        self.quic.send_stream_data(4, bytes(32))
 
     def tell(self, kind: int, body: bytes) -> None:
         self.quic.send_stream_data(
@@ -85,10 +96,14 @@ class Phone:
     def is_welcome(self) -> bool:
         return self.got[0][:1] == b"\2"
 
+    def is_quiet(self) -> bool:
+        """It has nothing in flight, or has been closed."""
+        is_idle = not self.is_due and not self.quic._loss.bytes_in_flight
+        return self.closed is not None or is_idle
+
     def is_settled(self) -> bool:
         """It has been welcomed and has nothing in flight, or has been closed."""
-        is_quiet = not self.is_due and not self.quic._loss.bytes_in_flight
-        return self.closed is not None or (self.is_welcome() and is_quiet)
+        return self.closed is not None or (self.is_welcome() and self.is_quiet())
 
     def ask(self, data: bytes, seconds: float = 20) -> int | None:
         stream = self.open(data)
