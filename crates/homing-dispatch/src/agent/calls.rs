@@ -9,6 +9,8 @@ use super::PAGE;
 use crate::message::{BackendId, Message, Purpose, Push};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How much longer a call that tells of a commit waits for the roll. That ledger is only slow.
+const ROLL_PATIENCE: Duration = Duration::from_secs(3);
 /// Calls are this far apart for each backend, so a caller gets at most 1,000 answers a second.
 const GAP_PER_BACKEND: Duration = Duration::from_millis(1);
 const MAX_HELD_BYTES: usize = 32 << 20;
@@ -35,6 +37,7 @@ pub struct Call {
     pub roll_since: Duration,
     pub answered: BTreeSet<BackendId>,
     expires: Duration,
+    made_at: Duration,
 }
 
 impl Call {
@@ -101,7 +104,7 @@ impl Calls {
         let mut call = self.planned.pop_front_if(|_| now >= self.next_at)?;
         self.made += 1;
         self.next_at = now + GAP_PER_BACKEND * backends as u32;
-        call.expires = now + PATIENCE;
+        (call.made_at, call.expires) = (now, now + PATIENCE);
         let message = Message::Call {
             number: call.number,
             drivers: call.pushes.keys().cloned().collect(),
@@ -115,6 +118,12 @@ impl Calls {
     pub fn answer(&mut self, number: u64, from: BackendId) {
         if let Some(call) = self.open.iter_mut().find(|call| call.number == number) {
             call.answered.insert(from);
+        }
+    }
+
+    pub fn wait_for_roll(&mut self, lacks_roll: impl Fn(&Call) -> bool) {
+        for call in self.open.iter_mut().filter(|it| !it.kept.is_empty()) {
+            call.expires = call.made_at + PATIENCE + ROLL_PATIENCE * u32::from(lacks_roll(call));
         }
     }
 
@@ -132,12 +141,12 @@ impl Calls {
     }
 
     pub fn has_overdue(&self, now: Duration) -> bool {
-        self.open.front().is_some_and(|call| call.is_overdue(now))
+        self.open.iter().any(|call| call.is_overdue(now))
     }
 
     pub fn deadline(&self) -> Option<Duration> {
         let next = self.planned.front().map(|_| self.next_at);
-        let expiry = self.open.front().map(|call| call.expires);
+        let expiry = self.open.iter().map(|call| call.expires).min();
         next.into_iter().chain(expiry).min()
     }
 

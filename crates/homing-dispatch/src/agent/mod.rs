@@ -312,6 +312,7 @@ impl<H: Host> Agent<H> {
     /// A call needs the answer of everyone on the roll. While it has time, it also waits for the
     /// others that are heard, since a backend that has lost only the ledger still serves drivers.
     fn conclude_calls(&mut self, now: Duration) {
+        (self.calls).wait_for_roll(|call| self.lease.roll_since(call.roll_since).is_none());
         loop {
             let (lease, roster) = (&self.lease, &self.roster);
             let whole_roll = |call: &Call| {

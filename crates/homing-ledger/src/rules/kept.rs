@@ -59,7 +59,8 @@ impl Operation for Keep {
                  SELECT 1 FROM kept WHERE driver = :driver AND slot = :mark AND sequence > :sequence)
              ON CONFLICT (driver, slot) DO UPDATE
              SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
-             WHERE excluded.sequence > kept.sequence OR kept.expires_us <= :now",
+             WHERE excluded.sequence > kept.sequence OR kept.expires_us <= :now
+                 OR excluded.sequence = kept.sequence AND excluded.body = kept.body AND excluded.expires_us > kept.expires_us",
             "SELECT sequence FROM kept WHERE driver = :driver AND slot IN (:slot, :mark)
              AND (expires_us > :now OR slot = :mark AND sequence > :sequence) ORDER BY sequence DESC",
             driver = driver,

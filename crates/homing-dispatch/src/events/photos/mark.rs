@@ -15,6 +15,10 @@ use crate::message::BackendId;
 /// replacement that brings none, since a new relay publishes them all again.
 const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u8 = 4;
+/// While events wait, a relay rewrites its mark this often, so that its death is noticed sooner.
+pub const BEAT: Duration = Duration::from_secs(1);
+/// Longer than any commit takes.
+const SILENCE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
@@ -71,6 +75,15 @@ impl Mark {
         if self.relay.replace(relay).is_some_and(|it| it != relay) {
             self.idle_turns = self.idle_turns.saturating_add(1);
         }
+    }
+
+    /// Whether the others would wait longer for its progress than for its beat.
+    pub fn is_idle(&self) -> bool {
+        self.patience() > SILENCE
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE * (1 << self.idle_turns.min(MOST_DOUBLINGS))
     }
 
     /// Every event up to this one has been published.
@@ -132,6 +145,8 @@ impl Standstill {
 pub struct Watch {
     /// The relay's progress, and since when events have waited with no more.
     waiting: Option<(Mark, Duration)>,
+    /// The same for the cursor's version.
+    silent: Option<(u64, Duration)>,
 }
 
 impl Watch {
@@ -142,10 +157,12 @@ impl Watch {
             ..Mark::of(cursor)
         };
         let since = (self.waiting.take().filter(|it| it.0 == mark)).map_or(now, |it| it.1);
-        let patience = PATIENCE * (1 << mark.idle_turns.min(MOST_DOUBLINGS));
+        let patience = mark.patience();
         let is_free = mark.relay.is_none_or(|it| it == own);
         self.waiting = has_work(cursor).then_some((mark, since));
-        is_free || has_work(cursor) && now >= since + patience
+        let same = self.silent.filter(|it| it.0 == cursor.version);
+        self.silent = has_work(cursor).then(|| same.unwrap_or((cursor.version, now)));
+        is_free || (self.silent).is_some_and(|it| now >= (it.1 + SILENCE).min(since + patience))
     }
 }
 
@@ -200,7 +217,8 @@ mod tests {
         let mut wait_for_turn = |cursor: &mut EventCursor, own| {
             let mut watch = Watch::default();
             let seconds = (0..100).find(|_| {
-                now += Duration::from_secs(1);
+                now += BEAT;
+                cursor.version += u64::from(own < 9);
                 watch.sees(now, cursor, BackendId(own))
             })?;
             let mut mark = Mark::of(cursor);
@@ -213,6 +231,7 @@ mod tests {
         cursor.numbered = 2;
         let turns = [2, 3, 4, 5, 6, 7].map(|own| wait_for_turn(&mut cursor, own).unwrap());
         assert_eq!(turns, [2, 4, 8, 16, 32, 32]);
+        assert_eq!(wait_for_turn(&mut cursor, 9), Some(6), "its relay is dead");
         let mut mark = Mark::of(&cursor);
         mark.publish(2);
         commit(&mut cursor, &mark);

@@ -6,7 +6,7 @@ use homing_courier::Name;
 use homing_ledger::{Error, Event, EventCursor, EventPage, NumberEvents, ReadEvents};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::mark::{Mark, Watch, has_work};
+use super::mark::{BEAT, Mark, Watch, has_work};
 use super::places::Places;
 use super::{PAGE, PAGE_BYTES, Parts, message, split};
 use crate::events::message::{Class, Kind};
@@ -206,7 +206,10 @@ impl<L: Parts> Relay<'_, L> {
         if page.has_more() {
             turn.mark.read = turn.places.front;
         }
-        if turn.mark != stored && turn.marked_at.elapsed() >= MARK_EVERY {
+        let age = turn.marked_at.elapsed();
+        if turn.mark != stored && age >= MARK_EVERY
+            || turn.mark.is_idle() && has_work(&cursor) && age >= BEAT
+        {
             turn.marked_at = Instant::now();
             self.write(&turn.mark, &cursor).await?;
         }

@@ -1,0 +1,13 @@
+# An overloaded NATS loses arrivals, and may not recover
+
+[The run at scale](../depot-at-scale.md) found it. On one machine, a dispatcher sends four times what a route of 10 Mbit/s carries, for 20 s. NATS then drops the route as it did there. With 0.3.0, 9 of 40 drivers had an `offline` that no arrival followed.
+
+**Cause.** [Arrivals were lost with the route](arrival-is-lost-with-a-route.md), and late heartbeats [drew filler and moved shards](../hung-backends.md).
+
+**Fix.** Those two. Every arrival now comes, the stream has every ping in order, and updates are read within seconds of the load's end.
+
+Updates recovered with 0.3.0 too, once the load fell. So this does not show what kept the large run down, where dispatchers' retries alone were above the target. That run has not been repeated.
+
+**Cost.** None of its own.
+
+**Test.** `faults/run overloaded-nats-stays-collapsed`.
