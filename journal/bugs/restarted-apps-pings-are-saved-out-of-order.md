@@ -18,7 +18,7 @@
 
 **Fix.** With each heartbeat, a backend names the drivers who have moved on while their pings wait with it. The keeper tells their other backends, which show later runs' pings to subscribers and save them only afterwards. Dropping the dead run's pings would have been simpler, but an app of 0.2 has been told that they arrived.
 
-**Still open** if the first backend is paused or cut from NATS, or if the stream returns within a heartbeat of the new session. For the first, the second backend cannot tell a pause from a death, and must not wait for the dead.
+**Still open** if the first backend is paused or cut from NATS, or if the stream returns within a heartbeat of the new session. For the first, the second backend cannot tell a pause from a death, and must not wait for the dead. The expected failure `paused-backends-pings-are-saved-out-of-order` shows it.
 
 **Cost.** Such a driver's pings are saved up to 6 s later. In an outage, a backend sends up to 2,000 names with each heartbeat.
 

@@ -10,6 +10,16 @@ from rig.nats import Nats, join
 @case(tries=6)
 def restarted_apps_pings_are_saved_out_of_order(control: bool) -> None:
     """An app restarts, onto another backend, while the stream of pings is away. In the control the stream stays."""
+    restart(control, pauses=False)
+
+
+@case()
+def paused_backends_pings_are_saved_out_of_order(control: bool) -> None:
+    """The same, but the first backend is paused when the stream returns."""
+    restart(control, pauses=True)
+
+
+def restart(control: bool, pauses: bool) -> None:
     plain, *others = servers = join(*(Nats(n, jetstream=n > 0) for n in range(4)))
     others[0].add_stream("E", "homing.ping.*")
     holder = servers[others[0].leader("E")]
@@ -40,8 +50,18 @@ def restarted_apps_pings_are_saved_out_of_order(control: bool) -> None:
     report(app, range(11, 14))
     # Each backend tries again every 3 s, and the first to do so after the outage goes first.
     time.sleep(random.uniform(0, 3))
+    [former] = [
+        it for it in fleet.backends if f'NATS","backend":"{first}' in it.process.log()
+    ]
+    if pauses:
+        former.pause()
     if not control:
         holder.start()
+    if pauses:
+        need(
+            until(lambda: b"13" in stored(holder), 60), "the later pings are not saved"
+        )
+        former.resume()
     need(until(lambda: len(stored(holder)) == 13, 60), "the stream lacks some")
     kept = [int(it) for it in stored(holder)]
     expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
