@@ -10,6 +10,8 @@ Each table also grew by doubling and was made anew at every rotation, which left
 
 **Wrong guess.** A packet thread's receive buffers have much the same size, but they have long been resident from the start.
 
+**Measured.** In the full `keys` story, balancers grew by 1.0 to 1.2 MB, against 1.9 to 2.0 before. Neither run came near the 4.7 MiB that was first seen.
+
 **Cost.** None is known.
 
 **Test.** `junk_under_every_label_leaves_tables_of_under_2_mib_for_a_secret`.

@@ -60,7 +60,8 @@ def stalled_service_fills_the_kernel(control: bool) -> None:
         )
 
         def dial() -> bool:
-            with suppress(ConnectionRefusedError):
+            # The backend may refuse a stream before `connect` has returned here.
+            with suppress(ConnectionRefusedError, ConnectionResetError):
                 links.append(socket.create_connection(("127.0.0.1", port), 2))  # noqa: B023
                 return True
             return False
