@@ -20,6 +20,8 @@ Linux charges a socket's memory to its process's control group, so a container o
 
 **Fix.** Each socket's buffers are bounded before it connects. A service has 256 wide connections, which hold 128 MiB at most. The rest are narrow, and their sessions are charged for what those hold. [Budgets](../budgets.md) has the other options.
 
+**Measured.** The sockets held 13 MiB. With 120 drivers in place of one they held 17, and no session was closed.
+
 **Tried.** Charging an HTTP/3 response's buffer only once it had filled broke `burst-of-downloads-closes-sessions`: the requests had all been admitted by then. It is now charged before the service is dialled.
 
 **Cost.** Past a service's first 128, an HTTP/3 request counts for 32 KiB more, so a full worker has half as many under way. A wide connection brings about 200 KiB in a round trip to its service, where the kernel had allowed megabytes. A narrow one brings about 24 KiB, and takes two more system calls for each read or write.

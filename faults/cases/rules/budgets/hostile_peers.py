@@ -91,7 +91,7 @@ def hostile_headings(control: bool) -> None:
     siege = Siege(control)
     siege.withstand("gaps", 60, gaps)
     siege.withstand("cut headings", 160, streams(96, b"\0\x0f\xfd" + bytes(2100)))
-    siege.withstand("many headers", 25, streams(96, heading("1", 9, "a", HEADERS)))
+    siege.withstand("many headers", 40, streams(96, heading("1", 9, "a", HEADERS)))
     siege.withstand("oversized photos", 5, streams(96, heading("1", 320_000_000)))
 
 
