@@ -87,6 +87,9 @@ pub struct Status {
     pub epoch_age_secs: u32,
     /// On a balancer, why a rotation asked for now would wait.
     pub rotation_waits: Option<Wait>,
+    /// A worker whose sessions are still safe may have been silent for all of this balancer's life.
+    #[serde(deserialize_with = "crate::message::unless_absent")]
+    pub has_just_started: bool,
 }
 
 /// A balancer or a backend, as a balancer last heard it. A backend's report sums its workers', and

@@ -156,7 +156,7 @@ pub(crate) enum Offer {
 }
 
 /// For a last field, which an earlier release's message lacks.
-fn unless_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn unless_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     field: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(field).unwrap_or_default())

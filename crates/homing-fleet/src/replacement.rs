@@ -82,6 +82,8 @@ pub struct Replacement {
     /// The nodes that use another secret than the file says.
     pub use_another: Vec<SocketAddr>,
     pub need_old: Vec<SocketAddr>,
+    /// The nodes that hold a secret which the file lacks.
+    pub hold_another: Vec<SocketAddr>,
     uses_new: bool,
     witness: Status,
 }
@@ -113,6 +115,10 @@ impl Replacement {
             } else {
                 workers
             },
+            hold_another: which(&|it| {
+                let held = [it.secrets.old, it.secrets.newest()];
+                held.iter().any(|it| secrets.find(*it).is_none())
+            }),
             uses_new: secrets.uses_new,
             witness,
         }
@@ -138,7 +144,9 @@ impl Replacement {
                 Addresses(&self.lack_newest)
             )
         } else if !self.uses_new {
-            return None;
+            return self.witness.has_just_started.then(|| {
+                format!("{address} has just started, and may not know of a paused backend: try again in 12 s")
+            });
         } else if !self.use_another.is_empty() {
             format!(
                 "the old secret is still in use on {}: install the file there. {SILENT}",

@@ -43,11 +43,15 @@ pub async fn run(args: KeysArgs) -> Result<String> {
     match args.command {
         KeysCommand::Status { json } => {
             let status = KeyStatus::gather(&Link::open(&config).await?).await?;
-            Ok(if json {
-                serde_json::to_string_pretty(&status)?
-            } else {
-                status.summary()
-            })
+            let text = match json {
+                true => serde_json::to_string_pretty(&status)?,
+                false => status.summary(),
+            };
+            if !status.gaps.is_empty() {
+                crate::print(text)?;
+                bail!(NotYet(status.gaps.join("\n  ")));
+            }
+            Ok(text)
         }
         KeysCommand::Rotate => rotate(&Link::open(&config).await?).await,
         KeysCommand::NewSecret => {
@@ -153,16 +157,20 @@ struct KeyStatus {
     secrets: Vec<String>,
     lack_newest_secret: Vec<SocketAddr>,
     need_old_secret: Vec<SocketAddr>,
+    /// Nodes that accept a secret which this machine's file lacks.
+    hold_another_secret: Vec<SocketAddr>,
     /// The command that begins the next stage of a replacement, and why it would refuse now.
     next_stage: Option<&'static str>,
     next_stage_waits: Option<String>,
     retirement_waits: Option<String>,
     balancer_state: &'static str,
+    #[serde(skip)]
+    gaps: Vec<String>,
 }
 
 impl KeyStatus {
     async fn gather(link: &Link) -> Result<Self> {
-        let Roll { nodes, mut gaps } = Roll::call(link).await?;
+        let Roll { nodes, gaps } = Roll::call(link).await?;
         let report = link.balancer.report;
         let behind = (nodes.iter())
             .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);
@@ -173,7 +181,7 @@ impl KeyStatus {
         );
         let waits = replacement
             .waits()
-            .or(gaps.pop())
+            .or(gaps.first().cloned())
             .filter(|_| is_first || is_second);
         Ok(Self {
             epoch: report.epoch,
@@ -188,6 +196,8 @@ impl KeyStatus {
             next_stage_waits: waits,
             lack_newest_secret: replacement.lack_newest,
             need_old_secret: replacement.need_old,
+            hold_another_secret: replacement.hold_another,
+            gaps,
             balancer_state: report.state.name(),
         })
     }
@@ -212,6 +222,12 @@ impl KeyStatus {
             "secret         {}",
             self.secrets.join(", being replaced by ")
         ));
+        if !self.hold_another_secret.is_empty() {
+            lines.push(format!(
+                "another secret is accepted by {}: install the latest file there and here, and send SIGHUP",
+                Addresses(&self.hold_another_secret)
+            ));
+        }
         match (self.next_stage, &self.next_stage_waits) {
             (None, _) if self.lack_newest_secret.is_empty() => {}
             (None, _) => lines.push(format!(

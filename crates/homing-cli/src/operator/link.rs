@@ -24,6 +24,7 @@ const AT_ONCE: usize = 200;
 pub struct Link {
     pub secrets: Secrets,
     pub balancer: Status,
+    pub seeds: Vec<SocketAddr>,
 }
 
 impl Link {
@@ -51,7 +52,11 @@ impl Link {
             .into_iter()
             .max_by_key(|it| it.report.state.grade());
         let balancer = best.with_context(|| format!("no balancer answered:{faults}"))?;
-        Ok(Self { secrets, balancer })
+        Ok(Self {
+            secrets,
+            balancer,
+            seeds,
+        })
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {

@@ -1,6 +1,8 @@
-//! The whole fleet, from every balancer's list. One list lacks the nodes that its balancer is cut from.
+//! The whole fleet, from the list of every balancer that the settings or another list names.
+//! One list lacks the nodes that its balancer is cut from.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -18,32 +20,67 @@ pub struct Roll {
 
 impl Roll {
     pub async fn call(link: &Link) -> Result<Self> {
-        let mut nodes = link.nodes_of(link.balancer.address).await?;
-        let others = (nodes.iter().copied())
-            .filter(|it| is_balancer(it) && it.address != link.balancer.address);
-        let lists = join_all(others.map(async |it| (it, link.nodes_of(it.address).await))).await;
-        let mut faults = Vec::new();
-        for (balancer, list) in lists {
-            match list {
-                Ok(list) => nodes.extend(believed(&balancer, list)),
-                Err(fault) => faults.push((balancer.address, fault)),
+        let first = link.balancer.address;
+        let mut nodes = link.nodes_of(first).await?;
+        let (mut asked, mut faults, mut apart) = (BTreeSet::from([first]), Vec::new(), Vec::new());
+        let mut heard = BTreeSet::from_iter(heard_balancers(&nodes));
+        loop {
+            let named = nodes.iter().filter(|it| is_balancer(it));
+            let all = named.map(|it| it.address).chain(link.seeds.iter().copied());
+            let next = Vec::from_iter(all.filter(|it| asked.insert(*it)));
+            if next.is_empty() {
+                break;
+            }
+            let lists = next
+                .into_iter()
+                .map(async |it| (it, link.nodes_of(it).await));
+            for (balancer, list) in join_all(lists).await {
+                match list {
+                    Ok(list) => {
+                        if heard.contains(&balancer) {
+                            heard.extend(heard_balancers(&list));
+                        } else {
+                            apart.push(balancer);
+                        }
+                        nodes.extend(believed(balancer, list));
+                    }
+                    Err(fault) => faults.push((balancer, fault)),
+                }
             }
         }
         if !faults.is_empty() {
             // One that the fleet no longer hears either is missing, and is listed so.
-            let fresh = link.nodes_of(link.balancer.address).await?;
-            faults.retain(|(at, _)| fresh.iter().any(|it| it.address == *at && !it.suspect));
-            nodes.retain(|it| !is_balancer(it));
-            nodes.extend(fresh);
+            let has_failed = |at: &SocketAddr| faults.iter().any(|it| it.0 == *at);
+            let witnesses = heard.iter().filter(|it| **it != first && !has_failed(it));
+            let lists = join_all(witnesses.map(|it| link.nodes_of(*it))).await;
+            nodes.retain(|it| !has_failed(&it.address));
+            let fresh = lists
+                .into_iter()
+                .flatten()
+                .flatten()
+                .chain(link.nodes_of(first).await?);
+            nodes.extend(fresh.filter(|it| has_failed(&it.address)));
+            faults.retain(|(at, _)| heard_balancers(&nodes).any(|it| it == *at));
+        }
+        let mut nodes = freshest(nodes);
+        // A balancer's own word does not show that the fleet hears it.
+        apart.retain(|it| !heard.contains(it));
+        for node in &mut nodes {
+            node.suspect |= apart.contains(&node.address);
         }
         let gap = |(_, fault)| {
             format!("{fault}. That balancer may know more nodes, so let this machine reach it")
         };
         Ok(Self {
-            nodes: freshest(nodes),
+            nodes,
             gaps: faults.into_iter().map(gap).collect(),
         })
     }
+}
+
+fn heard_balancers(list: &[NodeStatus]) -> impl Iterator<Item = SocketAddr> {
+    let heard = list.iter().filter(|it| is_balancer(it) && !it.suspect);
+    heard.map(|it| it.address)
 }
 
 fn is_balancer(node: &NodeStatus) -> bool {
@@ -51,9 +88,9 @@ fn is_balancer(node: &NodeStatus) -> bool {
 }
 
 /// A balancer that is cut off forgets no node, so only a fit one's word counts for those that are silent.
-fn believed(balancer: &NodeStatus, mut list: Vec<NodeStatus>) -> Vec<NodeStatus> {
-    let is_fit = (list.iter()).any(|it| it.address == balancer.address && it.report.state.is_fit());
-    list.retain(|it| !is_balancer(it) && (is_fit || !it.suspect));
+fn believed(balancer: SocketAddr, mut list: Vec<NodeStatus>) -> Vec<NodeStatus> {
+    let is_fit = (list.iter()).any(|it| it.address == balancer && it.report.state.is_fit());
+    list.retain(|it| is_fit || !it.suspect);
     list
 }
 

@@ -34,7 +34,7 @@ pub struct StatusArgs {
 
 #[derive(Serialize)]
 struct FleetStatus {
-    /// The balancer whose view of the other balancers this is.
+    /// The balancer that was asked first.
     seen_by: SocketAddr,
     epoch: u32,
     sessions: u64,
@@ -105,23 +105,17 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
-/// The nodes that the fleet knows, and the `seeds` that it does not know and that do not answer.
+/// The nodes that the fleet knows, and the `seeds` that it does not know.
 async fn processes(link: &Link, nodes: &[NodeStatus], mut seeds: Vec<SocketAddr>) -> Vec<Process> {
     // A name may have addresses of both families, and a fleet uses one.
     seeds.retain(|seed| seed.is_ipv4() == link.balancer.address.is_ipv4());
     seeds.retain(|seed| nodes.iter().all(|node| node.address != *seed));
     let heard = nodes.iter().filter(|it| !it.suspect).map(|it| it.address);
-    let (mut versions, seeds) = tokio::join!(
-        versions(link, heard),
-        link.ask_each(seeds, Request::Version)
-    );
+    let mut versions = versions(link, heard).await;
     let known = nodes
         .iter()
         .map(|it| Process::new(it, versions.remove(&it.address)));
-    let absent = seeds
-        .into_iter()
-        .filter_map(|(seed, answer)| answer.is_err().then_some(seed));
-    let mut all = Vec::from_iter(known.chain(absent.map(Process::unheard)));
+    let mut all = Vec::from_iter(known.chain(seeds.into_iter().map(Process::unheard)));
     all.sort_by_key(|process| (process.role, process.address));
     all
 }

@@ -9,6 +9,7 @@ use crate::admin::{NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Body, Message};
 use crate::node::Contact;
+use crate::timing::SILENCE;
 use crate::{Event, State};
 
 /// A page takes two round trips, and about ten datagrams, of which none may be lost.
@@ -59,6 +60,7 @@ impl Balancer {
             report: self.report(),
             epoch_age_secs: self.node.epoch.age_secs(now),
             rotation_waits: self.rotation_waits(now),
+            has_just_started: !self.config.new_fleet && now - self.started < SILENCE,
         }
     }
 

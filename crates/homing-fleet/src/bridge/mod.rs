@@ -252,6 +252,7 @@ impl Bridge {
                 report: self.report(now),
                 epoch_age_secs: self.node.epoch.age_secs(now),
                 rotation_waits: None,
+                has_just_started: false,
             }),
             Request::Drain => {
                 self.node.emit(Event::DrainRequested);

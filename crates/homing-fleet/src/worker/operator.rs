@@ -54,6 +54,7 @@ impl Worker {
                 report,
                 epoch_age_secs: node.epoch.age_secs(now),
                 rotation_waits: None,
+                has_just_started: false,
             }),
             Request::Drain => {
                 node.emit(Event::DrainRequested);
