@@ -16,6 +16,9 @@ Cause: `heads` in crates/homing-store/src/store.rs:99 uses `run_everywhere`, whi
 
 `fresh_key` (store.rs:94) has the same mistake. Once the ages are a minute old, it needs every part's head to make one driver's key. The case waits for that too, if its first check passes.
 
-Fix: keep the verdict and the age for each part. Judge the label by the parts that answer, and let an upload wait only for its own driver's part. Do not count the backend as failing for a part that others cannot reach either.
+**Fix.** A backend keeps each part's age and trouble apart, and judges the label by the parts that answer. That is safe, since each claim is checked by its own part.
+An absent part still counts as the backend's trouble, so that phones leave one that alone is cut off from it. But it holds no other driver's photo back.
 
-**Open.** The case `absent-part-stops-every-drivers-photos` shows it, as an expected failure.
+**Cost.** While a part is away, no backend saves pieces of slow uploads.
+
+**Test.** The case `absent-part-stops-every-drivers-photos`.

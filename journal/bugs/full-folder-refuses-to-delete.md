@@ -16,6 +16,10 @@ Cause: the ledger shares the photos' disk, and nothing keeps room for it. `Folde
 
 Revocations and kept updates need commits too, and a takeover needs room for a whole copy.
 
-Fix: in a folder that has its own ledger, refuse photos, pieces and small items as `full` while less than a reserve is free. The look already calls `statvfs`.
+**Fix.** Once less than 4 GiB is free, backends keep a file of up to 16 MiB, which `delete` removes first. It also removes each photo's link at once, so that room grows as it goes.
 
-**Open.** The case `full-folder-refuses-to-delete` shows it, as an expected failure.
+**What failed.** Refusing photos below a reserve broke `store-stays-full`, which demands a receipt for any photo that fits. Nor would it have held against other programs.
+
+**Cost.** That room. A file system without `fallocate` gets no such file.
+
+**Test.** The case `full-folder-refuses-to-delete`.

@@ -14,6 +14,6 @@ It showed in 3 of 3 runs. The control, which the case describes, was quiet in ea
 
 Cause: a look only reads the ledger (crates/homing-store/src/store.rs:99), and a trial writes only to the store.
 
-Fix: a claim that fails in the ledger is trouble until a claim, or a trial of one, succeeds. Group `damage`.
+**Fix.** A claim that fails for a full disk is the backend's trouble until a claim adds a row to that part, or none has failed so for 90 s. `homing check` still passes, since it adds no row.
 
-**Open.** The case `full-ledger-leaves-the-store-ready` shows it, as an expected failure.
+**Test.** The case `full-ledger-leaves-the-store-ready`.

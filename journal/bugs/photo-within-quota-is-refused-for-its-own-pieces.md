@@ -16,6 +16,6 @@ Cause: after `OverQuota`, upload.rs:326 ends only the present upload's draft. Th
 
 The daily quota is charged by the same code, but was not run.
 
-Fix: end all drafts of the driver and item before claiming again, or have `Claim` leave that item's pieces out of what is used.
+**Fix.** A refusal for quota [ends all of the item's drafts](pieces-outlive-their-items-receipt.md), and the claim is then made again.
 
-**Open.** The case `photo-within-quota-is-refused-for-its-own-pieces` shows it, as an expected failure.
+**Test.** The case `photo-within-quota-is-refused-for-its-own-pieces`.

@@ -16,6 +16,8 @@ Cause: an upload that resumes nothing draws a new draft number (crates/homing-st
 
 The same may happen to a queued item whose phone never heard of its first piece, and to one that is cancelled offline. Neither was run.
 
-Fix: at an item's outcome, end every draft of that driver and item, and delete their pieces. That should also fix `photo_within_quota_is_refused_for_its_own_pieces`, if a refusal for quota does the same.
+**Fix.** An outcome ends every draft of that driver and item.
 
-**Open.** The case `pieces-outlive-their-items-receipt` shows it, as an expected failure.
+**Cost.** One more read of the ledger for each photo, which goes beside its claim.
+
+**Test.** The case `pieces-outlive-their-items-receipt`.

@@ -16,6 +16,6 @@ Cause: crates/homing-store/src/rules.rs:55 mends only if the old key reads as ab
 
 By the code, a folder's file that gives `EIO` takes the same path. So do `verify`'s mending from an orphan, and `rotten_piece_holds_its_photo_for_good`.
 
-Fix: if the store has just confirmed the new copy and the old one still cannot be read, replace the key. That is safe whatever the old key holds, since the digests are equal. Read the new copy back first, so that a general outage causes no second event.
+**Fix.** A repeat takes the old object for lost if it fails to read twice, while the label reads before and after the second try. The digests are equal, so a wrong guess costs only a second event. `verify` still counts such a photo as unchecked.
 
-**Open.** The case `repeat-cannot-mend-a-rotten-photo` shows it, as an expected failure.
+**Test.** The case `repeat-cannot-mend-a-rotten-photo`.

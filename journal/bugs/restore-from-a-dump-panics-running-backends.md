@@ -16,6 +16,6 @@ Cause: an open connection outlives the dropping of the tables, and finds `head` 
 
 `ReadHead` (rules/head.rs:113) has the same mistake, and would end the store's watch. A panic in `Witness::read` would end the ledger's thread. Neither was seen.
 
-Fix: make an answer of the wrong shape an error that drops the connection. Also end the process when any of its lasting tasks panics.
+**Fix.** An answer that lacks a row or a value is now an error, like any other that leaves the outcome unknown.
 
-**Open.** The case `restore-from-a-dump-panics-running-backends` shows it, as an expected failure.
+**Test.** The case `restore-from-a-dump-panics-running-backends`.

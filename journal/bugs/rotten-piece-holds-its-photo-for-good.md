@@ -16,6 +16,6 @@ Cause: `join` (drafts.rs:91 and 95) passes on a piece's read error. MinIO checks
 
 By the code, the same holds when the stored copy that serves as a piece is unreadable (drafts.rs:61), and for `EIO` in a folder.
 
-Fix: no receipt rests on a piece, so count one that cannot be read as lost, at least once a later trial of the store has passed.
+**Fix.** A piece counts as lost [by the same test as a stored photo](repeat-cannot-mend-a-rotten-photo.md), and the phone then sends the item from its start.
 
-**Open.** The case `rotten-piece-holds-its-photo-for-good` shows it, as an expected failure.
+**Test.** The case `rotten-piece-holds-its-photo-for-good`.

@@ -16,6 +16,6 @@ Cause: `find_primary` (crates/homing-ledger/src/database/postgres/mod.rs:69) mak
 
 A host with an IPv6 address that is filtered, and an IPv4 one that works, should fail in the same way. It was not run.
 
-Fix: resolve each name, and make an attempt for each address at once, with `hostaddr` set and the name kept for TLS.
+**Fix.** Each of a name's addresses is tried at once, and the name is kept for TLS. A standby's `fsync` is still read only if the URL lists it by a name of its own.
 
-**Open.** The case `silent-address-hides-the-new-primary` shows it, as an expected failure.
+**Test.** The case `silent-address-hides-the-new-primary`.

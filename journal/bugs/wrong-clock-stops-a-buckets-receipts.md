@@ -14,6 +14,6 @@ It showed in 3 of 3 runs. The control, which the case describes, was quiet in ea
 
 Cause: requests are signed with the machine's time (crates/homing-store/src/bucket.rs, by `object_store`).
 
-Fix: correct the signing time by the service's `Date`, as Amazon's SDKs do.
+**Fix.** If a refusal's `Date` is over five minutes from the time of the signature, that request and all later ones are signed again by the service's clock. `object_store` takes no time to sign with, so `skew.rs` makes the signature itself.
 
-**Open.** The case `wrong-clock-stops-a-buckets-receipts` shows it, as an expected failure.
+**Test.** The case `wrong-clock-stops-a-buckets-receipts`.

@@ -4,6 +4,9 @@ use std::io;
 
 use crate::{LedgerId, Part};
 
+/// An error has these words if PostgreSQL has no room.
+pub const DISK_IS_FULL: &str = "the database's disk is full";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The operation may have been committed, or may yet be.

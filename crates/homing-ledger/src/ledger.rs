@@ -108,7 +108,7 @@ impl Ledger {
     pub async fn run<T: Operation>(&self, operation: &T) -> Result<T::Output, Error> {
         let script = Script::of(operation);
         let part = self.part_of(script.drivers.first());
-        Ok(operation.read(&mut self.transact(part, script).await?))
+        self.transact(part, script).await?.read(operation)
     }
 
     /// Runs the operation in one part, which refuses drivers that are not its own.
@@ -117,7 +117,9 @@ impl Ledger {
         part: usize,
         operation: &T,
     ) -> Result<T::Output, Error> {
-        Ok(operation.read(&mut self.transact(part, Script::of(operation)).await?))
+        self.transact(part, Script::of(operation))
+            .await?
+            .read(operation)
     }
 
     async fn transact(&self, part: usize, script: Script) -> Result<Results, Error> {

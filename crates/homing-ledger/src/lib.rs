@@ -9,7 +9,7 @@
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`], [`ReadClock`], [`CountCommits`] |
 //! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`], [`ListRemnants`], [`DropRemnant`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
-//! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
+//! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`FindDrafts`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`Supplant`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Vanished`], [`Announced`] |
@@ -47,13 +47,13 @@ mod rules;
 mod script;
 
 pub use database::postgres::url::PostgresUrl;
-pub use error::{Error, Refusal};
+pub use error::{DISK_IS_FULL, Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
 pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar};
 pub use rules::drafts::{
-    AddPiece, Added, Draft, DraftId, EndDraft, ForgetDraft, ListDrafts, Piece, ReadDraft,
-    TakeDueDraft,
+    AddPiece, Added, Draft, DraftId, EndDraft, FindDrafts, ForgetDraft, ListDrafts, Piece,
+    ReadDraft, TakeDueDraft,
 };
 pub use rules::events::{
     Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,

@@ -5,7 +5,12 @@
 //! script starts by writing the row that guards what it will read. Rows are locked in the order
 //! of lease, driver and head.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use aws_lc_rs::digest::{SHA256, digest};
+
+use crate::Error;
 
 /// Something that a ledger can do in one transaction.
 pub trait Operation {
@@ -155,13 +160,26 @@ pub(crate) use sql;
 
 pub type Rows = Vec<Vec<Value>>;
 
-/// The rows of each statement that gives any, in order. Their shape follows from our own SQL.
+/// The rows of each statement that gives any, in order. Their shape follows from our own SQL, unless the
+/// tables are being restored. Whatever is then lacking reads as zero, and [`Self::read`] gives no answer.
 #[derive(Debug)]
-pub struct Results(std::vec::IntoIter<Rows>);
+pub struct Results(std::vec::IntoIter<Rows>, IsShort);
+
+type IsShort = Arc<AtomicBool>;
 
 impl Results {
     pub(crate) fn new(statements: Vec<Rows>) -> Self {
-        Self(statements.into_iter())
+        Self(statements.into_iter(), IsShort::default())
+    }
+
+    pub(crate) fn read<T: Operation>(mut self, operation: &T) -> Result<T::Output, Error> {
+        let output = operation.read(&mut self);
+        match self.1.load(Relaxed) {
+            true => Err(Error::Unknown(
+                "its tables lack rows, as during a restore".into(),
+            )),
+            false => Ok(output),
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -170,7 +188,9 @@ impl Results {
 
     pub(crate) fn rows(&mut self) -> impl Iterator<Item = Row> + use<> {
         let rows = self.0.next().expect("a result for each statement");
-        rows.into_iter().map(|row| Row(row.into_iter()))
+        let is_short = self.1.clone();
+        rows.into_iter()
+            .map(move |row| Row(row.into_iter(), is_short.clone()))
     }
 
     pub(crate) fn optional(&mut self) -> Option<Row> {
@@ -179,14 +199,19 @@ impl Results {
 
     pub(crate) fn one(&mut self) -> Row {
         self.optional()
-            .expect("a statement that always gives a row")
+            .unwrap_or_else(|| Row(Vec::new().into_iter(), self.1.clone()))
     }
 }
 
 /// Gives its columns from left to right.
-pub(crate) struct Row(std::vec::IntoIter<Value>);
+pub(crate) struct Row(std::vec::IntoIter<Value>, IsShort);
 
 impl Row {
+    fn lacking<T: Default>(&self) -> T {
+        self.1.store(true, Relaxed);
+        T::default()
+    }
+
     pub(crate) fn rest(self) -> Vec<Value> {
         self.0.collect()
     }
@@ -194,6 +219,7 @@ impl Row {
     pub(crate) fn int(&mut self) -> i64 {
         match self.0.next() {
             Some(Value::Int(number)) => number,
+            None => self.lacking(),
             other => panic!("the schema has a number here, not {other:?}"),
         }
     }
@@ -209,6 +235,7 @@ impl Row {
     pub(crate) fn bytes(&mut self) -> Vec<u8> {
         match self.0.next() {
             Some(Value::Bytes(bytes)) => bytes,
+            None => self.lacking(),
             other => panic!("the schema has bytes here, not {other:?}"),
         }
     }

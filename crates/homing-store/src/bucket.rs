@@ -22,6 +22,7 @@ use crate::client::Clients;
 use crate::label::{self, Written};
 use crate::layout::{FENCE, LABEL};
 use crate::shelf::Object;
+use crate::skew::Skew;
 
 const ESCAPED_IN_A_URL: &AsciiSet = &(NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-'))
     .remove(b'_')
@@ -72,12 +73,14 @@ impl Service {
         if !bucket.region.chars().all(|c| c.is_ascii_graphic()) {
             return Err(invalid("the region is not plain text".into()));
         }
+        let credentials = bucket.credentials.provider(&bucket.region)?;
+        let skew = Skew::new(credentials.clone());
         let builder = AmazonS3Builder::new()
-            .with_http_connector(Clients::new(endpoint).map_err(io::Error::other)?)
+            .with_http_connector(Clients::new(endpoint, skew).map_err(io::Error::other)?)
             .with_endpoint(endpoint)
             .with_region(&bucket.region)
             .with_bucket_name(name)
-            .with_credentials(bucket.credentials.provider(&bucket.region)?)
+            .with_credentials(credentials)
             // A bucket with Object Lock takes no write without one.
             .with_checksum_algorithm(Checksum::SHA256)
             .with_disable_bulk_delete(true);

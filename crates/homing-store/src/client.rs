@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::answer::Asked;
+use crate::skew::Skew;
 
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
@@ -31,10 +32,11 @@ const PIECE_BYTES: usize = 64 << 10;
 pub(crate) struct Clients {
     small: Client,
     large: Client,
+    skew: Skew,
 }
 
 impl Clients {
-    pub fn new(endpoint: &str) -> reqwest::Result<Self> {
+    pub fn new(endpoint: &str, skew: Skew) -> reqwest::Result<Self> {
         let builder = || {
             builder_for(endpoint)
                 .http1_only()
@@ -45,7 +47,19 @@ impl Clients {
         Ok(Self {
             small: builder().read_timeout(STALL).build()?,
             large: builder().build()?,
+            skew,
         })
+    }
+
+    /// Also says whether it was refused for its time.
+    async fn send(&self, mut request: HttpRequest) -> Result<(HttpResponse, bool), HttpError> {
+        let used = self.skew.correct(&mut request).await;
+        let response = match request.body().content_length() {
+            ..=SMALL_BYTES => self.small.call(request).await?,
+            _ => self.send_large(request).await?,
+        };
+        let is_mistimed = self.skew.learn(&response, used);
+        Ok((response, is_mistimed))
     }
 
     /// The client's own timeouts would count the time that the body takes to be sent.
@@ -101,9 +115,9 @@ impl HttpService for Clients {
         let checksum = request.headers().get("x-amz-checksum-sha256");
         let digest =
             checksum.and_then(|it| Digest::try_from(BASE64_STANDARD.decode(it).ok()?).ok());
-        let mut response = match request.body().content_length() {
-            ..=SMALL_BYTES => self.small.call(request).await?,
-            _ => self.send_large(request).await?,
+        let mut response = match self.send(request.clone()).await? {
+            (_, true) => self.send(request).await?.0,
+            (response, false) => response,
         };
         // `object_store` has hashed the body, and its writer need not do so again.
         response.extensions_mut().insert(digest);

@@ -16,6 +16,8 @@ const ITEMS: &str = ".items/";
 pub(crate) const INCOMING: &str = "v2/incoming";
 /// Holds the marks that tell the store from its copies.
 pub(crate) const MARKS: &str = "v2/marks";
+/// Keeps room for a folder's own ledger.
+pub(crate) const BALLAST: &str = "v2/ballast";
 /// A folder's own ledger.
 pub(crate) const LEDGER: &str = "v2/ledger.sqlite";
 /// Holds photos as `DRIVER/DELIVERY`: those from before the ledger, and a folder's links to the rest.

@@ -6,6 +6,7 @@
 //! manual.
 
 mod answer;
+mod ballast;
 mod bucket;
 mod budget;
 mod client;
@@ -18,6 +19,7 @@ mod item;
 mod label;
 mod layout;
 mod links;
+mod parts;
 mod pieces;
 mod proof;
 mod receipt;
@@ -25,6 +27,7 @@ mod reconcile;
 mod registry;
 pub mod rules;
 mod shelf;
+mod skew;
 mod spool;
 mod store;
 mod threads;

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use homing_ledger::{AddPiece, Added, DraftId, EndDraft, Piece, TakeDueDraft};
+use bytes::Bytes;
+use homing_ledger::{AddPiece, Added, Digest, DraftId, EndDraft, FindDrafts, Piece, TakeDueDraft};
 use tokio::time::sleep;
 
 use crate::drafts::{self, Resumption};
-use crate::rules::Services;
+use crate::rules::{Request, Services};
 use crate::spool::SpoolReader;
 use crate::store::Inner;
 use crate::threads::{RUNTIME, blocking};
@@ -35,6 +36,27 @@ impl OwnDraft {
             is_begun: resumption.is_some().into(),
             is_over: false.into(),
         }
+    }
+}
+
+/// The services of a resumed upload. Its phone has every byte, so a piece that cannot be read is as good as lost.
+pub(crate) struct Resuming<'a>(pub &'a Inner);
+
+impl Services for Resuming<'_> {
+    async fn run<T: Request>(&self, operation: &T) -> io::Result<T::Output> {
+        self.0.run(operation).await
+    }
+
+    async fn get(&self, key: &str) -> io::Result<Option<Bytes>> {
+        self.0.unless_rotten(|| self.0.get(key)).await
+    }
+
+    async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
+        self.0.digest(key).await
+    }
+
+    async fn delete(&self, key: &str) -> io::Result<()> {
+        self.0.delete(key).await
     }
 }
 
@@ -106,11 +128,23 @@ impl Job {
         if !self.draft.is_begun.load(SeqCst) {
             return false;
         }
+        self.end(self.draft_id()).await
+    }
+
+    /// The drafts of this item's interrupted uploads, which the phone has not resumed.
+    pub async fn other_drafts(&self) -> Vec<DraftId> {
+        if self.item.is_small {
+            return Vec::new();
+        }
+        let (driver, item) = (self.sender.driver.clone(), self.item.id.clone());
+        let drafts = self.store.0.run(&FindDrafts { driver, item }).await;
+        let ids = drafts.into_iter().flatten().map(|it| it.id);
+        ids.filter(|it| it.number != self.draft.number).collect()
+    }
+
+    pub async fn end(&self, draft: DraftId) -> bool {
         let store = self.store.0.clone();
-        let pieces = store
-            .run(&EndDraft(self.draft_id()))
-            .await
-            .unwrap_or_default();
+        let pieces = store.run(&EndDraft(draft)).await.unwrap_or_default();
         let had_any = !pieces.is_empty();
         RUNTIME.spawn(async move { drafts::delete(&*store, pieces).await });
         had_any

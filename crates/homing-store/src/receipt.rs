@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_ledger::{Claim, Digest, Import, Origin, Photo, PhotoKey};
+use homing_ledger::{Claim, Digest, Import, Origin, Part, Photo, PhotoKey};
 use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::sleep;
@@ -80,7 +80,7 @@ impl Services for Settling<'_> {
     }
 
     async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
-        let digest = self.0.digest(key).await?;
+        let digest = self.0.unless_rotten(|| self.0.digest(key)).await?;
         if digest != Some(self.1.digest) {
             self.prove().await?;
         }
@@ -93,6 +93,24 @@ impl Services for Settling<'_> {
 }
 
 impl Inner {
+    /// Takes an object for lost if it cannot be read while the label can. Use it only where a phone has the same bytes.
+    pub async fn unless_rotten<T, F: Future<Output = io::Result<Option<T>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> io::Result<Option<T>> {
+        if let found @ Ok(_) = read().await {
+            return found;
+        }
+        self.prove().await?;
+        let error = match read().await {
+            Err(error) => error,
+            found => return found,
+        };
+        self.prove().await?;
+        tracing::warn!(%error, "an object cannot be read, so the phone's bytes take its place");
+        Ok(None)
+    }
+
     /// Writes a photo, and gives the claim for it. Nothing new is begun once the sender of `unwanted` is dropped.
     pub async fn write_photo(
         &self,
@@ -118,7 +136,7 @@ impl Inner {
             claim.digest = shelf::digest(&photo);
             claim.label = self.health.label().await;
             // Its key only tells this claim from any other.
-            claim.key = self.fresh_key(&claim.driver, &claim.item).await?;
+            claim.key = self.key_for(&claim, unwanted).await?;
             return Ok(claim);
         }
         if let Some(photo) = hidden_photo(&self.shelf, &claim.driver, &item.id).await? {
@@ -189,6 +207,10 @@ impl Inner {
         let mut pauses = WRITE_PAUSES.into_iter();
         loop {
             let bytes = claim.bytes;
+            // A photo that waits for its part must hold no turn that others need.
+            if self.parts.is_away(self.part_of(claim)) {
+                self.key_for(claim, unwanted).await?;
+            }
             let (turn, store) = tokio::select! {
                 biased;
                 ready = async { (self.writer.turn(bytes).await, self.health.usable().await) } => ready,
@@ -233,7 +255,33 @@ impl Inner {
         unwanted: &mut oneshot::Receiver<()>,
     ) -> io::Result<Answer> {
         let services = Settling(self, claim);
-        (self.outlast_failover(|| rules::settle(&services, claim), unwanted)).await
+        let settle = || async {
+            let answer = rules::settle(&services, claim).await;
+            match &answer {
+                Ok(Answer::Receipt(it)) if it.key == claim.key => {
+                    self.parts.note_claim(self.part_of(claim), None)
+                }
+                Ok(_) => {}
+                Err(error) => self
+                    .parts
+                    .note_claim(self.part_of(claim), Some(error.to_string())),
+            }
+            answer
+        };
+        self.outlast_failover(settle, unwanted).await
+    }
+
+    fn part_of(&self, claim: &Claim) -> usize {
+        Part::of_driver(&claim.driver, self.ledger.parts()).index
+    }
+
+    async fn key_for(
+        &self,
+        claim: &Claim,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<String> {
+        let key = || async { Ok(self.fresh_key(&claim.driver, &claim.item).await?) };
+        self.outlast_failover(key, unwanted).await
     }
 
     /// Outlasts a quick failover of the ledger, so that the photo is neither sent nor written again.

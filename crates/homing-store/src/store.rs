@@ -4,10 +4,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use homing_ledger::{Error, Head, Ledger, LedgerId, Part, Quota, ReadClock, ReadHead, Refusal};
+use homing_ledger::{Error, Ledger, LedgerId, Part, Quota, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -16,15 +15,13 @@ use crate::health::{Health, Stats, Trouble};
 use crate::label::{self, Accepted, Mismatch};
 use crate::layout::{self, LEDGER, NAMED};
 use crate::links::FailedLinks;
+use crate::parts::{Needs, Parts};
 use crate::proof::Proofs;
 use crate::shelf::{Location, Shelf};
 use crate::threads::{RUNTIME, blocking, detached};
 use crate::trial::FailedSpool;
 use crate::writer::Writer;
 use crate::{Item, Sender, StoreError, Upload};
-
-/// A ledger refuses keys that were made for its age of an hour ago.
-const AGE_LASTS: Duration = Duration::from_secs(60);
 
 /// A store that any number of processes may share. Clones share one budget.
 #[derive(Clone, Debug)]
@@ -74,28 +71,7 @@ pub(crate) struct Inner {
     limits: Mutex<Limits>,
     /// The size of a folder's file system at the last look, or 0.
     capacity: AtomicU64,
-    ages: Mutex<Option<Ages>>,
-}
-
-/// The age and the clock of each part of the ledger, as they were between two moments.
-#[derive(Debug)]
-struct Ages {
-    parts: Vec<(u64, u64)>,
-    asked: Instant,
-    answered: Instant,
-}
-
-impl Ages {
-    /// A part's age and time now. This machine's clock serves as far as the ledger's bears it out.
-    fn of(&self, part: usize) -> (u64, u64) {
-        let (age, then_us) = self.parts[part];
-        let [least, most] =
-            [self.answered, self.asked].map(|it| then_us + it.elapsed().as_micros() as u64);
-        (
-            age,
-            crate::tools::micros(SystemTime::now()).max(least).min(most),
-        )
-    }
+    pub parts: Parts,
 }
 
 impl Inner {
@@ -109,31 +85,19 @@ impl Inner {
 
     pub async fn fresh_key(&self, driver: &str, item: &crate::ItemId) -> Result<String, Trouble> {
         let part = Part::of_driver(driver, self.ledger.parts()).index;
-        loop {
-            if let Some(ages) = &*self.ages.lock()
-                && ages.answered.elapsed() < AGE_LASTS
-            {
-                let (age, at_us) = ages.of(part);
-                return Ok(layout::fresh_key(driver, item, age, at_us));
-            }
-            self.heads().await?;
-        }
-    }
-
-    async fn heads(&self) -> Result<Vec<Head>, Error> {
-        let asked = Instant::now();
-        let heads = self.ledger.run_everywhere(&(ReadHead, ReadClock)).await?;
-        *self.ages.lock() = Some(Ages {
-            parts: heads.iter().map(|it| (it.0.age, it.1)).collect(),
-            asked,
-            answered: Instant::now(),
-        });
-        Ok(heads.into_iter().map(|it| it.0).collect())
+        let (age, at_us) = self.age_and_time(part).await?;
+        Ok(layout::fresh_key(driver, item, age, at_us))
     }
 
     /// Whether the store may give receipts.
     pub async fn look(&self) -> Result<Accepted, Trouble> {
-        let store = self.compare(self.stated_ledger().await?).await??;
+        self.look_at(Needs::EveryPart).await
+    }
+
+    pub async fn look_at(&self, needs: Needs) -> Result<Accepted, Trouble> {
+        let store = self
+            .compare_with(self.stated_ledger().await?, needs)
+            .await??;
         if let Some(folder) = self.shelf.folder().cloned() {
             let capacity = blocking(move || folder.capacity()).await?;
             self.capacity.store(capacity, Relaxed);
@@ -154,6 +118,14 @@ impl Inner {
         &self,
         stated: Option<LedgerId>,
     ) -> Result<Result<Accepted, Mismatch>, Trouble> {
+        self.compare_with(stated, Needs::EveryPart).await
+    }
+
+    async fn compare_with(
+        &self,
+        stated: Option<LedgerId>,
+        needs: Needs,
+    ) -> Result<Result<Accepted, Mismatch>, Trouble> {
         stated.inspect(|&id| self.ledger.expect(id));
         let found = match label::read(self.shelf.label().await?) {
             Err(Mismatch::NoLabel) if self.has_named_photos().await? => {
@@ -169,7 +141,7 @@ impl Inner {
             return Ok(Err(Mismatch::OtherFleet(path.display().to_string())));
         }
         self.ledger.expect(found.0.ledger);
-        let heads = match self.heads().await {
+        let heads = match self.heads(needs).await {
             Err(Error::Refused(Refusal::Missing(_) | Refusal::OtherLedger { .. })) => {
                 return Ok(Err(Mismatch::OtherLedger(found.0.ledger)));
             }
@@ -228,6 +200,7 @@ impl PhotoStore {
             location,
             settings,
             shelf,
+            parts: Parts::new(ledger.parts()),
             ledger,
             health: Health::new(),
             proofs: Proofs::default(),
@@ -237,7 +210,6 @@ impl PhotoStore {
             failed_links: FailedLinks::default(),
             limits: Mutex::default(),
             capacity: AtomicU64::new(0),
-            ages: Mutex::default(),
         })))
     }
 

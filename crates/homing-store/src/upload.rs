@@ -13,7 +13,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
 use crate::layout::INCOMING;
-use crate::pieces::{MAX_PIECE_BYTES, OwnDraft};
+use crate::pieces::{MAX_PIECE_BYTES, OwnDraft, Resuming};
 use crate::rules::Answer;
 use crate::spool::Spool;
 use crate::threads::{RUNTIME, blocking, detached};
@@ -320,7 +320,7 @@ impl Job {
         let store = &self.store.0;
         if let Some(resumption) = &self.item.resumption {
             let names = (&*self.sender.driver, &self.item.id);
-            let whole = drafts::complete(&**store, names, resumption, photo).await?;
+            let whole = drafts::complete(&Resuming(store), names, resumption, photo).await?;
             photo = whole.ok_or(StoreError::PiecesLost)?;
         }
         let claim = store.write_photo(&self.sender, &self.item, photo, &mut unwanted);
@@ -343,9 +343,14 @@ impl Job {
             store.discard(&claim).await;
             return Err(io::Error::other("the photo was given up").into());
         }
-        let mut answer = store.settle(&claim, &mut unwanted).await;
+        let (mut answer, others) =
+            tokio::join!(store.settle(&claim, &mut unwanted), self.other_drafts());
+        let mut has_freed = false;
+        for draft in others.into_iter().filter(|_| answer.is_ok()) {
+            has_freed |= self.end(draft).await;
+        }
         // Its own pieces may be what fills the quota.
-        if matches!(answer, Ok(Answer::OverQuota)) && self.end_draft().await {
+        if matches!(answer, Ok(Answer::OverQuota)) && (self.end_draft().await || has_freed) {
             answer = store.settle(&claim, &mut unwanted).await;
         }
         store.conclude(&claim, answer).await

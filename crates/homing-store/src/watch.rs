@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::label::Accepted;
+use crate::parts::Needs;
 use crate::proof::Joining;
 use crate::store::Inner;
 use crate::threads::RUNTIME;
@@ -98,6 +99,7 @@ impl PhotoStore {
                 () = watch.store.keep_marking() => {}
                 () = watch.store.keep_sweeping() => {}
                 () = watch.store.keep_linking() => {}
+                () = watch.store.keep_ballast() => {}
             }
         });
     }
@@ -155,7 +157,9 @@ impl Watch {
     async fn look(&self, joining: &mut Joining) -> (Instant, Result<Accepted, Trouble>) {
         let (store, mut patience) = (&*self.store, STALL);
         loop {
-            let (began, verdict) = store.with_company(STALL, || store.look()).await;
+            let (began, verdict) = store
+                .with_company(STALL, || store.look_at(Needs::FirstPart))
+                .await;
             // A request may have been lost. Joining goes on from where it was.
             if let Ok(verdict) = timeout(patience, joining.admit(store, verdict)).await {
                 return (began, verdict);
@@ -242,7 +246,7 @@ impl Watch {
         let found = findings.look.as_ref().and(findings.trial.as_ref()).err();
         let trouble = match found.filter(|it| it.cause != Cause::Unchecked) {
             None if is_stalled => Some(Cause::Stalled.because("the store does not answer")),
-            _ => found.cloned(),
+            _ => found.cloned().or_else(|| self.store.parts.trouble()),
         };
         let accepted = findings.look.clone().ok().filter(|_| !findings.has_garbled);
         health

@@ -242,7 +242,7 @@ impl<D: Database> Worker<D> {
         let witness = Witness { process };
         witness.write(&mut script);
         let mut rows = self.database.transact(&script).await?;
-        let [before, after] = witness.read(&mut Results::new(rows.split_off(asked)));
+        let [before, after] = Results::new(rows.split_off(asked)).read(&witness)?;
         // Tables can be restored under an open connection. The next connection then finds the loss.
         if memory.confirmed.is_lost_in(before) {
             self.database.disconnect();
@@ -310,6 +310,6 @@ impl<D: Database> Worker<D> {
 
     async fn run<T: Operation>(&mut self, operation: &T) -> Result<T::Output, Error> {
         let rows = self.database.transact(&Script::of(operation)).await?;
-        Ok(operation.read(&mut Results::new(rows)))
+        Results::new(rows).read(operation)
     }
 }

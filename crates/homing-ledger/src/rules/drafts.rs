@@ -264,3 +264,29 @@ impl Operation for ListDrafts {
         results.rows().map(Draft::from_row).collect()
     }
 }
+
+/// Gives some of an item's drafts that have not ended.
+#[derive(Clone, Debug)]
+pub struct FindDrafts {
+    pub driver: String,
+    pub item: ItemId,
+}
+
+impl Operation for FindDrafts {
+    type Output = Vec<Draft>;
+
+    fn write(&self, script: &mut Script) {
+        script.drivers.push(fingerprint(&self.driver));
+        sql!(
+            script,
+            "SELECT driver, number, delivery, bytes, at_us, ended FROM drafts
+             WHERE driver = :driver AND delivery = :delivery AND ended = 0 LIMIT 256",
+            driver = &self.driver,
+            delivery = &self.item,
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> Vec<Draft> {
+        results.rows().map(Draft::from_row).collect()
+    }
+}

@@ -120,10 +120,6 @@ impl Joining {
         if let Some(head) = inner.lags(label, &listed).await? {
             return Err(inner.close_as_restored(&head).await?.into());
         }
-        for part in 1..inner.ledger.parts() {
-            let (_, record) = record_of(&inner.ledger.run(&ReadHead).await?, label)?;
-            inner.count_commits(label, &record, part).await?;
-        }
         self.trusts_ledger = true;
         let ask = self.ask(inner, label, &listed).await?;
         let sighting = inner.sight().await?;
@@ -209,7 +205,7 @@ impl Inner {
         let label = head.site.as_ref().map_or("", |it| &it.label);
         // That release's `recover` records what it has accepted only by the epoch, which is its second.
         let after_us = (record_of(&head, label)?.1.covers_us).max((head.epoch + 1) * 1_000_000);
-        for part in 0..self.ledger.parts() {
+        for part in (0..self.ledger.parts()).filter(|&it| !self.parts.is_away(it)) {
             if let Some(photo) = self.ledger.run_on(part, &ReadNewestPhoto { after_us }).await?
                 && !self.shelf.holds(&photo.key, photo.bytes).await?
                 // One that is there with another size is damaged, which is no sign of a copy.

@@ -9,7 +9,9 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use homing_ledger::{CountCommits, Head, ReadClock, ReadHead, Remark, SetState, Site, State};
+use homing_ledger::{
+    CountCommits, Error, Head, ReadClock, ReadHead, Remark, SetState, Site, State,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -213,20 +215,24 @@ impl Inner {
         Ok(Mismatch::Restored)
     }
 
-    /// Counts a later part's commits, and closes it if it has fewer than the `record` knows of.
-    pub(super) async fn count_commits(
-        &self,
-        label: &str,
-        record: &Record,
-        part: usize,
-    ) -> Result<u64, Trouble> {
-        let (head, commits) = self.ledger.run_on(part, &(ReadHead, CountCommits)).await?;
-        record_of(&head, label)?;
-        if head.state == State::Open && commits < record.commits_of(part) {
-            self.ledger.run_on(part, &SetState(State::Restored)).await?;
-            return Err(Mismatch::Restored.into());
+    /// Closes a later part that has gone back since the latest mark.
+    pub async fn close_if_behind(&self, part: usize) -> Result<(), Error> {
+        let head = self.ledger.run(&ReadHead).await?;
+        let label = head.site.as_ref().map_or("", |it| &it.label);
+        match record_of(&head, label) {
+            Ok((_, record)) => self.count_commits(label, &record, part).await.map(drop),
+            Err(_) => Ok(()),
         }
-        Ok(commits)
+    }
+
+    /// Gives the most commits that a later part is known to have had, and closes it if it has fewer.
+    async fn count_commits(&self, label: &str, record: &Record, part: usize) -> Result<u64, Error> {
+        let (head, commits) = self.ledger.run_on(part, &(ReadHead, CountCommits)).await?;
+        let known = record.commits_of(part);
+        if head.state == State::Open && record_of(&head, label).is_ok() && commits < known {
+            self.ledger.run_on(part, &SetState(State::Restored)).await?;
+        }
+        Ok(commits.max(known))
     }
 
     pub(super) async fn list_marks(&self, label: &str) -> io::Result<Vec<MarkKey>> {

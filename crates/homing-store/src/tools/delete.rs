@@ -10,7 +10,7 @@ use crate::layout::{self, NAMED};
 use crate::reconcile::{self, is_undecided, key_by_content};
 use crate::rules::Services;
 use crate::store::Inner;
-use crate::{PhotoStore, drafts};
+use crate::{PhotoStore, ballast, drafts};
 
 impl PhotoStore {
     /// Erases photos with all their copies, and says how many. Each delivery keeps its photo's digest, and so takes no
@@ -18,6 +18,7 @@ impl PhotoStore {
     /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
         let (store, driver) = (&self.0, selection.driver.as_deref());
+        store.shelf.in_folder(ballast::drop_if_full).await?;
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
         store.remove_moved_ledger().await?;
@@ -87,8 +88,8 @@ impl Inner {
         if !is_undecided(&photo) {
             self.shelf.delete(&photo.key).await?;
         }
-        // A bucket's listing may hide these.
-        if !places::is_write(&photo) {
+        // A bucket's listing may hide these. A folder's link holds room that the next commits may need.
+        if !places::is_write(&photo) || (was_whole && self.shelf.folder().is_some()) {
             self.shelf
                 .delete(&layout::under(NAMED, &photo.driver, &photo.item))
                 .await?;

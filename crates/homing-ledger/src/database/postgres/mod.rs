@@ -8,13 +8,13 @@ use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{FuturesUnordered, SelectAll};
+use futures_util::{FutureExt, StreamExt};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::time::timeout;
 use tokio_postgres::Config;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -24,7 +24,7 @@ use self::url::PostgresUrl;
 use super::Database;
 use crate::rules::{head, schema};
 use crate::script::{Rows, Script};
-use crate::{Error, LedgerId, Part, Refusal};
+use crate::{DISK_IS_FULL, Error, LedgerId, Part, Refusal};
 
 /// For one login or one round trip, however many a task takes. Nothing is ever cancelled: the connection is dropped.
 const PATIENCE: Duration = Duration::from_millis(4500);
@@ -90,14 +90,16 @@ impl Postgres {
         hosts: &[(String, Config)],
         tls: &MakeRustlsConnect,
     ) -> Result<(String, Session), Error> {
-        let mut attempts: FuturesUnordered<_> = (hosts.iter())
-            .map(|(host, config)| async move {
-                match self.open(config.clone(), tls.clone()).await {
-                    Ok(session) => Ok((host.clone(), session)),
-                    Err(failure) => Err(self.explain(host, failure)),
-                }
-            })
-            .collect();
+        let open = async |host: &String, config| match self.open(config, tls.clone()).await {
+            Ok(session) => Ok((host.clone(), session)),
+            Err(failure) => Err(self.explain(host, failure)),
+        };
+        let mut attempts = SelectAll::new();
+        for (host, config) in hosts {
+            let open_each =
+                |all: Vec<_>| FuturesUnordered::from_iter(all.into_iter().map(|it| open(host, it)));
+            attempts.push(Box::pin(by_address(config).map(open_each).flatten_stream()));
+        }
         let (mut refusal, mut causes) = (None, Vec::new());
         while let Some(attempt) = attempts.next().await {
             match attempt {
@@ -197,6 +199,9 @@ impl Postgres {
         };
         let remedy = match error.code() {
             Some(&SqlState::UNDEFINED_TABLE) => return Refusal::Missing(place).into(),
+            Some(&SqlState::DISK_FULL) => {
+                return Error::Unknown(format!("{host}: {DISK_IS_FULL}: {cause}"));
+            }
             Some(&SqlState::INVALID_CATALOG_NAME) => "Correct the database's name, or create it",
             Some(&SqlState::INSUFFICIENT_PRIVILEGE) => GRANT,
             Some(&SqlState::INVALID_PASSWORD | &SqlState::INVALID_AUTHORIZATION_SPECIFICATION) => {
@@ -225,6 +230,22 @@ impl Postgres {
     ) -> Result<T, Error> {
         work.await
             .map_err(|failure| self.explain(&self.place(), failure))
+    }
+}
+
+/// Gives one for each address of the host's name. The client would try them in turn, and never get past a silent one.
+async fn by_address(config: &Config) -> Vec<Config> {
+    let mut all = Vec::new();
+    if let ([Host::Tcp(name)], []) = (config.get_hosts(), config.get_hostaddrs())
+        && let Ok(Ok(addresses)) =
+            timeout(PATIENCE / 4, tokio::net::lookup_host((&**name, 0))).await
+    {
+        all.extend(addresses.map(|it| config.clone().hostaddr(it.ip()).clone()));
+    }
+    if all.len() > 1 {
+        all
+    } else {
+        vec![config.clone()]
     }
 }
 
