@@ -26,7 +26,7 @@ At first a joiner that nobody answered simply went on. Five bugs came of that: a
 So the ledger's record now says exactly what the store must and may hold, and a refusal ends only by evidence.
 
 - **It must hold** the mark, and the newest photo whose receipt is later than the record's `covers_us`. A mark sets that to the ledger's clock from before its write. Labelling sets it to the last receipt, since the operator then accepts what is missing.
-- **It may hold** the next mark only if the record says that one is begun, which its writer commits first. Any other shows a restore. The record also counts each later part's commits, which only a restore lowers.
+- **It may hold** the next mark only if the record says that one is begun, which its writer commits first. Any other shows a restore. The record also counts each later part's commits, which only a restore lowers. A folder's own ledger has its count in a file beside it.
 - **A backend that has seen its label served from another folder of its machine** stays out until a mark lists its ask, or another backend serves its own folder. It sees that by the names of abstract sockets, which a paused process keeps.
   A folder's own ledger is cloned with it, so that is its only test.
 
@@ -49,6 +49,7 @@ So the ledger's record now says exactly what the store must and may hold, and a 
 - **A ledger and a store that go back together,** once every backend that knew has lost its disk. What is left is exactly a fleet that stopped at the time of the backup.
 - **A lost small item that no mark followed,** once its backend has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
   Only a receipt that waited for a write to the store would differ, and small items get theirs while the store is full. A mark follows within about a second.
+- **The `fsync` of a standby that it has never reached.** With that on or off, the standby sends its primary the same words, and the backend none. Waiting for it would stop receipts whenever a listed host is down as a backend starts.
 
 ## The ledger's side
 

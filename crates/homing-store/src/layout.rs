@@ -18,6 +18,8 @@ pub(crate) const INCOMING: &str = "v2/incoming";
 pub(crate) const MARKS: &str = "v2/marks";
 /// Keeps room for a folder's own ledger.
 pub(crate) const BALLAST: &str = "v2/ballast";
+/// Shows whether a folder's own ledger has gone back.
+pub(crate) const COMMITS: &str = "v1/commits";
 /// A folder's own ledger.
 pub(crate) const LEDGER: &str = "v2/ledger.sqlite";
 /// Holds photos as `DRIVER/DELIVERY`: those from before the ledger, and a folder's links to the rest.

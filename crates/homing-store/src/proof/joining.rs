@@ -112,6 +112,7 @@ impl Joining {
 
     async fn join(&mut self, inner: &Inner, store: &Accepted) -> Result<(), Trouble> {
         if !inner.has_marks() {
+            inner.expect_count().await?;
             self.device = self.claim_device(inner, store).await?;
             return Ok(());
         }

@@ -260,8 +260,8 @@ impl Inner {
     pub fn owe_marks(&self) {
         if let Some(seen) = &mut *self.proofs.seen.lock() {
             seen.owed = seen.record.number() + SURELY_LATER;
-            self.proofs.wants_mark.notify_one();
         }
+        self.proofs.wants_mark.notify_one();
     }
 
     fn is_mark_due(&self) -> bool {
@@ -275,6 +275,9 @@ impl Inner {
     }
 
     pub async fn keep_marking(&self) {
+        if !self.has_marks() {
+            return self.keep_counting().await;
+        }
         loop {
             _ = timeout(PAUSE, self.proofs.wants_mark.notified()).await;
             let (store, began) = (self.health.usable().await, Instant::now());

@@ -4,6 +4,7 @@
 //! finds what it wrote. Before its first write, it [joins](joining) the backends that serve.
 //! `journal/proof-after-the-write.md` gives the reasons.
 
+mod commits;
 mod devices;
 mod joining;
 mod marks;

@@ -9,7 +9,7 @@ from faults.kit.tools import Site
 from rig.case import case, expect, need, until
 from rig.fleet import Fleet
 from rig.postgres import Ledger
-from rig.process import HOMING
+from rig.process import HOMING, sh
 from rig.service import Answer, Objects, Request, Service
 
 RECORD = "convert_from(label_written, 'UTF8')::json"
@@ -56,6 +56,26 @@ def restore_of_a_later_part_goes_unseen(control: bool) -> None:
     second.restore(backup)
     site.backend.start()
     is_twice = has_receipt(site.fleet, driver_in(2), "shed")
+    expect(not is_twice, "one item has receipts for two bodies")
+    site.photos("recover")
+    expect(site.send("ann", "next", b"door", 60) == "receipt", "`recover` is no remedy")
+
+
+@case()
+def restore_of_a_folders_ledger_goes_unseen(control: bool) -> None:
+    """A folder's own ledger loses a receipt, and the backend its state. In the control it keeps that."""
+    site = Site()
+    site.stop()
+    sh(f"mkdir backup; cp -a {site.folder}/v2/ledger.sqlite* backup")
+    site.start()
+    need(has_receipt(site.fleet, "ann", "porch"), "no receipt")
+    until((site.folder / "v1/commits").exists, 30)
+    site.backend.kill()
+    if not control:
+        lose_memory()
+    sh(f"rm {site.folder}/v2/ledger.sqlite*; cp -a backup/* {site.folder}/v2")
+    site.backend.start()
+    is_twice = has_receipt(site.fleet, "ann", "shed")
     expect(not is_twice, "one item has receipts for two bodies")
     site.photos("recover")
     expect(site.send("ann", "next", b"door", 60) == "receipt", "`recover` is no remedy")
