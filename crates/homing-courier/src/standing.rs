@@ -64,7 +64,12 @@ impl Standing {
             } else {
                 store
             };
-            let left_out_of = match comparison.look(store, others) {
+            // Phones that are not served at all are better off even on the last few that work.
+            let rivals = others.map(|it| Takers {
+                impaired: it.impaired * u32::from(!is_holding),
+                ..it
+            });
+            let left_out_of = match comparison.look(store, rivals) {
                 true => Some("the photo store"),
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
             };

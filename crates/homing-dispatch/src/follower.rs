@@ -91,6 +91,9 @@ impl Follower {
                     _ => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
+                if let Some(at) = lease.prompt_read_at() {
+                    courier.note_ledger_read(started + at);
+                }
                 let mut gate = moved.lock();
                 gate.once_read = started + lease.serves_until();
                 gate.in_touch_until = started + lease.in_touch_until();

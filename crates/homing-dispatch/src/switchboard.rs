@@ -82,6 +82,9 @@ impl Switchboard {
             }
             let in_touch_until = self.started + self.agent.in_touch_until();
             (self.agent.host.courier).set_in_touch_until(Some(in_touch_until));
+            if let Some(at) = self.agent.prompt_read_at() {
+                self.agent.host.courier.note_ledger_read(self.started + at);
+            }
             let until = self.started + self.agent.serves_until();
             if until != *shared.serves_until.borrow() {
                 self.agent.host.courier.serve_until(Some(until));

@@ -16,6 +16,7 @@ pub(super) type Wait<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 pub(super) struct Vetting {
     serves: Limit,
     in_touch: Limit,
+    read: Limit,
     renewed: Notify,
     server: OnceLock<Weak<Server>>,
 }
@@ -52,6 +53,7 @@ impl Vetting {
         Self {
             serves: Limit::none(),
             in_touch: Limit::none(),
+            read: Limit::none(),
             renewed: Notify::new(),
             server: OnceLock::new(),
         }
@@ -90,9 +92,6 @@ impl Courier {
         self.0.vetting.server.get_or_init(|| Arc::downgrade(server));
     }
 
-    /// One renewal may be slow, so a backend counts as reading the ledger for this long after a read.
-    pub const IN_TOUCH: Duration = Duration::from_secs(5);
-
     /// The fingerprints of its fleet's secrets, by which backends of two regions tell each other apart.
     pub fn fleet_fingerprints(&self) -> Vec<[u8; 4]> {
         let report = self.0.vetting.server().and_then(|it| it.reports().pop());
@@ -107,14 +106,17 @@ impl Courier {
         self.0.vetting.server()?.ledger_unread_for()
     }
 
-    /// Takes the time [`Self::IN_TOUCH`] after this backend's last read of the ledger, and has its server
-    /// tell the fleet if that is yet to come. `None`, as at the start, sets no limit.
+    /// Says until when this backend counts as reading the ledger. `None`, as at the start, sets no limit.
     pub fn set_in_touch_until(&self, until: Option<Instant>) {
-        if self.0.vetting.in_touch.set(until)
-            && let Some((until, server)) = until.zip(self.0.vetting.server())
-            && until > Instant::now()
+        self.0.vetting.in_touch.set(until);
+    }
+
+    /// As [`Server::note_ledger_read`], but a repeat costs nothing.
+    pub fn note_ledger_read(&self, at: Instant) {
+        if self.0.vetting.read.set(Some(at))
+            && let Some(server) = self.0.vetting.server()
         {
-            server.note_ledger_read((until - Self::IN_TOUCH).into_std());
+            server.note_ledger_read(at.into_std());
         }
     }
 

@@ -1,4 +1,4 @@
-//! Backends that have been heard to serve with no lease. The ledger learns of them only from others.
+//! Backends that have been heard with no lease. The ledger learns of them only from others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +16,8 @@ impl Leaseless {
     pub fn hear(&mut self, now: Duration, from: BackendId, heartbeat: &Heartbeat, roll: &Roll) {
         if heartbeat.has_roll || is_listed(roll, from) {
             self.0.remove(&from);
-        } else if heartbeat.caught_up || self.0.contains_key(&from) {
+        } else {
+            // It may begin to serve, and die, before its next heartbeat.
             self.0.insert(from, now);
         }
     }

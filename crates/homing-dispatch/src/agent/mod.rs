@@ -241,6 +241,11 @@ impl<H: Host> Agent<H> {
         self.lease.in_touch_until()
     }
 
+    /// The latest read of the ledger that the balancers are to know of.
+    pub fn prompt_read_at(&self) -> Option<Duration> {
+        self.lease.prompt_read_at()
+    }
+
     /// The backends whose `via` subjects this one should answer.
     pub fn gone(&mut self) -> Vec<BackendId> {
         let staying = BTreeSet::from_iter(self.roster.staying().chain([self.id]));

@@ -189,8 +189,11 @@ impl Lease {
 
     pub fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) -> News {
         let began_at = self.began_at.expect("a renewal was asked for");
-        let is_prompt = |since: Duration| now <= since + RENEWAL_LIMIT;
-        if renewed.is_none() || !self.word.tried_at.is_some_and(is_prompt) {
+        let is_prompt = self
+            .word
+            .tried_at
+            .is_some_and(|at| now <= at + RENEWAL_LIMIT);
+        if renewed.is_none() || !is_prompt {
             (self.in_touch_since, self.watch) = (None, Watch::default());
         }
         (self.word.tried_at, self.is_renewing) = (Some(began_at), false);
@@ -234,7 +237,7 @@ impl Lease {
         self.is_urgent |= page.more || page.revision != self.renew.revision;
         (self.renew.epoch, self.renew.revision) = (page.epoch, page.revision);
         if !page.more && renewed.state == State::Open {
-            self.word.read(began_at);
+            self.word.read(began_at, is_prompt);
         }
         // Until a migration has ended, backends may run that hold no lease.
         if has_roll && renewed.state != State::Importing {
@@ -280,6 +283,11 @@ impl Lease {
     /// Until when the others may take this backend for one that reads the ledger's revocations.
     pub fn in_touch_until(&self) -> Duration {
         self.word.in_touch_until()
+    }
+
+    /// The latest read that the balancers are to know of.
+    pub fn prompt_read_at(&self) -> Option<Duration> {
+        self.word.prompt_read_at
     }
 
     /// The roll, if the ledger has read it since `time`.

@@ -7,11 +7,10 @@
 
 use std::time::Duration;
 
-use homing_courier::Courier;
+use super::{QUIET, RENEW_EVERY, RENEWAL_LIMIT, TERM};
 
-use super::{RENEW_EVERY, RENEWAL_LIMIT, TERM};
-
-const IN_TOUCH: Duration = Courier::IN_TOUCH;
+/// One renewal may be slow, but an outage must show well within the others' term.
+const IN_TOUCH: Duration = RENEWAL_LIMIT.saturating_add(QUIET);
 /// When an outage ends, a backend has time to give up one renewal and make the next.
 const RETURN: Duration = RENEWAL_LIMIT.saturating_add(RENEW_EVERY);
 
@@ -20,6 +19,9 @@ pub struct Word {
     /// When the latest renewal began that has ended, and the latest that brought the whole list.
     pub tried_at: Option<Duration>,
     read_at: Option<Duration>,
+    /// The latest of those that came promptly after the one before. Only such reads make a lease lapse,
+    /// so without them no revocation is confirmed behind a backend's back.
+    pub prompt_read_at: Option<Duration>,
     word_at: Option<Duration>,
     /// Up to then it has missed nothing.
     sure_at: Option<Duration>,
@@ -30,8 +32,9 @@ pub struct Word {
 }
 
 impl Word {
-    pub fn read(&mut self, at: Duration) {
+    pub fn read(&mut self, at: Duration, is_prompt: bool) {
         self.read_at = Some(at);
+        self.prompt_read_at = self.prompt_read_at.max(is_prompt.then_some(at));
         self.matched(at, true);
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use homing_courier::{Courier, UpdateOutcome};
+use homing_courier::UpdateOutcome;
 use homing_ledger::{Announced, Lease, Revocation, Revoke};
 
 use super::Planted;
@@ -95,7 +95,7 @@ impl Backend {
 
     /// When it last read the ledger, as it would tell the balancers.
     pub fn read_at(&self, now: Duration) -> Option<Duration> {
-        let read_at = self.agent.in_touch_until().checked_sub(Courier::IN_TOUCH)?;
+        let read_at = self.agent.prompt_read_at()?;
         now.checked_sub(self.clock(now) - read_at)
     }
 
