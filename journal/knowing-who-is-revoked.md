@@ -12,7 +12,7 @@ It needs a way to tell its own cut from an outage.
 | Go on after any gap, if nobody reads the ledger now | A backend that slept through a revocation would serve that driver throughout the next outage |
 | **Go on only while the balancers say that nobody has read the ledger since this backend last served** | Chosen. A backend that carries traffic hears a balancer, whatever else it has lost |
 
-A backend's heartbeat gives the age of its last read, and each balancer's answer gives the least age that it or its peers have heard. Nobody passes on an age that has come back to it, since each trip would shift it.
+A backend's heartbeat gives the age of its last [prompt](bugs/slow-ledger-holds-sessions.md) read, and each balancer's answer gives the least age that it or its peers have heard. Nobody passes on an age that has come back to it, since each trip would shift it.
 A backend that follows the ledger and has not read it for 5 s is also impaired, so new sessions go elsewhere.
 
 A balancer with no quorum may be on the small side of a cut. Ignoring it would stop a fleet of two balancers that loses one in an outage, so its word counts while it reaches every worker.
