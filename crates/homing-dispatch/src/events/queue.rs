@@ -112,6 +112,8 @@ struct Line {
     bytes: usize,
     /// Its first event is overdue at its stream.
     is_late: bool,
+    /// It has waited for another backend's, so none may wait for it, or they could take turns for ever.
+    was_held: bool,
     /// Those up to this one have been chosen to be shown early.
     shown: Serial,
 }
@@ -207,10 +209,9 @@ impl<S> Queue<S> {
 
     /// The first of each line of pings that its stream has kept waiting and can take, with its age.
     pub fn late_pings(&self, now: Duration) -> impl Iterator<Item = (&Message, Duration)> {
-        let lines = self
-            .lines
-            .iter()
-            .filter(|it| it.0.0 == Class::Pings && self.has_stream[Kind::Ping as usize]);
+        let lines = self.lines.iter().filter(|it| {
+            it.0.0 == Class::Pings && !it.1.was_held && self.has_stream[Kind::Ping as usize]
+        });
         let firsts = lines.map(|(_, line)| &self.events[&line.events[0]]);
         let late = firsts.filter(move |it| {
             now >= it.added_at + FIRST_WAIT && !it.is_denied && !it.may_never_fit
@@ -288,6 +289,9 @@ impl<S> Queue<S> {
             let (message, was_denied) = (Arc::clone(&event.message), event.is_denied);
             let has_stream = self.has_stream[message.kind as usize];
             if has_stream && self.holds.covers(now, &message, event.added_at) {
+                self.lines
+                    .entry(line_of(&message))
+                    .and_modify(|it| it.was_held = true);
                 self.passing.extend((event.tries == 0).then_some(message));
                 self.note_try(now, serial);
                 continue;
