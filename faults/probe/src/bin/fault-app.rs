@@ -16,6 +16,8 @@ struct App {
     client: Option<Client>,
     token_file: String,
     courier: Option<CourierClient>,
+    /// An earlier courier that is still open.
+    aside: Option<CourierClient>,
     updates: Option<Updates>,
     streams: HashMap<String, (SendStream, RecvStream)>,
 }
@@ -47,14 +49,15 @@ impl App {
 
     async fn obey(&mut self, words: &[&str]) -> Result<String, Failure> {
         match *words {
-            ["open", driver, folder] => {
+            // With a token, it has no source.
+            ["open", driver, folder, ref token @ ..] => {
                 let file = self.token_file.clone();
                 let source = TokenSource::new(move || {
                     std::future::ready(std::fs::read_to_string(&file).ok())
                 });
                 let options = ClientOptions {
-                    token: None,
-                    token_source: Some(source),
+                    token: token.first().map(ToString::to_string),
+                    token_source: token.is_empty().then_some(source),
                     folder: Some(folder.into()),
                 };
                 let (courier, updates) = CourierClient::for_driver(
@@ -66,6 +69,8 @@ impl App {
             }
             ["close"] => self.courier.take().ok_or("no courier")?.close(),
             ["release"] => (self.courier, self.updates) = (None, None),
+            ["set-aside"] => self.aside = self.courier.take(),
+            ["drop-aside"] => self.aside = None,
             ["shutdown"] => self.client.take().ok_or("shut down")?.shutdown().await,
             ["wake"] => {
                 self.client.as_ref().inspect(|it| it.wake());
@@ -196,6 +201,7 @@ async fn main() -> Result<(), Failure> {
         client,
         token_file,
         courier: None,
+        aside: None,
         updates: None,
         streams: HashMap::new(),
     };
