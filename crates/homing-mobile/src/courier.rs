@@ -276,6 +276,13 @@ impl Courier {
     }
 }
 
+impl Drop for Courier {
+    /// Its sockets share the client, and a pool may hold them for long.
+    fn drop(&mut self) {
+        self.client.close();
+    }
+}
+
 impl Courier {
     fn give_photo(&self, outcome: PhotoOutcome) -> PhotoOutcome {
         let PhotoOutcome { delivery, refusal } = outcome.clone();

@@ -69,6 +69,7 @@ pub(crate) struct Entry {
     /// Of the handles, those that do not keep the session open.
     pub bystanders: u32,
     pub is_disowned: bool,
+    pub is_left: bool,
     /// Of the handles, those that belong to streams.
     pub stream_handles: u32,
     pub waiters: Waiters,
@@ -127,6 +128,7 @@ impl<C: Core + ?Sized> State<C> {
             handles: 1,
             bystanders: 0,
             is_disowned: false,
+            is_left: false,
             stream_handles: 0,
             waiters: Waiters::default(),
             finishing: Vec::new(),
@@ -144,6 +146,18 @@ impl<C: Core + ?Sized> State<C> {
     pub fn entry(&mut self, key: u32) -> &mut Entry {
         let entry = self.entries.get_mut(key);
         entry.expect("a handle keeps its session listed")
+    }
+
+    /// `key` may name a handshake, which has no entry yet.
+    pub fn leave(&mut self, now: Time, key: u32) {
+        self.core.leave(now, key);
+        if let Some(entry) = self.entries.get_mut(key) {
+            let mut woken = Vec::new();
+            entry.is_left = true;
+            entry.waiters.notify(Event::Closed, &mut woken);
+            woken.into_iter().for_each(Waker::wake);
+        }
+        self.touch();
     }
 
     pub fn deliver(&mut self, now: Time, key: u32, event: Event, woken: &mut Vec<Waker>) {

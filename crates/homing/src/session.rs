@@ -107,9 +107,16 @@ impl Session {
     /// [lasting](Connection::mark_lasting) have been acknowledged, or after three minutes.
     /// `Client::session` gives another meanwhile. A server's session closes at once.
     pub fn leave(&self) {
-        let mut state = self.lock();
-        state.core.leave(self.hub.clock.now(), self.key);
-        state.touch();
+        self.lock().leave(self.hub.clock.now(), self.key);
+    }
+
+    /// Waits until the session has ended, or some holder has [left](Self::leave) it.
+    pub async fn left(&self) {
+        self.wait(Topic::Close, |state, key, _| {
+            let has_ended = state.core.connection(key).close_reason().is_some();
+            (has_ended || state.entry(key).is_left).then_some(())
+        })
+        .await
     }
 
     /// Closes the session after this long, if it lasts. The wait does not keep it open.

@@ -140,7 +140,7 @@ impl Credentials {
 
     /// A photo is about to be queued, so the source is asked at once if another driver had the phone.
     pub fn inquire(&mut self) {
-        if self.photographer().is_some() {
+        if self.photographer().is_some() && self.source.is_some() {
             self.awaits_source = true;
             self.hurry.notify_one();
             self.fetch_after(Duration::ZERO);

@@ -240,11 +240,14 @@ impl Driver {
         }
     }
 
-    /// Waits for a session that the phone does not hold yet.
-    fn dial(&mut self, pause: Duration) {
+    /// Waits for a session that the phone does not hold yet, once another courier is done with `taken`.
+    fn dial(&mut self, pause: Duration, taken: Option<Session>) {
         let client = self.client.clone();
         let current = self.links.current().map(|link| link.session.clone());
         self.next_session = Some(Box::pin(async move {
+            if let Some(taken) = taken {
+                taken.left().await;
+            }
             match current {
                 Some(current) => Ok(client.session_after(&current).await),
                 None => {
@@ -262,12 +265,7 @@ impl Driver {
             (Ok(session), Some(token)) => {
                 self.hello.set_token(Some(token));
                 let Some((protocol, shown)) = self.hello.greet(&session) else {
-                    let client = self.client.clone();
-                    self.next_session = Some(Box::pin(async move {
-                        session.closed().await;
-                        client.session().await
-                    }));
-                    return;
+                    return self.dial(Duration::ZERO, Some(session));
                 };
                 let number = self.links.add(session, &shown);
                 self.phone.adopt(&mut self.links, number, protocol);
@@ -280,7 +278,7 @@ impl Driver {
                 if reason.is_tls_failure() {
                     self.fail_waiting(&ClientError::Handshake(reason));
                 }
-                self.dial(FAILURE_PAUSE);
+                self.dial(FAILURE_PAUSE, None);
             }
         }
     }
@@ -355,7 +353,7 @@ impl Driver {
         self.hello.set_token(self.credentials.token());
         match (self.credentials.token(), &self.next_session) {
             (None, _) => self.next_session = None,
-            (Some(_), None) => self.dial(Duration::ZERO),
+            (Some(_), None) => self.dial(Duration::ZERO, None),
             (Some(_), Some(_)) => {}
         }
     }
@@ -414,6 +412,13 @@ impl Driver {
 
     fn now_us(&self) -> u64 {
         self.started.elapsed().as_micros() as u64
+    }
+}
+
+impl Drop for Driver {
+    /// A session that is left may stay open, where no later courier could cancel its items.
+    fn drop(&mut self) {
+        self.phone.withdraw_items(&mut self.links);
     }
 }
 

@@ -79,6 +79,13 @@ impl Sendings {
         }
     }
 
+    #[cfg(feature = "client")]
+    pub fn abandon_all(&mut self, session: &mut Connection) {
+        for id in Vec::from_iter(self.ids().cloned()) {
+            self.stop(session, &id, Refusal::Malformed.code());
+        }
+    }
+
     fn stop(&mut self, session: &mut Connection, id: &ItemId, code: u64) {
         let stopped = self.0.extract_if(.., |it| it.heading.id == *id);
         for stream in stopped.filter_map(|it| it.stream) {

@@ -60,16 +60,11 @@ impl Greeters {
 impl Drop for Greeter {
     fn drop(&mut self) {
         let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
-        state.touch();
-        let Phone {
-            greeters, dialer, ..
-        } = &mut state.core;
-        let entry = greeters
-            .0
+        let entry = (state.core.greeters.0)
             .extract_if(.., |it| it.number == self.number)
             .next();
         if let Some(session) = entry.and_then(|it| it.greeted) {
-            dialer.leave(now, session);
+            state.leave(now, session.0);
         }
     }
 }

@@ -124,6 +124,13 @@ impl Phone {
         self.items.loaded(item);
     }
 
+    /// Stops sending every item. Backends keep their pieces, for a later run to resume.
+    pub(crate) fn withdraw_items(&mut self, sessions: &mut impl Sessions) {
+        for link in &mut self.links {
+            link.act(sessions, |protocol, it| protocol.items.abandon_all(it));
+        }
+    }
+
     /// Other deliveries pass an item while it is not readable.
     pub(crate) fn set_item_readable(&mut self, ticket: u64, is_readable: bool) {
         self.items.set_readable(ticket, is_readable);
