@@ -15,7 +15,9 @@ const IPV4_ONLY_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 170);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Addresses {
-    /// The one that has gone longest without a try is first.
+    /// What the last lookup gave.
+    listed: Vec<SocketAddr>,
+    /// Those, and the ones that are kept. The one that has gone longest without a try is first.
     queue: Vec<SocketAddr>,
     /// The one that last answered. It gets the next try, since a session can move only within its
     /// own fleet and a name may list several fleets.
@@ -26,7 +28,7 @@ impl Addresses {
     pub fn of(host: &Host) -> Self {
         let mut addresses = Self::default();
         if let Host::Address(address) = host {
-            addresses.queue.push(*address);
+            addresses.replace(vec![*address]);
         }
         addresses
     }
@@ -38,7 +40,21 @@ impl Addresses {
     }
 
     pub fn lists(&self, address: SocketAddr) -> bool {
-        self.queue.contains(&address)
+        self.listed.contains(&address)
+    }
+
+    pub fn listed(&self) -> &[SocketAddr] {
+        &self.listed
+    }
+
+    /// Gives these their turns too, whatever a lookup says, in place of those that were kept before.
+    pub fn keep(&mut self, kept: &[SocketAddr]) {
+        (self.queue).retain(|it| self.listed.contains(it) || kept.contains(it));
+        for address in kept {
+            if !self.queue.contains(address) {
+                self.queue.push(*address);
+            }
+        }
     }
 
     pub fn tried(&mut self, address: SocketAddr) {
@@ -59,8 +75,8 @@ impl Addresses {
     pub fn replace(&mut self, mut answer: Vec<SocketAddr>) -> bool {
         let place = |address: &SocketAddr| self.queue.iter().position(|it| it == address);
         answer.sort_by_key(place);
-        let has_news = answer.first().is_some_and(|first| place(first).is_none());
-        self.queue = answer;
+        let has_news = answer.iter().any(|it| !self.lists(*it));
+        (self.listed, self.queue) = (answer.clone(), answer);
         has_news
     }
 }

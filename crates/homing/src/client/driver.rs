@@ -138,18 +138,22 @@ impl Driver {
                 local: port.local,
             };
             let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
-            let mut is_heard = false;
+            let Phone { dialer, paths, .. } = &mut state.core;
+            let mut heard = None;
             let runs = slots.iter_mut().zip(&metas[..count]);
             for (run, meta) in runs.filter(|(_, meta)| port.is_server(meta.addr)) {
                 let ecn = Ecn::from_bits(meta.ecn.map_or(0, |ecn| ecn as u8));
                 for datagram in run[..meta.len].chunks_mut(meta.stride.max(1)) {
                     // Anyone can send junk to a socket; it needs no answer.
-                    is_heard |= state.core.dialer.receive(now, route, ecn, datagram).is_ok();
+                    if let Ok(session) = dialer.receive(now, route, ecn, datagram)
+                        && let Some(other) = heard.replace(session).filter(|it| *it != session)
+                    {
+                        paths.heard_at(dialer, other, port);
+                    }
                 }
             }
-            if is_heard {
-                let phone = &mut state.core;
-                phone.paths.heard_at(&phone.dialer, port);
+            if let Some(session) = heard {
+                paths.heard_at(dialer, session, port);
             }
         }
         more
@@ -172,7 +176,8 @@ impl Driver {
                     Ok(News::Datagram(mut datagram)) => {
                         let route = Route { remote, local };
                         let outcome = dialer.receive(now, route, Ecn::NotEct, &mut datagram);
-                        _ = outcome.inspect(|_| paths.heard(dialer, local));
+                        _ = outcome
+                            .inspect(|&it| paths.heard_by_tcp(dialer, it, local, port.bridge()));
                     }
                     Ok(News::Draining) => dialer.tcp_draining(now, local),
                     Ok(News::Nothing) => {}
@@ -195,7 +200,7 @@ impl Driver {
         let mut next = |at: usize| {
             let space = &mut buffer[at..at + MAX_DATAGRAM];
             let Phone { dialer, paths, .. } = &mut state.core;
-            let (_, transmit) = dialer.poll_transmit(now, space)?;
+            let (session, transmit) = dialer.poll_transmit(now, space)?;
             let local = transmit.route.local;
             if Kind::of(local) == Kind::Tcp {
                 let port = self.tcp_ports.iter().position(|port| port.local == local);
@@ -204,7 +209,7 @@ impl Driver {
             }
             let mut known = self.ports.iter().map(|port| &port.local).chain(&self.dead);
             if !known.any(|known| *known == local)
-                && let Some(port) = paths.open(dialer, local)
+                && let Some(port) = paths.open(dialer, session, local)
             {
                 self.ports.push(port);
                 *unread = true;
@@ -288,7 +293,7 @@ fn mind_tcp_ports(
     let Some(local) = phone.dialer.poll_tcp_dial() else {
         return false;
     };
-    match phone.paths.open_tcp(local) {
+    match phone.paths.open_tcp(&phone.dialer, local) {
         Some(port) => ports.push(port),
         None => phone.dialer.tcp_closed(now, local),
     }

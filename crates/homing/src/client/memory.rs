@@ -8,7 +8,7 @@ use std::{fs, thread};
 use homing_quic::Dialer;
 
 use super::destination::Host;
-use super::network::{Network, source_address};
+use super::network::{Network, is_native, source_address};
 
 /// Addresses for documentation, which stand for a fleet whose own are not known yet.
 const FAR_AWAY: [IpAddr; 2] = [
@@ -19,7 +19,11 @@ const FAR_AWAY: [IpAddr; 2] = [
 /// A number for the device's IPv4 address or IPv6 prefix on a network. The systems' own names either
 /// change with each visit or need the permission for location. A wrong guess costs only time.
 pub(super) fn identify(network: &dyn Network, fleet: &Host) -> Option<u32> {
-    let source = |server: SocketAddr| source_address(network, server).ok();
+    let source = |server: SocketAddr| {
+        source_address(network, server)
+            .ok()
+            .filter(|_| is_native(network, server))
+    };
     let source = match fleet {
         Host::Address(address) => source(*address),
         Host::Name(_) => FAR_AWAY.into_iter().find_map(|ip| source((ip, 443).into())),

@@ -4,6 +4,7 @@ mod addresses;
 mod destination;
 mod driver;
 mod greeter;
+mod homes;
 mod memory;
 pub(crate) mod network;
 mod paths;

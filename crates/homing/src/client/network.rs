@@ -68,6 +68,16 @@ pub(super) fn source_address(network: &dyn Network, server: SocketAddr) -> io::R
     Ok(socket.local_addr()?.ip())
 }
 
+/// Whether there is a route to `server`, from an address of the network's own. Linux lends an
+/// interface that has no IPv4 address another's, which seldom leads anywhere.
+pub(super) fn is_native(network: &dyn Network, server: SocketAddr) -> bool {
+    #[cfg(target_os = "linux")]
+    if server.is_ipv4() && (network.socket(server)).is_ok_and(|it| interface::lacks_ipv4(&it)) {
+        return false;
+    }
+    source_address(network, server).is_ok()
+}
+
 /// Whichever network the system's routes choose, with the system's resolver.
 #[derive(Clone, Copy, Debug)]
 pub struct DefaultRoute;
@@ -155,6 +165,22 @@ mod interface {
         fn resolve(&self, host: &str) -> io::Result<Vec<IpAddr>> {
             resolve_through(self, host)
         }
+    }
+
+    /// Whether the socket is held to an interface that has no IPv4 address.
+    #[cfg(target_os = "linux")]
+    pub(super) fn lacks_ipv4(socket: &UdpSocket) -> bool {
+        use std::os::fd::AsRawFd;
+        let Ok(Some(name)) = SockRef::from(socket).device() else {
+            return false;
+        };
+        // SAFETY: zeros are a valid request.
+        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+        (request.ifr_name.iter_mut().zip(name)).for_each(|(to, from)| *to = from as _);
+        // SAFETY: the call takes an `ifreq`, which outlives it.
+        let outcome =
+            unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFADDR as _, &mut request) };
+        outcome != 0 && io::Error::last_os_error().kind() == io::ErrorKind::AddrNotAvailable
     }
 
     impl Ties {

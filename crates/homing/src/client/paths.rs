@@ -8,13 +8,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use homing_quic::dialer::SessionNumber;
 use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 
 use super::PathId;
 use super::addresses::{Addresses, look_up};
 use super::destination::{Destination, Host};
+use super::homes::Homes;
 use super::memory::identify;
-use super::network::{Network, source_address};
+use super::network::{Network, is_native, source_address};
 use super::socket::{PathSocket, Port};
 use super::tcp::{Bridges, TcpPort};
 
@@ -33,6 +35,7 @@ pub(super) struct PathSockets {
     paths: Vec<Attachment>,
     /// The addresses last found to work. A new path tries them while its own lookup is under way.
     latest: Addresses,
+    homes: Homes,
     /// Why the last lookup or socket failed. Any answer from the fleet clears it.
     udp_error: Option<io::Error>,
     next_id: u32,
@@ -58,6 +61,8 @@ struct Attachment {
     /// Where its latest port sends.
     sent_to: Option<SocketAddr>,
     heard_from: Option<SocketAddr>,
+    /// Where a session was last heard here. It keeps its turn, since a lookup may be a portal's.
+    proven: Option<SocketAddr>,
     /// The fleet's addresses that sockets with no address of their own have sent to under this
     /// name, each with the device's address that the system then chose.
     routes: Vec<(SocketAddr, IpAddr)>,
@@ -104,6 +109,7 @@ impl PathSockets {
     pub fn new(destination: &Destination) -> Self {
         Self {
             latest: Addresses::of(&destination.host),
+            homes: Homes::default(),
             host: destination.host.clone(),
             port: destination.port,
             bridges: Arc::new(Bridges::new(destination)),
@@ -138,6 +144,7 @@ impl PathSockets {
             is_looked_up: matches!(self.host, Host::Address(_)),
             sent_to: None,
             heard_from: None,
+            proven: None,
             routes: Vec::new(),
             has_answered: false,
             unanswered: 0,
@@ -192,6 +199,7 @@ impl PathSockets {
         let is_needed =
             |it: &Attachment| matches!(it.source, Source::Network) || dialer.uses_path(it.name);
         self.paths.retain(is_needed);
+        self.homes.forget_ended(dialer);
     }
 
     /// False once a port's socket may be closed. The dialer keeps a path's first port for later
@@ -244,10 +252,17 @@ impl PathSockets {
     }
 
     /// Makes the socket for a port that the dialer has just sent from.
-    pub fn open(&mut self, dialer: &mut Dialer, local: u32) -> Option<Port> {
+    pub fn open(
+        &mut self,
+        dialer: &mut Dialer,
+        session: SessionNumber,
+        local: u32,
+    ) -> Option<Port> {
         let index = self.index_of_port(local)?;
+        self.paths[index].keep(&self.homes);
+        let servers = self.servers_for(dialer, session, &self.paths[index], local);
         let path = &mut self.paths[index];
-        let (port, is_routed) = path.open(local);
+        let (port, is_routed) = path.open(local, &servers);
         if port.is_ok() {
             path.sent_as = Some(path.name);
         }
@@ -263,16 +278,56 @@ impl PathSockets {
             .ok()
     }
 
+    /// The addresses for a session's new port, the best first.
+    fn servers_for(
+        &self,
+        dialer: &Dialer,
+        session: SessionNumber,
+        path: &Attachment,
+        local: u32,
+    ) -> Vec<SocketAddr> {
+        let (heard, mut servers) = (self.homes.heard(session), path.addresses.in_turn());
+        if self.is_in_reserve(dialer, session, path) {
+            // It keeps a port for long, and its silence is no sign against an address that answers elsewhere.
+            let has_worked = path.proven.is_some_and(|it| heard.contains(&it));
+            let is_needless = |other: &SocketAddr| {
+                let mut listed = heard.iter().filter(|it| path.addresses.lists(**it));
+                has_worked || listed.any(|it| it.is_ipv6() == other.is_ipv6())
+            };
+            servers.sort_by_key(|it| !heard.contains(it) && is_needless(it));
+        }
+        if path.unanswered == 0 || local == path.name {
+            servers.sort_by_key(|it| !heard.contains(it));
+        }
+        servers
+    }
+
+    /// Whether this is the standby path of a session that is being answered on another.
+    fn is_in_reserve(&self, dialer: &Dialer, session: SessionNumber, path: &Attachment) -> bool {
+        let session = dialer.session(session).filter(|it| !it.is_silent());
+        let carrier = session.and_then(|it| self.index_of_port(it.route().local));
+        dialer.standby_path() == Some(path.name)
+            && (carrier.map(|index| &self.paths[index]))
+                .is_some_and(|it| it.id != path.id && it.unanswered == 0)
+    }
+
     /// Begins the connection of a TCP port that the dialer has asked for.
-    pub fn open_tcp(&self, local: u32) -> Option<TcpPort> {
+    pub fn open_tcp(&self, dialer: &Dialer, local: u32) -> Option<TcpPort> {
         let path = &self.paths[self.index_of_port(local)?];
-        // Until its own lookup has ended, a path has another network's addresses.
-        let addresses = match self.shares_addresses && path.is_looked_up {
-            true => path.addresses.in_turn(),
-            false => Vec::new(),
-        };
+        let (heard, mut home) = self.homes.newest(dialer);
+        let mut addresses = Vec::new();
+        if self.shares_addresses {
+            let kept = self.homes.worth_trying(path.addresses.listed());
+            let may_work = |it: &SocketAddr| kept.contains(it) && is_native(&*path.network, *it);
+            home = (path.proven.filter(|it| heard.contains(it)))
+                .or_else(|| heard.iter().copied().find(may_work));
+            // Until its own lookup has ended, a path has another network's addresses.
+            if path.is_looked_up {
+                addresses = path.addresses.in_turn();
+            }
+        }
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
-        Some(TcpPort::open(local, bridges, network, addresses))
+        Some(TcpPort::open(local, bridges, network, addresses, home))
     }
 
     pub fn tcp_opened(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
@@ -299,7 +354,7 @@ impl PathSockets {
     }
 
     /// An authentic datagram has come to a port of either kind.
-    pub fn heard(&mut self, dialer: &Dialer, local: u32) {
+    fn heard(&mut self, dialer: &Dialer, local: u32) {
         (self.udp_error, *self.bridges.failure.lock()) = (None, None);
         if let Some(index) = self.index_of_port(local) {
             let path = &mut self.paths[index];
@@ -307,8 +362,26 @@ impl PathSockets {
         }
     }
 
+    /// The same, for a TCP port. Behind a proxy, its bridge's address is not known.
+    pub fn heard_by_tcp(
+        &mut self,
+        dialer: &Dialer,
+        session: SessionNumber,
+        local: u32,
+        bridge: Option<SocketAddr>,
+    ) {
+        self.heard(dialer, local);
+        match bridge.zip(self.index_of_port(local)) {
+            Some((bridge, index)) if self.shares_addresses => {
+                (self.homes).hear(session, bridge, self.paths[index].addresses.listed())
+            }
+            Some((bridge, _)) => self.homes.hear_by_bridge(session, bridge),
+            None => {}
+        }
+    }
+
     /// The same, for a UDP port, whose address is then the one to try.
-    pub fn heard_at(&mut self, dialer: &Dialer, port: &Port) {
+    pub fn heard_at(&mut self, dialer: &Dialer, session: SessionNumber, port: &Port) {
         self.heard(dialer, port.local);
         if let Some(index) = self.index_of_port(port.local) {
             let path = &mut self.paths[index];
@@ -316,6 +389,10 @@ impl PathSockets {
             (path.unanswered, path.is_stranded) = (0, false);
             path.heard_from = Some(port.server);
             path.addresses.answered(port.server);
+            (self.homes).hear(session, port.server, path.addresses.listed());
+            if dialer.current() == Some(session) {
+                path.proven = Some(port.server);
+            }
             if is_news {
                 self.latest = path.addresses.clone();
             }
@@ -372,13 +449,17 @@ impl PathSockets {
             Err(error) => self.udp_error = Some(error),
             Ok(false) => {}
             Ok(true) => {
-                self.latest.replace(path.addresses.in_turn());
+                self.latest.replace(path.addresses.listed().to_vec());
+                let kept = path.keep(&self.homes);
                 // What the dialer has sent here went nowhere, or to another network's address, and it
                 // should not wait for a timeout.
                 let is_misled = path.has_ports
                     && path.heard_from.is_none()
-                    && path.sent_to.is_some_and(|it| !path.addresses.lists(it));
-                if (path.is_stranded || is_misled) && path.routed_address().is_ok() {
+                    && path
+                        .sent_to
+                        .is_some_and(|it| !path.addresses.lists(it) && !kept.contains(&it));
+                let has_route = || path.routed_address(path.addresses.listed()).is_ok();
+                if (path.is_stranded || is_misled) && has_route() {
                     self.start_afresh(dialer, now, index);
                 }
             }
@@ -441,9 +522,17 @@ impl Attachment {
         }
     }
 
-    /// Also says whether the system has a route for the port.
-    fn open(&mut self, local: u32) -> (io::Result<Port>, bool) {
-        let routed = self.routed_address();
+    /// Gives turns to the addresses that no lookup may take away, and returns them.
+    fn keep(&mut self, homes: &Homes) -> Vec<SocketAddr> {
+        let mut kept = homes.worth_trying(self.addresses.listed());
+        kept.extend(self.proven);
+        self.addresses.keep(&kept);
+        kept
+    }
+
+    /// Also says whether the network has a route of its own for the port.
+    fn open(&mut self, local: u32, servers: &[SocketAddr]) -> (io::Result<Port>, bool) {
+        let routed = self.routed_address(servers);
         let route = routed.as_ref().ok().copied();
         let routed = routed.map(|(server, _)| server);
         let port = match &mut self.source {
@@ -451,7 +540,7 @@ impl Attachment {
             Source::Socket(given @ Some(_)) => {
                 let suits =
                     |server: &SocketAddr| given.as_ref().is_some_and(|it| it.suits(*server));
-                let any = self.addresses.in_turn().into_iter().find(suits);
+                let any = servers.iter().copied().find(suits);
                 let server = routed.or_else(|error| any.ok_or(error));
                 server.map(|server| Port::new(local, given.take().expect("it is there"), server))
             }
@@ -467,7 +556,10 @@ impl Attachment {
             let follows_routes = port.socket.address.ip().is_unspecified();
             (self.routes).extend(route.filter(|_| follows_routes && !is_known));
         }
-        (port, route.is_some())
+        (
+            port,
+            route.is_some_and(|it| is_native(&*self.network, it.0)),
+        )
     }
 
     /// A route that is gone counts too, since the next may be another network's.
@@ -480,11 +572,12 @@ impl Attachment {
         self.routes.iter().any(has_changed)
     }
 
-    /// The next address that the system has a route to on this network, and the device's address
-    /// on that route. No packet is sent.
-    fn routed_address(&self) -> io::Result<(SocketAddr, IpAddr)> {
+    /// The first address that the system has a route to on this network, and the device's address
+    /// on that route. One that is not [native](is_native) comes last. No packet is sent.
+    fn routed_address(&self, servers: &[SocketAddr]) -> io::Result<(SocketAddr, IpAddr)> {
         let mut failure = io::Error::from(io::ErrorKind::NotFound);
-        for server in self.addresses.in_turn() {
+        let native = servers.iter().find(|it| is_native(&*self.network, **it));
+        for &server in native.into_iter().chain(servers) {
             match source_address(&*self.network, server) {
                 Ok(source) => return Ok((server, source)),
                 Err(error) => {

@@ -8,12 +8,12 @@ use std::{io, thread};
 use super::dns_service::Question;
 #[cfg(not(target_vendor = "apple"))]
 use super::nameservers::Question;
-use super::{DefaultRoute, Network};
+use super::{DefaultRoute, Network, is_native};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// The nameservers may be out of the network's reach, so the system's answer waits only this long.
 const AFTER_THE_SYSTEM: Duration = Duration::from_millis(150);
-/// One family's addresses wait this long for the other's (RFC 8305 §3).
+/// One family's addresses wait this long for the other's (RFC 8305 §3), if they have a route.
 const AFTER_ONE_FAMILY: Duration = Duration::from_millis(50);
 const STEP: Duration = Duration::from_millis(2);
 
@@ -26,13 +26,20 @@ pub fn resolve_through(network: &dyn Network, host: &str) -> io::Result<Vec<IpAd
     };
     let (name, (tell, told)) = (host.to_owned(), std::sync::mpsc::channel());
     thread::Builder::new().spawn(move || tell.send(DefaultRoute.resolve(&name)))?;
-    let (mut found, mut of_system) = (Vec::new(), None);
-    let mut deadline = Instant::now() + PATIENCE;
+    let (mut found, mut checked, mut of_system) = (Vec::new(), 0, None);
+    let latest = Instant::now() + PATIENCE;
+    let mut deadline = latest;
     while !question.read(&mut found) && Instant::now() < deadline {
         of_system = of_system.or_else(|| told.try_recv().ok());
+        let has_route = (found[checked..].iter()).any(|&ip| is_native(network, (ip, 443).into()));
+        // The nameservers are within reach after all.
+        if checked == 0 && !found.is_empty() {
+            deadline = latest;
+        }
+        checked = found.len();
         let wait = match of_system {
-            _ if !found.is_empty() => AFTER_ONE_FAMILY,
-            Some(Ok(_)) => AFTER_THE_SYSTEM,
+            _ if has_route => AFTER_ONE_FAMILY,
+            Some(Ok(_)) if found.is_empty() => AFTER_THE_SYSTEM,
             _ => PATIENCE,
         };
         deadline = deadline.min(Instant::now() + wait);

@@ -56,12 +56,21 @@ impl TcpPort {
         bridges: Arc<Bridges>,
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
+        home: Option<SocketAddr>,
     ) -> Self {
         Self {
             local,
-            stage: Stage::Opening(Box::pin(bridges.open(network, addresses))),
+            stage: Stage::Opening(Box::pin(bridges.open(network, addresses, home))),
             queued: 0,
             failure: None,
+        }
+    }
+
+    /// Its bridge's address, once it is open, unless it goes through a proxy.
+    pub fn bridge(&self) -> Option<SocketAddr> {
+        match &self.stage {
+            Stage::Open(opened) => opened.address,
+            Stage::Opening(_) => None,
         }
     }
 

@@ -19,12 +19,14 @@ use super::proxy::Hop;
 use super::stream::{TlsStream, unless_blocked};
 use super::wire::Datagrams;
 use crate::client::addresses::look_up;
-use crate::client::destination::{Destination, Host};
+use crate::client::destination::{Destination, Host, canonical};
 use crate::client::network::{DefaultRoute, Network};
 
 /// An address's head start on the next (RFC 8305 §5), and a proxy's on a direct connection.
 const NEXT_ADDRESS: Duration = Duration::from_millis(250);
 const WITHOUT_PROXY: Duration = Duration::from_secs(2);
+/// The head start of a session's own address, which outlasts a lost SYN, and of one that has accepted.
+const LIKELY_ADDRESS: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(15);
 
 /// Where a client's bridges are, and what its last connections have shown of the way there.
@@ -46,6 +48,8 @@ pub(in crate::client) struct Bridges {
 pub(super) struct Opened {
     pub datagrams: Datagrams<TlsStream>,
     pub bridges: Arc<Bridges>,
+    /// The bridge's, unless a proxy chose it.
+    pub address: Option<SocketAddr>,
     /// A datagram has come by it.
     pub has_carried: bool,
 }
@@ -58,6 +62,7 @@ struct Approach {
     proxy: Option<Hop>,
     /// The proxy's, or else the bridges'. With none, they are looked up.
     addresses: Vec<SocketAddr>,
+    home: Option<SocketAddr>,
 }
 
 impl Bridges {
@@ -80,16 +85,19 @@ impl Bridges {
         }
     }
 
-    /// `addresses` are the bridges' on this network, as far as they are known.
+    /// `addresses` are the bridges' on this network, as far as they are known. `home` has led to the
+    /// session, so it comes first: any other may be another fleet's.
     pub(super) async fn open(
         self: Arc<Self>,
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
+        home: Option<SocketAddr>,
     ) -> io::Result<Opened> {
         let proxy = network.proxy().filter(|_| !self.host.is_loopback());
         let authority = self.host.authority(self.port);
         let proxy = proxy.and_then(|it| it.hop_to(&authority).transpose());
-        let approach = |proxy, addresses| Approach {
+        let approach = |proxy: Option<Hop>, addresses| Approach {
+            home: home.filter(|_| proxy.is_none()),
             bridges: self.clone(),
             network: network.clone(),
             proxy,
@@ -135,8 +143,11 @@ impl Approach {
     async fn upgrade(mut self) -> io::Result<Opened> {
         if self.addresses.is_empty() {
             let approach = self.clone();
-            self.addresses = on_a_thread(move || approach.look_up()).await?;
+            let found = on_a_thread(move || approach.look_up()).await;
+            self.addresses = found.or_else(|error| self.home.map(|_| Vec::new()).ok_or(error))?;
         }
+        self.addresses.retain(|it| Some(*it) != self.home);
+        self.addresses.splice(..0, self.home);
         let Bridges { name, port, .. } = &*self.bridges;
         let is_inspected = self.bridges.is_inspected.load(Relaxed);
         let stream = match self.secure(is_inspected).await {
@@ -149,6 +160,7 @@ impl Approach {
             ServerName::DnsName(name) => format!("{}:{port}", name.as_ref()),
             _ => self.bridges.host.authority(*port),
         };
+        let address = (stream.tcp.peer_addr().ok().map(canonical)).filter(|_| self.proxy.is_none());
         let mut datagrams = Datagrams::new(stream, &authority)?;
         if self.bridges.awaits_upgrade.load(Relaxed) {
             datagrams.flush()?;
@@ -159,6 +171,7 @@ impl Approach {
         Ok(Opened {
             datagrams,
             bridges: self.bridges,
+            address,
             has_carried: false,
         })
     }
@@ -180,23 +193,41 @@ impl Approach {
             true => bridges.clone().trusting_system().await?,
             false => bridges.trusting_fleet.clone(),
         };
-        let connect = |&address: &SocketAddr| {
-            // A proxy on the device itself, as Android runs for a PAC file, is on no network.
-            let network = match self.proxy.is_some() && address.ip().is_loopback() {
-                true => Arc::new(DefaultRoute),
-                false => self.network.clone(),
-            };
-            async move { network.tcp_socket(address)?.connect(address).await }
-        };
-        let mut tcp = first_of(self.addresses.iter().map(connect).collect(), NEXT_ADDRESS).await?;
-        if let Some(proxy) = &self.proxy {
-            let authority = bridges.host.authority(bridges.port);
-            proxy.tunnel(&mut tcp, &authority).await?;
-        }
-        let tls = ClientConnection::new(tls, bridges.name.clone()).map_err(io::Error::other)?;
-        let stream = TlsStream::connect(tcp, tls).await?;
+        let lead = Arc::default();
+        let attempt = |&address| (self.clone()).secure_at(address, tls.clone(), Arc::clone(&lead));
+        let stream = first_of(self.addresses.iter().map(attempt).collect(), NEXT_ADDRESS).await??;
         bridges.is_inspected.store(is_inspected, Relaxed);
         Ok(stream)
+    }
+
+    /// The outer error is TCP's, and leaves the race to the other addresses. They wait for one that
+    /// holds `lead`, but not for good, since a hung process's kernel still accepts.
+    async fn secure_at(
+        self,
+        address: SocketAddr,
+        tls: Arc<ClientConfig>,
+        lead: Arc<tokio::sync::Mutex<()>>,
+    ) -> io::Result<io::Result<TlsStream>> {
+        let turn = timeout(LIKELY_ADDRESS, lead.lock()).await.ok();
+        let turn = turn.filter(|_| self.home == Some(address));
+        // A proxy on the device itself, as Android runs for a PAC file, is on no network.
+        let network = match self.proxy.is_some() && address.ip().is_loopback() {
+            true => Arc::new(DefaultRoute),
+            false => self.network.clone(),
+        };
+        let mut tcp = network.tcp_socket(address)?.connect(address).await?;
+        let _turn = turn.or_else(|| lead.try_lock().ok());
+        let Bridges {
+            host, port, name, ..
+        } = &*self.bridges;
+        let secured = async {
+            if let Some(proxy) = &self.proxy {
+                proxy.tunnel(&mut tcp, &host.authority(*port)).await?;
+            }
+            let tls = ClientConnection::new(tls, name.clone()).map_err(io::Error::other)?;
+            TlsStream::connect(tcp, tls).await
+        };
+        Ok(secured.await)
     }
 }
 
