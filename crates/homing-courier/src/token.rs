@@ -3,7 +3,7 @@
 //! A company's JWT travels as `jwt.DRIVER.JWT`. Only the backend knows which claim names the driver,
 //! so it checks that the phone has taken the token for the same one.
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde_json::Value;
@@ -145,6 +145,11 @@ pub(crate) fn name_in(claim: &Value) -> Option<Name> {
         Value::String(text) => text.parse().ok(),
         _ => claim.as_u64()?.to_string().parse().ok(),
     }
+}
+
+/// What a backend's verdict names a token by.
+pub(crate) fn fingerprint(token: &[u8]) -> u64 {
+    bytes::Buf::get_u64(&mut digest::digest(&digest::SHA256, token).as_ref())
 }
 
 fn parse_claim(claim: &str) -> Option<(Name, u64)> {

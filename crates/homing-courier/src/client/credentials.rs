@@ -205,6 +205,15 @@ impl Credentials {
         self.doubt = Some(Doubt::Grave);
     }
 
+    /// A backend has said whose a renewal is. Only the present token tells who is using the phone.
+    pub fn take_verdict(&mut self, fingerprint: u64, is_drivers: bool) {
+        match (self.token.clone()).filter(|it| token::fingerprint(it.as_bytes()) == fingerprint) {
+            Some(token) if is_drivers => self.welcome(&token),
+            Some(_) => self.suspect(),
+            None => {}
+        }
+    }
+
     pub fn refuse(&mut self, why: ClientError) {
         (self.token, self.refusal) = (None, Some(why));
         self.strikes = self.strikes.saturating_add(1);

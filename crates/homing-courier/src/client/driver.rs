@@ -363,6 +363,9 @@ impl Driver {
             PhoneEvent::Session(number, Event::Welcomed(_)) => {
                 (self.links.get(number)).inspect(|link| self.credentials.welcome(&link.token));
             }
+            PhoneEvent::Session(_, Event::TokenJudged(fingerprint, is_drivers)) => {
+                self.credentials.take_verdict(fingerprint, is_drivers)
+            }
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }

@@ -357,7 +357,11 @@ impl BackendSession {
         now_us: u64,
         may_pause: bool,
     ) -> Result<(), Fault> {
+        let written = self.outbox.end();
         self.renew(config, now_us);
+        if self.outbox.end() != written {
+            self.write_control(session, now_us);
+        }
         if event != Event::Closed {
             self.check_key(config)?;
         }
@@ -727,7 +731,24 @@ impl BackendSession {
             return;
         };
         let before_s = self.lease.expiry_s();
-        match str::from_utf8(&token).map(|it| config.verify(it, self.lease.wall_us(now_us))) {
+        let verified =
+            str::from_utf8(&token).map(|it| config.verify(it, self.lease.wall_us(now_us)));
+        // A phone cannot always tell whom a JWT names.
+        let is_drivers = match &verified {
+            Ok(Ok(((named, _), signer))) if !matches!(signer, Signer::Shared(_)) => {
+                Some(Some(named) == self.driver.as_ref())
+            }
+            Ok(Err(Fault::OtherDriver)) => Some(false),
+            _ => None,
+        };
+        if let Some(is_drivers) = is_drivers {
+            let body = [
+                &token::fingerprint(&token).to_be_bytes()[..],
+                &[is_drivers.into()],
+            ];
+            self.outbox.push_message(kind::TOKEN_JUDGED, &body.concat());
+        }
+        match verified {
             Ok(Ok(((named, expiry_s), key)))
                 if Some(&named) == self.driver.as_ref() && expiry_s >= before_s =>
             {

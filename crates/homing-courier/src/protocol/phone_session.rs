@@ -66,6 +66,8 @@ pub enum Event {
     PingsWanted,
     /// The token will soon expire.
     TokenWanted,
+    /// Whether the fresh JWT with this fingerprint names the session's driver.
+    TokenJudged(u64, bool),
     /// The item is stored, and its receipt has been checked. Outcomes come in the order of their items,
     /// but for one that passes those of a lower rank.
     Confirmed(ItemId),
@@ -337,6 +339,10 @@ impl PhoneSession {
                         id.into_iter().for_each(|id| emit(Event::Saved(id, saved)));
                     }
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
+                    kind::TOKEN_JUDGED => emit(Event::TokenJudged(
+                        bytes.try_get_u64()?,
+                        bytes.try_get_u8()? == 1,
+                    )),
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {
                         if let Err(offset) = self.updates.check(bytes) {

@@ -60,6 +60,7 @@ pub(super) mod kind {
     pub const UPDATES_ENDED: u8 = 0x13;
     pub const WRONG_BYTE: u8 = 0x14;
     pub const WAITS: u8 = 0x15;
+    pub const TOKEN_JUDGED: u8 = 0x16;
     /// Is skipped. It only draws an acknowledgement from the phone's transport.
     pub const NUDGE: u8 = 0x20;
 }
