@@ -16,6 +16,4 @@
 
 **Elsewhere.** Not run: a first address whose bridge is cut from its balancers, or belongs to a lost region; a proxy with several addresses.
 
-**Fix.** Race whole openings, or rotate the addresses with each attempt that carries no datagram.
-
-**Open.** The case `hung-bridge-hides-the-next-address` shows it, as an expected failure.
+**Fixed.** The race now covers a proxy's tunnel and TLS. An address that has accepted holds the others back for 2 s, so a slow link does not pay for several handshakes. Rotating after a failure was rejected, since one gap in coverage would then send a session to another region. The case of this name shows it.

@@ -14,6 +14,4 @@ It showed in 5 of 5 runs. The control, which the case describes, was quiet in ea
 
 Cause: the first packet rightly goes east, and `tried` forgets which address had answered (crates/homing/src/client/addresses.rs:44). The lookup then ends before the reply, so `is_misled` (paths.rs:358) starts the path afresh, with only the west's address.
 
-Fix: keep the fleet's address with each session. A lookup may add addresses for that session to try, but must never take its own away.
-
-**Open.** The case `move-to-a-network-of-another-region-ends-the-session` shows it, as an expected failure.
+**Fixed.** A session's first port on a path goes to an address at which it has been heard, and no lookup takes that away. See [the design](../a-home-for-each-session.md). The case of this name shows it.

@@ -14,6 +14,4 @@
 
 **Cause.** A lookup replaces a path's addresses whole (crates/homing/src/client/addresses.rs:59), and `is_misled` (client/paths.rs:358) then restarts the path, although its first packets had gone to the right address.
 
-**Fix.** Keep the address at which each open session was last answered as a candidate on every path.
-
-**Open.** The case `move-to-another-regions-resolver-ends-the-session` shows it, as an expected failure.
+**Fixed.** A session's first port on a path goes to an address at which it has been heard, and no lookup takes that away. See [the design](../a-home-for-each-session.md). The case of this name shows it.

@@ -14,6 +14,4 @@
 
 **Limits and variations.** Android's and iOS's own binding may not do this.
 
-**Fix.** Count an address as routed only if its source belongs to the interface.
-
-**Open.** The case `move-to-nat64-waits-on-ipv4` shows it, as an expected failure.
+**Fixed.** On Linux, IPv4 by an interface that has no such address is tried last, starts the lookup at once, and does not identify the network. It is still tried, since an unnumbered link can work. The case of this name shows it.

@@ -14,6 +14,4 @@
 
 **Limits and variations.** If the first dial after the death succeeds, nothing shows. With both networks' nameservers listed, a later lookup should mend it (not run).
 
-**Fix.** Keep an address that has answered on a path in that path's turn until another has answered there.
-
-**Open.** The case `portals-answer-replaces-a-working-address` shows it, as an expected failure.
+**Fixed.** The address at which a session was last heard on a path keeps its turn there. A first version put it back at the end of the line after each lookup, and each failed race brings a lookup, so its turn seldom came. It now keeps its place. The case of this name shows it.

@@ -14,6 +14,4 @@ It showed in 10 of 10 runs. The control, which the case describes, was quiet in 
 
 Cause: each port that is tried rotates the addresses and forgets the one that answered (crates/homing/src/client/addresses.rs:44). `open_tcp` (paths.rs:251) takes them in that order, and any region's bridge accepts. `heard` (paths.rs:282) never records a bridge's address.
 
-Fix: as for `move_to_a_network_of_another_region_ends_the_session`: a session's TCP port goes first to the address at which that session was last heard.
-
-**Open.** The case `session-takes-the-other-regions-bridge` shows it, as an expected failure.
+**Fixed.** A TCP port goes first to the address at which its session was heard, by UDP or TCP, and gives that 2 s. See [the design](../a-home-for-each-session.md). The case of this name shows it.

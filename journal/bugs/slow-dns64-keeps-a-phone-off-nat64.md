@@ -14,6 +14,4 @@
 
 **Limits and variations.** Also seen once each, for 50 s: as a standby, and with the fleet given by its IPv4 address (through `ipv4only.arpa`). The case's DNS64 is slow every time. One that caches would cost only the time to the next lookup. `Interface` (so iOS) and `homing connect` use this function. Android uses its own resolver.
 
-**Fix.** Pass on late answers, or do not start the 50 ms until an address with a route is in hand. Never let half an answer remove the other family's addresses.
-
-**Open.** The case `slow-dns64-keeps-a-phone-off-nat64` shows it, as an expected failure.
+**Fixed.** The 50 ms begin only once an address with a route is in hand. Until then a nameserver that has answered has 3 s. The case of this name shows it.

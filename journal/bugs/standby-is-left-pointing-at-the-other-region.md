@@ -14,6 +14,4 @@
 
 **Cause.** Each new port takes the name's next address (crates/homing/src/client/addresses.rs:44), whichever region the session is in. An unanswered standby changes port five times and then keeps the last for 16 tries (crates/homing-quic/src/paths/client/leg.rs:20, :138).
 
-**Fix.** Point a session's further ports at its own region. That would also mend the two other bugs with regions.
-
-**Open.** The case `standby-is-left-pointing-at-the-other-region` shows it, as an expected failure.
+**Fixed.** While the session is answered on another path, its standby's new ports keep to the session's address. See [the design](../a-home-for-each-session.md). The case of this name shows it.

@@ -72,11 +72,12 @@ impl Addresses {
     }
 
     /// Takes a lookup's answer. New addresses come before known ones. True if there are any.
-    pub fn replace(&mut self, mut answer: Vec<SocketAddr>) -> bool {
-        let place = |address: &SocketAddr| self.queue.iter().position(|it| it == address);
-        answer.sort_by_key(place);
+    pub fn replace(&mut self, answer: Vec<SocketAddr>) -> bool {
         let has_news = answer.iter().any(|it| !self.lists(*it));
-        (self.listed, self.queue) = (answer.clone(), answer);
+        (self.queue).retain(|it| answer.contains(it) || !self.listed.contains(it));
+        let new = Vec::from_iter(answer.iter().copied().filter(|it| !self.queue.contains(it)));
+        self.queue.splice(..0, new);
+        self.listed = answer;
         has_news
     }
 }
@@ -175,6 +176,20 @@ mod tests {
         let found = parse("::1 ::2 ::3 10.0.0.1 ::ffff:10.0.0.1 10.0.0.2");
         let expected: Vec<SocketAddr> = parse("10.0.0.1:1 [::1]:1 10.0.0.2:1 [::2]:1 [::3]:1");
         assert_eq!(alternate_families(found, 1), expected);
+    }
+
+    #[test]
+    fn a_lookup_does_not_cost_a_kept_address_its_turn() {
+        let all: Vec<SocketAddr> = parse("10.0.0.1:1 10.0.0.2:1");
+        let mut addresses = Addresses::default();
+        for turn in 0..4 {
+            addresses.replace(all[..1].to_vec());
+            addresses.keep(&all[1..]);
+            assert_eq!(addresses.in_turn()[0], all[turn % 2]);
+            addresses.tried(all[turn % 2]);
+        }
+        addresses.keep(&[]);
+        assert_eq!(addresses.in_turn(), all[..1]);
     }
 
     #[test]

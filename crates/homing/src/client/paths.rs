@@ -416,6 +416,8 @@ impl PathSockets {
         }
         for path in self.paths.iter_mut().filter(|it| dialer.uses_path(it.name)) {
             path.addresses.doubt();
+            // That address is now somebody else's.
+            (path.proven).take_if(|it| reason.is_tls_failure() && path.heard_from == Some(*it));
             path.want_lookup();
         }
     }

@@ -1,0 +1,31 @@
+# A home for each session
+
+## The problem
+
+The client kept the fleet's addresses for each network, and took them in turn. That is right while every address leads to one fleet. With two regions, four cases showed a session
+sent to the other one: by a lookup after a move, by a bridge, and by a standby's new port. A client cannot tell from a name which addresses share a fleet.
+
+## The rule
+
+The addresses at which an open session has been heard are its home (crates/homing/src/client/homes.rs).
+
+- They have a turn on every path, whatever its lookup says. So do the other family's addresses that were listed with the first, where the lookup names no part of the home.
+- The session's first port on a path goes there, as does its first after an answer. Later ports take every address in turn, since the home may be dead or its family broken.
+- A standby keeps to the home while the session is answered elsewhere. If it has never been answered, it tries the other family too.
+- A TCP port gives the home 2 s, which outlasts one lost SYN.
+
+## Options not taken
+
+- **Only the home.** A fleet with two addresses would lose its sessions with one of them, as would a move to a network whose IPv6 is broken.
+- **Every second port to the home.** With two addresses, that is what the turns did already. A standby keeps its last port for 16 tries, so it was left on the wrong one half of the time.
+- **A fleet that tells each session all of its addresses.** That alone would be exact. It needs a new setting and a new frame, and does nothing beside backends of a895c637.
+
+## Costs
+
+If a network cannot reach the home and names another address of the same fleet, a move there waits one round, about 130 ms, in place of its lookup. A private home is left behind
+where the resolver gives only public addresses, which spares most split DNS that. A bridge behind a silent home is reached 2 s later.
+
+## What is left
+
+These come from reading, and have no case. A session whose region has only IPv4 cannot follow a move to a NAT64 network that names only the other region, nor a move in the other direction.
+A proxy resolves the name itself, and may choose the other region. So may a session's first lookup of a bridges' own name that lists both.
