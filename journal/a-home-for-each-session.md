@@ -12,7 +12,7 @@ The addresses at which an open session has been heard are its home (crates/homin
 - They have a turn on every path, whatever its lookup says. So do the other family's addresses that were listed with the first, where the lookup names no part of the home.
 - The session's first port on a path goes there, as does its first after an answer. Later ports take every address in turn, since the home may be dead or its family broken.
 - A standby keeps to the home while the session is answered elsewhere. If it has never been answered, it tries the other family too.
-- A TCP port gives the home 2 s, which outlasts one lost SYN.
+- A TCP port gives the home 2 s, which outlasts one lost SYN. But a bridge that was reached and brought nothing comes last at the next try, since it may be cut off.
 
 ## Options not taken
 
@@ -29,3 +29,4 @@ where the resolver gives only public addresses, which spares most split DNS that
 
 These come from reading, and have no case. A session whose region has only IPv4 cannot follow a move to a NAT64 network that names only the other region, nor a move in the other direction.
 A proxy resolves the name itself, and may choose the other region. So may a session's first lookup of a bridges' own name that lists both.
+Where UDP is blocked and the name lists both regions, a paused backend looks like a cut-off bridge, so its session may be taken to the other region's and end.

@@ -356,6 +356,7 @@ impl PathSockets {
     /// An authentic datagram has come to a port of either kind.
     fn heard(&mut self, dialer: &Dialer, local: u32) {
         (self.udp_error, *self.bridges.failure.lock()) = (None, None);
+        *self.bridges.unproven.lock() = None;
         if let Some(index) = self.index_of_port(local) {
             let path = &mut self.paths[index];
             path.has_answered = path.has_answered || dialer.has_validated(path.name);

@@ -41,6 +41,8 @@ pub(in crate::client) struct Bridges {
     is_inspected: AtomicBool,
     /// Datagrams wait for the answer to the upgrade, since some proxies refuse them earlier.
     pub(super) awaits_upgrade: AtomicBool,
+    /// The bridge that was last reached, until the fleet is heard. It may be cut off, so it comes last.
+    pub unproven: Mutex<Option<SocketAddr>>,
     /// Why the last connection failed. A proxy's refusal is noted at once, since a direct attempt may then hang.
     pub failure: Mutex<Option<io::Error>>,
 }
@@ -81,6 +83,7 @@ impl Bridges {
             trusting_system: OnceLock::new(),
             is_inspected: AtomicBool::new(false),
             awaits_upgrade: AtomicBool::new(false),
+            unproven: Mutex::default(),
             failure: Mutex::default(),
         }
     }
@@ -148,6 +151,8 @@ impl Approach {
         }
         self.addresses.retain(|it| Some(*it) != self.home);
         self.addresses.splice(..0, self.home);
+        let unproven = *self.bridges.unproven.lock();
+        self.addresses.sort_by_key(|it| Some(*it) == unproven);
         let Bridges { name, port, .. } = &*self.bridges;
         let is_inspected = self.bridges.is_inspected.load(Relaxed);
         let stream = match self.secure(is_inspected).await {
@@ -161,6 +166,7 @@ impl Approach {
             _ => self.bridges.host.authority(*port),
         };
         let address = (stream.tcp.peer_addr().ok().map(canonical)).filter(|_| self.proxy.is_none());
+        *self.bridges.unproven.lock() = address;
         let mut datagrams = Datagrams::new(stream, &authority)?;
         if self.bridges.awaits_upgrade.load(Relaxed) {
             datagrams.flush()?;
