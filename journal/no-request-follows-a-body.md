@@ -40,3 +40,7 @@ The gateway sends and receives the same bytes for that form whether or not the s
 
 Each HTTP/1 request with a body takes a new connection to the service. Each HTTP/3 session has its own connections, which are reset after an idle second so that they hold no port.
 Requests that an app pipelines behind a body wait for its answer.
+
+## The independent reader's verdict
+
+The argument about a plain form holds. But behind a proxy, the rest of a partly read body [can have the next client's identity](bugs/lenient-servers.md). The changed tests are as strict as before.

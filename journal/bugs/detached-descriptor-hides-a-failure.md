@@ -15,3 +15,5 @@ and on Linux the kept byte pins its whole buffer, which can stall an app that ha
 **Open.** The read itself still gives an end.
 
 **Tests.** `an_early_answer_arrives_and_a_failure_is_noted_before_its_end_is_read`, and `the_read_itself_fails` as an expected failure.
+
+**The independent reader's verdict.** By the code, a failure is noted before its end can be read. That no reset is possible on Apple's systems is likely, but nobody has tried it there.

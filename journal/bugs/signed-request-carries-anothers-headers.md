@@ -20,3 +20,5 @@ Signing the length and the headers' names was rejected, because the proxy that t
 **Cost.** Bodies are read line by line with a key too. One that ends between two lines of a head passes, so that logs do. A server that skips lines which are no headers could still join that to the next request.
 
 **Test.** The case of this name. It demanded an answer to Ann's hostile body, and now lets that be refused. It also demands that Bob is served, which it did not.
+
+**The independent reader's verdict.** The changed case is stricter, since it no longer passes when Bob's request is lost. The gap under Cost is real, and [has a case](lenient-servers.md).

@@ -87,6 +87,11 @@ impl Rewriter {
 
     /// Has the next request take a new connection, if this one is an idle one of HTTP/1.
     pub(crate) fn retire(&mut self) {
+        if let Version::Unknown = self.version
+            && self.input.iter().zip(PREFACE).any(|(a, b)| a != b)
+        {
+            self.version = Version::One(Box::new(Http1::new()));
+        }
         if let Version::One(http1) = &mut self.version {
             http1.retire();
         }

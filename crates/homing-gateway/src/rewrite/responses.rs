@@ -18,6 +18,8 @@ pub(super) struct Responses {
     last: Option<End>,
     /// The start of a head or of a chunk's framing.
     partial: Vec<u8>,
+    /// Bytes came that answer no request, so a 101 may not be the answer that it seems.
+    has_strayed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -88,18 +90,24 @@ impl Responses {
 
     /// RFC 9112 §6.3.
     fn read_head(&mut self, bytes: &[u8]) -> Result<Step, End> {
-        let asked = *self.awaited.front().ok_or(End::Lost)?;
+        // Clients overlook a line end after a body, or a body after a 204.
+        let Some(&asked) = self.awaited.front() else {
+            self.has_strayed = true;
+            return Ok(Step::Pass(bytes.len()));
+        };
         let mut headers = [MaybeUninit::uninit(); MAX_HEADERS];
         let mut response = httparse::Response::new(&mut []);
         let parsed = ParserConfig::default()
             .allow_obsolete_multiline_headers_in_responses(true)
             .allow_spaces_after_header_name_in_responses(true)
+            .allow_multiple_spaces_in_response_status_delimiters(true)
+            .ignore_invalid_headers_in_responses(true)
             .parse_response_with_uninit_headers(&mut response, bytes, &mut headers);
         let Status::Complete(length) = parsed.or(Err(End::Lost))? else {
             return Ok(Step::NeedsInput);
         };
         let body = match (response.code.ok_or(End::Lost)?, asked) {
-            (101, Asked::WebSocket) => return Err(End::WebSocket),
+            (101, Asked::WebSocket) if !self.has_strayed => return Err(End::WebSocket),
             (101, _) => return Err(End::Lost),
             (100..200, _) => return Ok(Step::Pass(length)),
             (204 | 304, _) | (_, Asked::Head) => Some(Body::Over),

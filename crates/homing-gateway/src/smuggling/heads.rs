@@ -90,12 +90,12 @@ impl Line {
         self.first_mark == Some(b':') || [" ", "\t", "From "].iter().any(begins)
     }
 
-    /// A service that has read some of the body may begin within a word, so only a method's end counts.
+    /// A service that has read some of the body may begin within a word, so before a version only a method's end counts.
     fn as_request(&self) -> Option<RequestLine> {
         let [method, target, version] = &self.last_words;
         let is_known = || METHODS.iter().any(|it| method.ends_with(it));
         match self.count {
-            2 if target.ends_with("GET") => Some(RequestLine::Doubtful),
+            2 if target.ends.first() == b"GET" => Some(RequestLine::Doubtful),
             ..3 => None,
             _ if !version.is_version() || !(target.is_path() || is_known()) => None,
             3 if method.ends.last[END_BYTES - 1].is_ascii_alphabetic() => Some(RequestLine::Plain),

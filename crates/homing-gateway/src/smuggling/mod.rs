@@ -196,6 +196,7 @@ mod tests {
             ("DELETE /a HTTP/1.1", true, false),
             ("GET /a\n", true, false),
             ("GET a\n", true, false),
+            ("TARGET 12\neta: 5", false, false),
             ("GET some milk\n", false, false),
             ("DELETE FROM vans\n", false, false),
             (
