@@ -21,3 +21,5 @@ With no stream there is no fix. A backend hears the same two of three fall silen
 **Cost.** If dispatch is on the other side from the stream, those phones' pings are saved and their updates wait.
 
 **Test.** `faults/run cut-off-leaf-takes-every-phone`.
+
+**The independent reader's verdict.** The argument for no stream holds, since a program that only subscribes gives a backend no sign of its side. The fix [let photos' events with no stream cross the cut](cut-off-backend-takes-all-photo-events.md), which is mended.

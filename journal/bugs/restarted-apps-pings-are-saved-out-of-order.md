@@ -23,3 +23,5 @@
 **Cost.** Such a driver's pings are saved up to 6 s later. In an outage, a backend sends up to 2,000 names with each heartbeat.
 
 **Test.** `faults/run restarted-apps-pings-are-saved-out-of-order`.
+
+**The independent reader's verdict.** The argument holds for a pause that outlasts the lease, and is no proof for a shorter one. The disorder also comes if the app starts up to 3 s *after* the stream returns, which the expected failure `app-restarts-as-its-stream-returns` shows, as it does on a895c637.

@@ -67,13 +67,15 @@ pub enum Message {
 }
 
 impl Message {
-    /// A request's [`Journey`] or a heartbeat's fleet follows the message, where a backend that knows of none ignores it.
+    /// A request's [`Journey`] or a heartbeat's last fields follow the message, where a backend that knows of none ignores them.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let encoded = match self {
             Self::Route(push) | Self::Deliver(push) => {
                 postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
             }
-            Self::Heartbeat(beat) => postcard::to_allocvec(&(FORMAT, from, self, &beat.fleet)),
+            Self::Heartbeat(beat) => {
+                postcard::to_allocvec(&(FORMAT, from, self, &beat.fleet, beat.previous))
+            }
             _ => postcard::to_allocvec(&(FORMAT, from, self)),
         };
         encoded.expect("a Vec takes any write")
@@ -85,7 +87,7 @@ impl Message {
         if let Self::Route(push) | Self::Deliver(push) = &mut message {
             push.journey = postcard::from_bytes(rest).unwrap_or_default();
         } else if let Self::Heartbeat(beat) = &mut message {
-            beat.fleet = postcard::from_bytes(rest).unwrap_or_default();
+            (beat.fleet, beat.previous) = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
@@ -107,6 +109,9 @@ pub struct Heartbeat {
     pub has_roll: bool,
     #[serde(skip)]
     pub fleet: FleetName,
+    /// The `sent_at` of the last one that went to everyone. Released backends give none.
+    #[serde(skip)]
+    pub previous: Option<Duration>,
 }
 
 /// The fingerprints of a fleet's one or two secrets. Released backends give none.

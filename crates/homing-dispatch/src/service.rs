@@ -119,7 +119,7 @@ impl Dispatch {
             tokio::spawn(unconstrained(letters));
             tokio::spawn(unconstrained(shared.events.clone().publish(has_spare)));
             let (events, own) = (shared.events.clone(), Self(Arc::clone(&shared)));
-            let is_joined = move || own.is_connected() || own.0.events.reaches_its_streams();
+            let is_joined = move || own.is_connected() || own.0.events.can_save_photos();
             tokio::spawn(events.relay_photos(membership.ledger, is_joined));
             tokio::spawn(publisher::online(Arc::clone(&shared), courier, asked));
             switchboard.run(moves).await;

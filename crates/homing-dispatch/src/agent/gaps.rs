@@ -1,6 +1,7 @@
 //! Notices that NATS has lost messages, by the heartbeats that never came. A late one is no gap.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::message::{BackendId, Heartbeat};
@@ -13,8 +14,8 @@ const REMEMBERED: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub struct Gaps {
-    /// When each backend was last heard, and the time of its own by which its next heartbeat is sent.
-    heard: BTreeMap<BackendId, (Duration, Duration)>,
+    /// When each backend was last heard, and its own times from that heartbeat until the next is overdue.
+    heard: BTreeMap<BackendId, (Duration, Range<Duration>)>,
     /// The start of the earliest gap that is yet to be reported, and when it was noticed.
     unreported: Option<(Duration, Duration)>,
 }
@@ -24,8 +25,8 @@ impl Gaps {
         let next_by = heartbeat
             .sent_at
             .saturating_add(Duration::from_millis(heartbeat.every_ms.into()) * 7 / 4);
-        if let Some((heard_at, due_by)) = self.heard.insert(from, (now, next_by))
-            && heartbeat.sent_at > due_by
+        if let Some((heard_at, last)) = self.heard.insert(from, (now, heartbeat.sent_at..next_by))
+            && (heartbeat.previous).map_or(heartbeat.sent_at > last.end, |it| it > last.start)
         {
             let (start, _) = self.unreported.get_or_insert((heard_at, now));
             *start = heard_at.min(*start);
@@ -34,7 +35,9 @@ impl Gaps {
 
     /// A new connection is a gap, however short. The backend's own next heartbeat ends it.
     pub fn reconnected(&mut self, own: BackendId) {
-        self.heard.entry(own).and_modify(|it| it.1 = Duration::ZERO);
+        self.heard
+            .entry(own)
+            .and_modify(|it| it.1 = Range::default());
     }
 
     /// How old a message may be that was lost in a gap which has now ended.
@@ -55,7 +58,14 @@ mod tests {
     #[test]
     fn a_lost_heartbeat_is_a_gap_and_a_late_one_is_none() {
         let (mut gaps, seconds) = (Gaps::default(), Duration::from_secs);
-        for (sent, heard, gap) in [(1, 1, None), (2, 9, None), (4, 13, Some(17)), (5, 17, None)] {
+        for (previous, sent, heard, gap) in [
+            (None, 1, 1, None),
+            (None, 2, 9, None),
+            (None, 4, 13, Some(17)),
+            (None, 5, 17, None),
+            (Some(5), 9, 21, None),
+            (Some(10), 11, 25, Some(17)),
+        ] {
             let heartbeat = Heartbeat {
                 sent_at: seconds(sent),
                 every_ms: 1000,
@@ -63,6 +73,7 @@ mod tests {
                 revocations: 0,
                 caught_up: true,
                 has_roll: true,
+                previous: previous.map(seconds),
                 fleet: Default::default(),
             };
             gaps.hear(seconds(heard), BackendId(1), &heartbeat);

@@ -37,7 +37,7 @@ use self::regions::Regions;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
 pub use self::updates::MAX_MISSES;
-use crate::lease::{Lease, Query, Reach, couriers, listeners};
+use crate::lease::{Lease, Query, Reach, couriers, listeners, listens};
 use crate::message::{
     Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Sighting, Since, Stranded,
     Verdict,
@@ -118,6 +118,7 @@ pub struct Agent<H> {
     /// Messages to itself, which need no NATS.
     own_mail: VecDeque<Message>,
     heartbeat_at: Duration,
+    beaten_at: Option<Duration>,
     sweep_at: Duration,
     may_ask_at: Duration,
     review_at: Duration,
@@ -164,6 +165,7 @@ impl<H: Host> Agent<H> {
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
             heartbeat_at: Duration::ZERO,
+            beaten_at: None,
             sweep_at: SWEEP,
             may_ask_at: Duration::ZERO,
             review_at: Duration::ZERO,
@@ -417,6 +419,7 @@ impl<H: Host> Agent<H> {
             caught_up: now < self.lease.serves_until(),
             has_roll: self.lease.recent_roll(now).is_some() && now < self.in_touch_until(),
             fleet: self.regions.own.clone(),
+            previous: self.beaten_at,
         }
     }
 
@@ -424,6 +427,7 @@ impl<H: Host> Agent<H> {
         self.heartbeat_at = now + self.heartbeat_interval();
         self.regions.own = self.host.fleet();
         let heartbeat = self.heartbeat(now);
+        self.beaten_at = Some(now);
         self.roster.hear(now, self.id, &heartbeat);
         self.host.send(None, &Message::Heartbeat(heartbeat));
         self.tell_new_keepers();
@@ -448,9 +452,7 @@ impl<H: Host> Agent<H> {
         self.review_word(now);
         self.expire_revocations(now);
         let roll = self.lease.recent_roll(now);
-        (self.roster).expire(now, |id| {
-            roll.is_some_and(|it| it.members.contains_key(&id.0))
-        });
+        (self.roster).expire(now, |id| roll.is_some_and(|it| listens(it, id)));
         self.review_news(now);
         if let Some(within) = self.gaps.take(now) {
             self.host.repeat_arrivals(within);

@@ -56,6 +56,11 @@ impl Events {
                 .all(|it| it.is_heard_since(self.now(), IN_TOUCH))
     }
 
+    /// With no stream of their own, photos' events would reach only this backend's side of a cut.
+    pub fn can_save_photos(&self) -> bool {
+        self.streams.of(Kind::Photo).is_some() && self.reaches_its_streams()
+    }
+
     /// Takes an answer in the name of an event's stream. The error says why it settles nothing.
     pub(super) fn weigh(&self, kind: Kind, bytes: usize, answer: Answer) -> Result<Answer, String> {
         let survey = &mut self.state.lock().survey;

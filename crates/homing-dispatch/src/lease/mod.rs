@@ -55,7 +55,12 @@ pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
 
 /// The backends of the roll that rely on calls for the news of kept updates.
 pub fn listeners(roll: &Roll) -> impl Iterator<Item = BackendId> {
-    couriers(roll).filter(|it| roll.members[&it.0].note != DEAF)
+    couriers(roll).filter(|&it| listens(roll, it))
+}
+
+/// Whether the backend holds a lease, and does not say there that it has lost NATS.
+pub fn listens(roll: &Roll, backend: BackendId) -> bool {
+    (roll.members.get(&backend.0)).is_some_and(|it| it.note != DEAF)
 }
 
 /// Something to ask of the ledger. Each gets one [`Outcome`].
