@@ -1,10 +1,12 @@
 """A fleet that starts on the last release, and is upgraded with every node stopped."""
 
+import re
 from typing import Any
 
 from faults.kit.tools import Site
+from rig.case import given
 from rig.fleet import PUBLIC, Fleet, drain
-from rig.process import HOMING, release
+from rig.process import HOMING, ROOT, release
 
 
 class EarlierSite(Site):
@@ -33,3 +35,9 @@ class EarlierSite(Site):
         self.put("fleet.quorum", 1)
         self.photos("create")
         self.balancer.start()
+
+
+def upgrade_step(title: str) -> str:
+    """The changelog's numbered step whose title has these words."""
+    steps = (ROOT / "CHANGELOG.md").read_text()
+    return given(re.search(rf"(?m)^\d+\. \*\*[^*]*{title}.*(\n   .*)*", steps))[0]

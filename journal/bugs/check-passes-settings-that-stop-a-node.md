@@ -20,6 +20,6 @@ Cause: `backend` in crates/homing-cli/src/check.rs:140 never looks at `direct_re
 
 In one run each, `check` also passed `balancer.xdp` with a binary that has no kernel program, and a NATS user who may neither publish nor subscribe to `homing.>`.
 
-Fix: let `check` call the same functions as a node's start. Bind each address of direct return on port 0, test each path's kind, and look for XDP's program and interface.
+**Fix.** `check` tests each path's kind, and binds each of the role's addresses on port 0. An address that the machine lacks gives status 1, since the settings may be another machine's. For a balancer it calls the start's own checks of pinned threads, XDP's program and its interface. It does not test XDP's privileges, which belong to the service and not to the operator.
 
-**Open.** The case `check-passes-settings-that-stop-a-node` shows it, as an expected failure.
+**Test.** The case of this name.

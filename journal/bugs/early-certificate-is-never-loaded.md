@@ -16,6 +16,6 @@ Cause: `have_changed` (`homing-cli/src/node/renewal.rs:29`) marks the files as l
 
 Elsewhere, untested: any passing failure at that moment loses the renewal too. A renewal rereads `token.key` and `forward.client_ca`, so one of those being replaced is enough. Bridges share the code. See also `refused_reload_loses_a_renewal`.
 
-Fix: record the digests only when a load succeeds, and retry at each look, logging the error once for each content.
+**Fix.** [Each look compares the files with the chain in force](../loading-a-renewal.md), and loads only the chain and its key. Nothing is marked as loaded, so a refused chain is tried every 5 s.
 
-**Open.** The case `early-certificate-is-never-loaded` shows it, as an expected failure.
+**Test.** The case of this name.

@@ -14,6 +14,8 @@ It showed in 3 of 3 runs. The control, which the case describes, was quiet in ea
 
 Cause: crates/homing-ledger/src/database/postgres/mod.rs:142 reads it with no look at its mode.
 
-Fix: check it as `files::read_secret` does.
+**Fix.** Every start, reload and command that opens the ledger reads the file with `files::read_secret`.
 
-**Open.** The case `ledgers-password-file-may-be-open-to-all` shows it, as an expected failure.
+**Cost.** A backend whose file is open to all, or absent, no longer starts. The upgrade has a step for that.
+
+**Test.** The case of this name.

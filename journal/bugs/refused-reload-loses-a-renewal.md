@@ -16,6 +16,6 @@ Cause: `homing-cli/src/node/mod.rs:231` marks the files on disk as loaded before
 
 Elsewhere: bridges share the code. `early_certificate_is_never_loaded` is the same mistake in `renewal.rs:29`.
 
-Fix: take the digests before the reload, and keep them only if it succeeds.
+**Fix.** [Each look compares the files with the chain in force](../loading-a-renewal.md), and loads only the chain and its key. A reload has no part in that.
 
-**Open.** The case `refused-reload-loses-a-renewal` shows it, as an expected failure.
+**Test.** The case of this name.

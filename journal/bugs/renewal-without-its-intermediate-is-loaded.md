@@ -16,6 +16,8 @@ Cause: `ensure_successor` (`homing-cli/src/pem.rs:157`) calls `ensure_linked`, w
 
 Elsewhere, untested: bridges use the same check.
 
-Fix: call `ensure_issued` there. Its `phones_trust_the_issuer` already excuses a lone leaf that follows a lone leaf of the same issuer.
+**Fix.** If the chain in force holds its issuer, so must the next, whatever its length. A lone leaf may still follow a lone leaf of another issuer, since that is how a private root is replaced.
 
-**Open.** The case `renewal-without-its-intermediate-is-loaded` shows it, as an expected failure.
+**Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file.
+
+**Tests.** The case of this name, and `a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does`, which had asserted the bug.

@@ -16,6 +16,8 @@ Cause: `Settings::reload` (`homing-cli/src/node/reload.rs:54`) awaits the lookup
 
 Elsewhere: the reload itself waits as long, even one that removes a leaked key. A start does too (line 26): one took 30 s, though its state file named every balancer.
 
-Fix: apply a reload with the known addresses, and leave lookups to the periodic task, at the start as well. Look names up together, under a time limit.
+**Fix.** A reload keeps the known addresses, and starts the periodic lookup at once. A start still waits for its lookup, but obeys a stop meanwhile. All names are looked up together, so it waits for one timeout of the resolver.
 
-**Open.** The case `silent-resolver-holds-up-a-stop` shows it, as an expected failure.
+**Cost.** A change of `fleet.balancers` takes effect a lookup after the log says `reloaded`.
+
+**Test.** The case of this name.

@@ -16,6 +16,8 @@ Cause: `can_replace` (`homing-fleet/src/replacement.rs:64`), which is to say whe
 
 Elsewhere, untested: balancers and bridges share the check. The file of stage 2 passes too, and silently makes a leaked secret valid again.
 
-Fix: refuse a file whose newer secret is the only one that the node holds. Also let a backend fail `/ready` while no balancer answers it.
+**Fix.** A running node refuses a file that brings back a secret older than its own, or that goes from the second stage to the first.
 
-**Open.** The case `stale-secret-file-cuts-a-backend-off` shows it, as an expected failure.
+**Cost.** Going back from `use-secret` takes a restart.
+
+**Tests.** The case of this name, and `a_replacement_only_goes_forward`.

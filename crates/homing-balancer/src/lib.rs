@@ -102,6 +102,19 @@ pub enum Error {
     Threads(#[from] io::Error),
 }
 
+/// Fails if this machine cannot pin that many threads, or run XDP on that interface. It starts nothing.
+pub fn check_host(
+    pinned: Option<NonZeroUsize>,
+    xdp: Option<&str>,
+    public: IpAddr,
+    tunnel: IpAddr,
+) -> Result<(), Error> {
+    if let Some(threads) = pinned {
+        Cores::allowed()?.check_enough(threads)?;
+    }
+    Ok(xdp.map_or(Ok(()), |it| Xdp::check(it, public, tunnel))?)
+}
+
 /// The handle of a running balancer. Dropping it stops the balancer.
 pub struct Balancer {
     shared: Arc<Shared>,

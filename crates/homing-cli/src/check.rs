@@ -1,6 +1,6 @@
 //! `homing check`: reads all that a node would, and starts and writes nothing.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -54,14 +54,29 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             );
         }
     }
-    expect_writable(&config, "node.state", config.node.state.as_ref())?;
+    expect_writable(
+        &config,
+        "node.state",
+        config.node.state.as_ref(),
+        Kind::Folder,
+    )?;
     match args.role {
-        Some(Role::Balancer) => {}
+        Some(Role::Balancer) => {
+            let table = &config.balancer;
+            let pinned = table.threads.filter(|_| table.pin == Some(true));
+            let tunnel = table
+                .tunnel
+                .map_or(config.fleet.backend_network.addr(), |it| it.ip());
+            let xdp = table.xdp.as_deref();
+            homing_balancer::check_host(pinned.map(Into::into), xdp, table.listen.ip(), tunnel)?;
+            lack = lack.or(absent_address(&config, Role::Balancer));
+        }
         Some(Role::Bridge) => {
             if let Some(identity) = Identity::of_bridge(&config)? {
                 lines.push(identity.check()?);
                 lack = identity.doubt().or(lack);
             }
+            lack = lack.or(absent_address(&config, Role::Bridge));
         }
         None if !holds_tls_files(&config) => lines.push(
             "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
@@ -70,7 +85,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             let (report, doubt) = backend(&config)?;
             node::check_gateway_ledger(&config).await?;
             lines.extend(report);
-            lack = doubt.or(lack);
+            lack = doubt.or(lack).or(absent_address(&config, Role::Backend));
             if config.served_courier().is_some_and(|it| !it.discard) {
                 let (report, doubt) = photos::check(&config).await?;
                 lines.extend(report);
@@ -87,6 +102,31 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         }
     }
     lack.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
+}
+
+/// An address that the node would bind, and that this machine lacks. It may be another machine's.
+fn absent_address(config: &Config, role: Role) -> Option<NotYet> {
+    let (key, public) = match role {
+        Role::Balancer => ("balancer.listen", vec![config.balancer.listen]),
+        Role::Backend => (
+            "backend.direct_return",
+            config.backend.direct_return.clone(),
+        ),
+        Role::Bridge => ("bridge.listen", vec![config.bridge.listen]),
+    };
+    let tunnel = format!("{}.tunnel", role.name());
+    let mut addresses = Vec::from_iter(public.into_iter().map(|it| (key, it)));
+    addresses.extend(config.tunnel(role).map(|it| (tunnel.as_str(), it)));
+    addresses.push(("node.admin", config.node.admin));
+    addresses.into_iter().find_map(|(key, mut address)| {
+        // The node may be running, and have the port.
+        address.set_port(0);
+        let (error, at) = (UdpSocket::bind(address).err()?, config.origin.at(key));
+        Some(NotYet(format!(
+            "{at}: this machine cannot bind {}: {error}",
+            address.ip()
+        )))
+    })
 }
 
 /// A backend can work with some of its servers, so that is not an error.
@@ -113,14 +153,29 @@ async fn streams(config: &Config, table: &config::Dispatch) -> Result<Vec<String
     Ok(lines.collect())
 }
 
+#[derive(Clone, Copy)]
+enum Kind {
+    File,
+    Folder,
+}
+
 /// Fails unless this user can write the path, or make it.
-fn expect_writable(config: &Config, key: &str, path: Option<&PathBuf>) -> Result<()> {
+fn expect_writable(config: &Config, key: &str, path: Option<&PathBuf>, kind: Kind) -> Result<()> {
     let Some(path) = path.map(|path| config.origin.path(path)) else {
         return Ok(());
     };
-    // A node makes folders at any depth, but not those above a file.
-    let depth = if key == "log.tls_keys" { 2 } else { usize::MAX };
     let path = std::path::absolute(path)?;
+    // A node makes folders at any depth, but not those above a file.
+    let (depth, is_right, name) = match kind {
+        Kind::File => (2, !path.is_dir(), "file"),
+        Kind::Folder => (usize::MAX, path.is_dir() || !path.exists(), "folder"),
+    };
+    ensure!(
+        is_right,
+        "{}: cannot write {}: it must be a {name}",
+        config.origin.at(key),
+        path.display()
+    );
     let mut tries = path
         .ancestors()
         .take(depth)
@@ -159,8 +214,13 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     if let Some(table) = &config.dispatch {
         node::dispatch::settings(config, table)?;
     }
-    expect_writable(config, "log.qlog", config.log.qlog.as_ref())?;
-    expect_writable(config, "log.tls_keys", config.log.tls_keys.as_ref())?;
+    expect_writable(config, "log.qlog", config.log.qlog.as_ref(), Kind::Folder)?;
+    expect_writable(
+        config,
+        "log.tls_keys",
+        config.log.tls_keys.as_ref(),
+        Kind::File,
+    )?;
     let tls = Tls::load(config)?;
     let protocols: Vec<_> = tls
         .server

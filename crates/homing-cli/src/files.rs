@@ -6,6 +6,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use homing_host::replace_file;
+use nix::errno::Errno;
+use nix::unistd::{AccessFlags, access};
 use zeroize::Zeroizing;
 
 #[derive(Clone, Copy)]
@@ -31,6 +33,11 @@ pub fn rewrite(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
         })
     };
     rewrite().with_context(|| format!("cannot rewrite {} with its owner kept", path.display()))
+}
+
+/// Any other refusal to write may be this user's alone.
+pub fn is_mounted_read_only(path: &Path) -> bool {
+    access(path, AccessFlags::W_OK) == Err(Errno::EROFS)
 }
 
 /// Without the byte order mark that some editors put first.

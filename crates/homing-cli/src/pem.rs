@@ -152,12 +152,17 @@ fn issuer<'a>(chain: &'a [CertificateDer<'_>]) -> Result<(Vec<u8>, Option<&'a [u
 
 /// Fails if the `new` chain lacks an issuer that phones are not known to trust, or every name that they can dial.
 pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
-    let phones_trust_the_issuer = ensure_issued(old).is_err() && issuer(old)? == issuer(new)?;
-    if !phones_trust_the_issuer {
-        ensure_linked(new).context(
-            "nothing shows that phones trust its issuer: if they do, restart the backend",
-        )?;
+    const UNTRUSTED: &str =
+        "nothing shows that phones trust its issuer: if they do, restart the node";
+    let had_its_issuer = ensure_issued(old).is_ok();
+    if had_its_issuer || issuer(old)? != issuer(new)? {
+        ensure_linked(new).context(UNTRUSTED)?;
     }
+    ensure!(
+        !had_its_issuer || ensure_issued(new).is_ok(),
+        "the certificate of {} must follow the first, since {UNTRUSTED}",
+        parse(&new[0])?.issuer()
+    );
     let (old, new) = (names(old).unwrap_or_default(), names(new)?);
     let covers = |pattern: &str, name: &str| {
         let parent = name.split_once('.').map(|it| it.1);
@@ -249,7 +254,7 @@ mod tests {
             let old = chain(old, &other, &[&other]);
             let judge =
                 |rest: &[_]| ensure_successor(&old, &chain(named("a.example"), &issuer, rest));
-            judge(&[]).unwrap();
+            judge(&[]).unwrap_err();
             judge(&[&issuer]).unwrap();
             judge(&[&other, &issuer]).unwrap();
             for wrong in [&other, &namesake] {

@@ -33,7 +33,11 @@ impl Signals {
         }
     }
 
+    /// Leaves a request to reload for [`Self::next`].
     pub async fn stop(&mut self) {
-        while self.next().await != Request::Stop {}
+        tokio::select! {
+            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
+        }
     }
 }

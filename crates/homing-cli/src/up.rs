@@ -256,7 +256,7 @@ impl Manifest {
             args.init(dir)?;
         }
         let config = settings.load()?;
-        if config.served_courier().is_some() {
+        if config.served_courier().is_some() || node::gateway_ledger(&config)?.is_some() {
             // Lost state is no sign of a new fleet.
             let has_run = dir.join("state").try_exists()? || !dir.join(NEW_FLEET).try_exists()?;
             crate::photos::prepare(&config, has_run).await?;

@@ -57,6 +57,11 @@ pub enum DroppedSecret {
          or restart this node if it has missed a replacement"
     )]
     Unrelated(Fingerprint),
+    #[error(
+        "the secret file goes back to {0}, which this node has left: a replacement only goes forward, \
+         so install the latest file"
+    )]
+    Stale(Fingerprint),
 }
 
 impl Secrets {
@@ -65,6 +70,12 @@ impl Secrets {
         let lacks = |secret| self.find(secret).is_none();
         if lacks(held.newest()) && !lacks(held.old) {
             return Err(DroppedSecret::Backwards(held.newest()));
+        }
+        let older = self.old.fingerprint;
+        let revives = !held.holds(older) && held.holds(self.newest().fingerprint);
+        let undoes_use = held.uses_new && self.in_use().fingerprint == held.old;
+        if revives || undoes_use {
+            return Err(DroppedSecret::Stale(older));
         }
         let dropped = held.needed().find(|secret| lacks(*secret));
         match dropped {

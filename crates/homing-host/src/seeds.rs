@@ -1,7 +1,7 @@
 //! From the balancers' names to their addresses.
 
-use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::{io, thread};
 
 /// Names of the form `HOST:PORT`, each with the addresses that it last had.
 #[derive(Clone, Debug)]
@@ -23,11 +23,20 @@ impl SeedNames {
         }
     }
 
-    /// Looks every name up. One that fails keeps its addresses.
+    /// Looks all the names up at once. One that fails keeps its addresses.
     pub fn look_up(&mut self) -> Vec<LookupError> {
+        let answers: Vec<io::Result<_>> = thread::scope(|scope| {
+            let lookups = Vec::from_iter(self.names.iter().map(|(name, _)| {
+                thread::Builder::new().spawn_scoped(scope, || name.to_socket_addrs())
+            }));
+            let answers = lookups
+                .into_iter()
+                .map(|it| it?.join().expect("a lookup does not panic"));
+            answers.collect()
+        });
         let mut errors = Vec::new();
-        for (name, known) in &mut self.names {
-            match name.to_socket_addrs() {
+        for ((name, known), answer) in self.names.iter_mut().zip(answers) {
+            match answer {
                 Ok(found) => *known = found.filter(|it| it.is_ipv4() == self.is_ipv4).collect(),
                 Err(error) => errors.push(LookupError(name.clone(), error)),
             }

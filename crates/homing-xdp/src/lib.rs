@@ -10,7 +10,7 @@ mod layout;
 
 use std::collections::HashSet;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
 use aya::programs::XdpMode;
@@ -25,6 +25,10 @@ pub use crate::layout::Counters;
 use crate::layout::{MAX_PUBLIC_IPS, MAX_WORKERS, NextHop, Settings, id_key_index, worker_key};
 
 static PROGRAM: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program"));
+
+fn expect_program() -> Result<(), Cause> {
+    (!PROGRAM.is_empty()).then_some(()).ok_or(Cause::NotBuilt)
+}
 
 // SAFETY: these are `repr(C)` and made of integers, so any bytes are a valid value.
 unsafe impl Pod for Settings {}
@@ -53,6 +57,16 @@ pub struct Xdp {
 }
 
 impl Xdp {
+    /// Fails if this binary or this interface rules [`Self::attach`] out, whoever calls it.
+    pub fn check(interface: &str, public: IpAddr, tunnel: IpAddr) -> Result<(), Error> {
+        let outcome =
+            expect_program().and_then(|()| host::check_interface(interface, public, tunnel));
+        outcome.map_err(|cause| Error {
+            interface: interface.into(),
+            cause,
+        })
+    }
+
     /// Starts forwarding what `interface` receives for `public` and `tunnel`. Sockets must be
     /// listening on both, for the packets that the program leaves alone.
     pub fn attach(
@@ -62,9 +76,7 @@ impl Xdp {
         view: &View,
     ) -> Result<Self, Error> {
         let attach = || {
-            if PROGRAM.is_empty() {
-                return Err(Cause::NotBuilt);
-            }
+            expect_program()?;
             host::check_privileges()?;
             host::check_interface(interface, public.ip(), tunnel.ip())?;
             let (ciphers, linked) = Ciphers::link(PROGRAM)?;

@@ -10,6 +10,7 @@ use arc_swap::ArcSwap;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
+use rustls::sign::SingleCertAndKey;
 
 use super::access::Door;
 use super::applications::Applications;
@@ -50,6 +51,7 @@ struct Backend {
 }
 
 /// What handshakes use.
+#[derive(Clone)]
 struct Offer {
     server: ServerConfig,
     identity: Identity,
@@ -184,6 +186,20 @@ impl Service for Backend {
         self.server.set_weight(config.backend.weight);
         self.server.set_drain_grace(config.backend.drain);
         self.server.set_drain_limit(config.backend.drain_limit);
+        Ok(())
+    }
+
+    fn identity(&self) -> Option<Identity> {
+        Some(self.offer.load().identity.clone())
+    }
+
+    fn set_identity(&self, _: &Config, identity: Identity) -> Result<()> {
+        let mut offer = Offer::clone(&self.offer.load());
+        Arc::make_mut(&mut offer.server.tls).cert_resolver =
+            Arc::new(SingleCertAndKey::from(identity.certified.clone()));
+        offer.identity = identity;
+        self.server.set_config(&offer.server);
+        self.offer.store(offer.into());
         Ok(())
     }
 

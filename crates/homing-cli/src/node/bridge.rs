@@ -23,6 +23,14 @@ pub struct Bridge {
     identity: ArcSwapOption<Identity>,
 }
 
+impl Bridge {
+    fn admit(&self, config: &Config, identity: Option<Identity>) -> Result<()> {
+        (self.running).set_admission(admission(config, identity.as_ref())?);
+        self.identity.store(identity.map(Arc::new));
+        Ok(())
+    }
+}
+
 impl Service for Bridge {
     const ROLE: Role = Role::Bridge;
 
@@ -90,9 +98,15 @@ impl Service for Bridge {
     fn reconfigure(&self, config: &Config) -> Result<()> {
         let identity = Identity::of_bridge(config)?;
         (identity.iter()).try_for_each(|it| it.vet(self.identity.load().as_deref()))?;
-        (self.running).set_admission(admission(config, identity.as_ref())?);
-        self.identity.store(identity.map(Arc::new));
-        Ok(())
+        self.admit(config, identity)
+    }
+
+    fn identity(&self) -> Option<Identity> {
+        self.identity.load().as_deref().cloned()
+    }
+
+    fn set_identity(&self, config: &Config, identity: Identity) -> Result<()> {
+        self.admit(config, Some(identity))
     }
 
     fn set_fleet(&self, secrets: Secrets, seeds: Vec<SocketAddr>) {

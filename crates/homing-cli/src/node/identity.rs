@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::operator::NotYet;
 use crate::{host, pem};
 
+#[derive(Clone)]
 pub struct Identity {
     pub certified: Arc<CertifiedKey>,
     /// When the chain expires, in Unix time.

@@ -30,6 +30,7 @@ use homing_fleet::{Report, Secrets, State};
 use homing_host::metrics;
 use sd_notify::NotifyState;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use admin::Verdict;
@@ -38,9 +39,9 @@ pub use courier::courier_settings;
 pub use identity::Identity;
 pub use jwks::Jwt;
 pub use metrics::Metrics;
-use renewal::CertificateFiles;
+use renewal::Renewal;
 pub use tls::Tls;
-pub use warden::check_gateway_ledger;
+pub use warden::{check_gateway_ledger, gateway_ledger};
 
 use crate::config::{Config, ConfigArgs, Override};
 use crate::host::{raise_file_limit, unix_time};
@@ -142,6 +143,14 @@ pub trait Service: Sized + Send + Sync + 'static {
     fn metrics(&self, metrics: &mut Metrics);
     /// Takes the settings that are particular to this role: all of them or, on an error, none.
     fn reconfigure(&self, config: &Config) -> Result<()>;
+    /// The chain and key in force, if it shows any.
+    fn identity(&self) -> Option<Identity> {
+        None
+    }
+    /// Replaces those alone. `config` is in force already.
+    fn set_identity(&self, _config: &Config, _identity: Identity) -> Result<()> {
+        Ok(())
+    }
     fn set_fleet(&self, secrets: Secrets, seeds: Vec<SocketAddr>);
     /// Waits until `homing drain` has told it to go, or it has failed.
     async fn dismissed(&self) -> Result<()>;
@@ -170,8 +179,10 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
             config.origin.at("node.admin")
         )
     })?;
-    let mut settings = reload::Settings::new(args, config).await?;
-    let certificate = CertificateFiles::new(&settings.config, S::ROLE);
+    let mut settings = tokio::select! {
+        settings = reload::Settings::new(args, config) => settings?,
+        () = signals.stop() => return Ok(()),
+    };
     let node = Arc::new(Node {
         service: S::start(
             &settings.config,
@@ -185,18 +196,18 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
     tokio::spawn(admin::serve(listener, Arc::clone(&node)));
     tracing::info!(role = S::ROLE.name(), %tunnel, %admin, version = env!("CARGO_PKG_VERSION"), commit = env!("HOMING_COMMIT"), "started");
 
-    node.serve(&mut settings, &mut signals, certificate).await?;
+    // Not tied to readiness: that waits on other nodes, which a service manager may start later.
+    let _ = sd_notify::notify(&[NotifyState::Ready]);
+    tokio::select! {
+        () = node.attend(&mut settings, &mut signals) => {}
+        outcome = node.service.dismissed() => outcome?,
+    }
     let _ = sd_notify::notify(&[NotifyState::Stopping]);
     tracing::info!(%tunnel, "draining");
     let config = settings.config.clone();
-    let second_signal = async {
-        while signals.next().await == Request::Reload {
-            node.reload(&mut settings).await;
-        }
-    };
     tokio::select! {
         () = node.service.drain(&config) => {}
-        () = second_signal => {}
+        () = node.attend(&mut settings, &mut signals) => {}
         () = put_off_the_stop_timeout() => {}
     }
     node.service.stop().await?;
@@ -213,55 +224,37 @@ async fn put_off_the_stop_timeout() {
 }
 
 impl<S: Service> Node<S> {
-    /// Returns when the node is to drain.
-    async fn serve(
-        &self,
-        settings: &mut reload::Settings,
-        signals: &mut Signals,
-        mut certificate: CertificateFiles,
-    ) -> Result<()> {
+    /// Keeps the settings, the seeds and the certificate up to date, until a signal says to stop.
+    async fn attend(&self, settings: &mut reload::Settings, signals: &mut Signals) {
         let mut look_up = interval(LOOK_UP_SEEDS);
         look_up.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        // Not tied to readiness: that waits on other nodes, which a service manager may start later.
-        let _ = sd_notify::notify(&[NotifyState::Ready]);
         let mut look_at_files = interval(LOOK_AT_CERTIFICATE);
         look_at_files.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut lookups = tokio::task::JoinSet::new();
+        let (mut lookups, mut renewal) = (JoinSet::new(), Renewal::default());
         loop {
             tokio::select! {
                 request = signals.next() => match request {
                     Request::Reload => {
-                        lookups = tokio::task::JoinSet::new();
-                        certificate = CertificateFiles::new(&settings.config, S::ROLE);
-                        self.reload(settings).await;
+                        self.reload(settings);
+                        lookups = JoinSet::new();
+                        look_up.reset_immediately();
                     }
-                    Request::Stop => return Ok(()),
+                    Request::Stop => return,
                 },
-                outcome = self.service.dismissed() => return outcome,
                 _ = look_up.tick(), if lookups.is_empty() => {
                     let config = settings.config.clone();
                     lookups.spawn(async move { config.seeds().await });
                 }
-                _ = look_at_files.tick() => if certificate.have_changed(&settings.config, S::ROLE) {
-                    self.renew_certificate(&settings.config);
-                },
-                Some(seeds) = lookups.join_next() => settings.set_seeds(seeds?, &self.service),
+                _ = look_at_files.tick() => renewal.look(&settings.config, &self.service),
+                Some(seeds) = lookups.join_next() => {
+                    settings.set_seeds(seeds.unwrap_or_else(|it| Err(it.into())), &self.service);
+                }
             }
         }
     }
 
-    /// The settings' own file is not read, since an operator may be in the middle of a change.
-    fn renew_certificate(&self, config: &Config) {
-        match self.service.reconfigure(config) {
-            Ok(()) => tracing::info!("loaded a new certificate"),
-            Err(error) => {
-                tracing::error!(cause = format!("{error:#}"), "the old certificate stays")
-            }
-        }
-    }
-
-    async fn reload(&self, settings: &mut reload::Settings) {
-        match settings.reload(&self.service).await {
+    fn reload(&self, settings: &mut reload::Settings) {
+        match settings.reload(&self.service) {
             Ok(()) => {
                 self.logger.apply(&settings.config.log);
                 self.loaded_at_s.store(unix_time(), Ordering::Relaxed);

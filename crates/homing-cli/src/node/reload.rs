@@ -42,8 +42,8 @@ impl Settings {
         }
     }
 
-    /// Changes nothing unless all of it is good.
-    pub async fn reload(&mut self, service: &impl Service) -> Result<()> {
+    /// Changes nothing unless all of it is good. The seeds stay until the next lookup.
+    pub fn reload(&mut self, service: &impl Service) -> Result<()> {
         let mut config = self.args.load()?;
         let secrets = config.secrets()?;
         for report in service.reports() {
@@ -51,13 +51,11 @@ impl Settings {
         }
         config.range()?;
         let put_off = keep_what_is_fixed(&self.at_start, &mut config);
-        let seeds = config.seeds().await.inspect_err(warn_of_seeds);
         service.reconfigure(&config)?;
 
         for key in put_off {
             tracing::warn!(key, "this change takes effect only at a restart");
         }
-        self.seeds = seeds.unwrap_or_else(|_| self.seeds.clone());
         (self.config, self.secrets) = (config, secrets);
         service.set_fleet(self.secrets.clone(), self.seeds.clone());
         Ok(())

@@ -1,40 +1,46 @@
-//! Notices a renewed certificate, so that its issuer need send no signal.
+//! Loads a renewed certificate, so that its issuer need send no signal.
 
-use aws_lc_rs::digest::{SHA256, digest};
+use anyhow::Result;
+use rustls::pki_types::CertificateDer;
 
-use super::{Identity, Role};
+use super::{Identity, Service};
 use crate::config::Config;
 
-/// The contents of the chain's file and the key's.
-type Digests = Option<[Option<Vec<u8>>; 2]>;
-
-pub struct CertificateFiles {
-    loaded: Digests,
-    seen: Digests,
+/// Each look compares the files with the chain in force, so a renewal is tried until it has loaded.
+#[derive(Default)]
+pub struct Renewal {
+    /// The chain that the last look found.
+    seen: Vec<CertificateDer<'static>>,
+    /// Why the last look failed, and whether that has been logged.
+    fault: Option<(String, bool)>,
 }
 
-impl CertificateFiles {
-    /// Call it before the files are loaded.
-    pub fn new(config: &Config, role: Role) -> Self {
-        let seen = read(config, role);
-        Self {
-            loaded: seen.clone(),
-            seen,
+impl Renewal {
+    /// Reads only the chain and its key, since an operator may be in the middle of changing any other file.
+    pub fn look(&mut self, config: &Config, service: &impl Service) {
+        let (before, outcome) = (self.fault.take(), self.renew(config, service));
+        let Err(error) = outcome else { return };
+        let cause = format!("{error:#}");
+        let was_logged = before.filter(|it| it.0 == cause).map(|it| it.1);
+        if was_logged == Some(false) {
+            tracing::error!(cause, "the old certificate stays");
         }
+        self.fault = Some((cause, was_logged.is_some()));
     }
 
-    /// True once for each change, when two looks agree, since an issuer writes the files one at a time.
-    pub fn have_changed(&mut self, config: &Config, role: Role) -> bool {
-        let before = std::mem::replace(&mut self.seen, read(config, role));
-        before == self.seen && std::mem::replace(&mut self.loaded, before) != self.seen
+    /// Two looks must agree, since an issuer may write the files in pieces.
+    fn renew<S: Service>(&mut self, config: &Config, service: &S) -> Result<()> {
+        let before = std::mem::take(&mut self.seen);
+        let Some(in_force) = service.identity() else {
+            return Ok(());
+        };
+        let found = Identity::load(config, S::ROLE)?;
+        self.seen.clone_from(&found.certified.cert);
+        if self.seen == before && self.seen != in_force.certified.cert {
+            found.vet(Some(&in_force))?;
+            service.set_identity(config, found)?;
+            tracing::info!("loaded a new certificate");
+        }
+        Ok(())
     }
-}
-
-fn read(config: &Config, role: Role) -> Digests {
-    let files = Identity::files(config, role).ok();
-    let (_, paths) = files.filter(|_| role != Role::Balancer)?;
-    Some(paths.map(|path| {
-        let file = zeroize::Zeroizing::new(std::fs::read(path).ok()?);
-        Some(digest(&SHA256, &file).as_ref().to_vec())
-    }))
 }

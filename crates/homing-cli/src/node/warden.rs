@@ -10,7 +10,7 @@ use homing_store::{Ledger, Location, REVIEW_EVERY, read_ledger_id};
 
 use super::Role;
 use crate::config::Config;
-use crate::{host, photos};
+use crate::{files, host, photos};
 
 const REMEDY: &str = "give it the fleet's [courier] and [dispatch] tables, or set forward.revocable = false if the fleet has no ledger";
 
@@ -36,6 +36,15 @@ pub fn gateway_ledger(config: &Config) -> Result<Option<Ledger>> {
         "{}: this backend has no ledger, so it would serve revoked drivers' certificates: {REMEDY}",
         config.origin.at("forward.revocable")
     );
+    if let Location::Folder(root) = store.location() {
+        // With no lease there, a revocation would not wait for this backend.
+        ensure!(
+            !files::is_mounted_read_only(root),
+            "{}: {} is mounted read-only, so this backend cannot follow the revocations in its ledger: {REMEDY}",
+            config.origin.at("forward.revocable"),
+            root.display()
+        );
+    }
     let stated = read_ledger_id(&config.origin.path(photos::settings::ID_FILE))?;
     stated.inspect(|&id| store.ledger().expect(id));
     Ok(Some(store.ledger().clone()))

@@ -3,8 +3,6 @@
 use anyhow::{Context, Result, ensure};
 use homing_store::{Created, Location, PhotoStore};
 use humantime_serde::re::humantime;
-use nix::errno::Errno;
-use nix::unistd::{AccessFlags, access};
 
 use super::settings;
 use crate::config::Config;
@@ -59,8 +57,7 @@ pub async fn check(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     settings::expect_one_machine(config)?;
     let fault = || settings::fault(config, store.location());
     if let Location::Folder(root) = store.location() {
-        // Any other refusal may be this user's alone.
-        let is_read_only = access(root, AccessFlags::W_OK) == Err(Errno::EROFS);
+        let is_read_only = crate::files::is_mounted_read_only(root);
         ensure!(!is_read_only, "{}: it is mounted read-only", fault());
     }
     store.accept().await.with_context(fault)?;

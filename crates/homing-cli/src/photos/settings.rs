@@ -121,7 +121,12 @@ fn ledger(config: &Config, location: &Location) -> Result<Option<Ledger>> {
         let fault = || format!("{at} holds a password, which could go in a password_file");
         (config.origin.expect_private("courier.ledger")).with_context(fault)?;
     }
-    let location = homing_ledger::Location::postgres(urls).context(at)?;
+    let location = homing_ledger::Location::postgres(urls).context(at.clone())?;
+    if let homing_ledger::Location::Postgres(urls) = &location {
+        for file in urls.iter().filter_map(|url| url.password_file()) {
+            files::read_secret(file).with_context(|| format!("{at}: password_file"))?;
+        }
+    }
     Ok(Some(Ledger::new(location)))
 }
 

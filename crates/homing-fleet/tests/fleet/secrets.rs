@@ -323,6 +323,19 @@ fn a_replacement_only_goes_forward() {
     let foreign = Secrets::new([9; 32]).can_replace(held);
     assert!(matches!(foreign, Err(DroppedSecret::Unrelated(_))));
     assert_eq!(both().can_replace(held), Ok(()));
+
+    let first = secrets().with_new([9; 32]).unwrap();
+    let second = first.using_new().unwrap();
+    let stages = [first, second.clone(), second.without_old().unwrap()];
+    for (stage, file) in stages.iter().enumerate() {
+        rig.balancers[1].core.set_secrets(rig.now, file.clone());
+        let held = rig.balancers[1].core.report().secrets;
+        assert_eq!(file.can_replace(held), Ok(()));
+        for earlier in &stages[..stage] {
+            let refusal = earlier.can_replace(held);
+            assert!(matches!(refusal, Err(DroppedSecret::Stale(_))), "{stage}");
+        }
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from faults.kit.earlier import upgrade_step
 from rig import config, stock
 from rig.case import case, expect, need, say, until
 from rig.fleet import Fleet, wait_ready
@@ -46,6 +47,12 @@ def last_old_balancer_turns_new_phones_away(control: bool) -> None:
     wait_ready(new)
     old.signal(signal.SIGTERM)
     time.sleep(1)
+    if "second SIGTERM" in upgrade_step("all the old backends at once"):
+        old.signal(signal.SIGTERM)
+        expect(until(lambda: not old.process.is_running(), 10), "it drains on")
+        last.stop()
+        last.argv[0] = HOMING
+        wait_ready(last.start())
 
     [phone] = stock.dial(fleet, 1 if control else 3, 1)
     is_served = until(lambda: phone.echoes, 20)

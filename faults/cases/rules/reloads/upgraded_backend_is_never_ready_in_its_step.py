@@ -1,11 +1,9 @@
 """A running fleet of the last release is upgraded by the changelog, up to step 4, with the runbook's wait."""
 
-import re
-
-from faults.kit.earlier import EarlierSite
-from rig.case import case, expect, need, until
+from faults.kit.earlier import EarlierSite, upgrade_step
+from rig.case import case, expect, until
 from rig.fleet import drain
-from rig.process import HOMING, ROOT
+from rig.process import HOMING
 
 
 @case()
@@ -23,11 +21,12 @@ def upgraded_backend_is_never_ready_in_its_step(control: bool) -> None:
     new = site.fleet.backend(program=HOMING).start()
     is_ready = until(new.is_ready, 30)
     outcome = site.send("ann", "late", b"photo", 15)
-    steps = (ROOT / "CHANGELOG.md").read_text()
-    step = re.search(r"(?m)^\d+\. \*\*Start new backends.*(\n   .*)*", steps)
-    need(step, "the changelog's steps have changed")
-    is_stated = step and ("`starting`" in step[0] or "ready" in step[0])
+    is_stated = "`starting`" in upgrade_step("Start new backends")
     expect(
         is_ready or is_stated,
         f"after 30 s the new backend says {new.get('/ready')}, and a photo gets {outcome}",
     )
+    drain(site.balancer)
+    site.balancer.argv[0] = HOMING
+    site.balancer.start()
+    expect(until(new.is_ready, 30), "it is not ready beside a new balancer")

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use percent_encoding::percent_decode_str;
@@ -31,6 +31,12 @@ pub struct PostgresUrl {
 
 fn refusal(cause: &str) -> Refusal {
     Refusal::Setting(cause.into())
+}
+
+impl PostgresUrl {
+    pub fn password_file(&self) -> Option<&Path> {
+        self.password_file.as_deref()
+    }
 }
 
 impl FromStr for PostgresUrl {
