@@ -117,6 +117,20 @@ def photo_holds_a_drain_past_its_limit(control: bool) -> None:
 
 
 @case()
+def still_photo_prolongs_a_short_drain(control: bool) -> None:
+    """The app froze over 10 s before the drain. In the control it had cancelled the photo."""
+    site = Site("backend.drain=1s")
+    owner = site.send_half()
+    if control:
+        site.app.do("cancel 1 -")
+        time.sleep(2)
+    site.app.pause()
+    time.sleep(14)
+    owner.signal(signal.SIGTERM)
+    expect(until(lambda: not owner.process.is_running(), 9), "the drain waits for it")
+
+
+@case()
 def abandoned_photo_holds_a_drain_and_keeps_its_pieces(control: bool) -> None:
     """In the control the app cancels the photo."""
     site = Site("backend.drain=1s")

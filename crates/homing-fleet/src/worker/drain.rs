@@ -44,8 +44,6 @@ pub(super) struct Drain {
     deadline: Time,
     /// When all that remain are closed.
     limit: Time,
-    /// How far each session's uploads had come at the last look, and since when.
-    uploads: BTreeMap<u32, (u64, Time)>,
     /// How much each session with a stream to a service had brought at its last step, and when that stops counting.
     relayed: BTreeMap<u32, (u64, Time)>,
     next_step: Time,
@@ -79,7 +77,6 @@ impl Drain {
         Self {
             deadline,
             limit: now + limit.max(grace).saturating_sub(STEP),
-            uploads: BTreeMap::new(),
             relayed: BTreeMap::new(),
             next_step: deadline.min(now + HEAD_START),
             asking: Pass::default(),
@@ -104,16 +101,6 @@ impl Drain {
 
     pub fn next_step(&self) -> Time {
         self.next_step.min(self.next_notice)
-    }
-
-    fn has_advanced(&mut self, now: Time, id: SessionId, uploaded: Option<u64>) -> bool {
-        uploaded.is_some_and(|bytes| {
-            let seen = self.uploads.entry(id.0).or_insert((bytes, now));
-            if seen.0 != bytes {
-                *seen = (bytes, now);
-            }
-            now < seen.1 + STANDSTILL
-        })
     }
 
     fn has_relayed(&mut self, now: Time, id: SessionId, relayed: Option<u64>) -> bool {
@@ -204,7 +191,7 @@ impl Worker {
 
     fn is_uploading(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {
         self.listener.session(id).is_some_and(|it| {
-            drain.has_advanced(now, id, it.uploaded_bytes())
+            it.upload_advanced().is_some_and(|at| now < at + STANDSTILL)
                 | drain.has_relayed(now, id, it.relayed_bytes())
         })
     }

@@ -124,6 +124,11 @@ impl Connection {
         self.streams.uploaded_bytes()
     }
 
+    /// Server: when an upload last began or brought new bytes, if any is open.
+    pub fn upload_advanced(&self) -> Option<Time> {
+        self.streams.upload_advanced()
+    }
+
     /// Server: how much has come on the session's streams, if one that is open leads to a service.
     #[cfg(feature = "server")]
     pub fn relayed_bytes(&self) -> Option<u64> {

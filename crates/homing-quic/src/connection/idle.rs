@@ -72,6 +72,10 @@ impl Idle {
         self.keep_alive = self.keep_alive.min(gap);
     }
 
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout
     }

@@ -133,7 +133,7 @@ impl Connection {
     /// Marks a client's stream as one that may wait when the server is busy, such as a photo. Both
     /// ends must call it, as soon as they have opened or accepted the stream.
     pub fn mark_upload(&mut self, id: crate::StreamId) {
-        self.streams.mark_upload(id);
+        self.streams.mark_upload(self.idle.since(), id);
     }
 
     /// Client: whether [a part](crate::BACKLOG_PART) of a backlog of messages may be written now. A busy

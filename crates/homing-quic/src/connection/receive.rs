@@ -307,7 +307,10 @@ impl Connection {
                         offset,
                         data,
                         fin,
-                    } if space == Space::Data => self.streams.on_data(id, offset, &[data], fin)?,
+                    } if space == Space::Data => {
+                        self.streams
+                            .on_data(envelope.now, id, offset, &[data], fin)?
+                    }
                     Frame::MaxStreamData { id, limit }
                         if space == Space::Data
                             && opened.number >= self.data.received.expected() =>

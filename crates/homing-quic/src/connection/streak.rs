@@ -134,7 +134,10 @@ impl Connection {
         self.idle.on_received(now);
         self.on_datagram_used(envelope.len);
         let (stream, offset) = (streak.stream, streak.offsets.start);
-        if let Err(error) = self.streams.on_data(stream, offset, &streak.pieces, false) {
+        if let Err(error) = self
+            .streams
+            .on_data(now, stream, offset, &streak.pieces, false)
+        {
             return self.fail(now, error);
         }
         let arrival = Arrival {

@@ -18,6 +18,7 @@ impl Streams {
     /// The data of STREAM frames, each piece following the one before.
     pub fn on_data(
         &mut self,
+        now: crate::Time,
         id: StreamId,
         offset: u64,
         pieces: &[&[u8]],
@@ -27,8 +28,13 @@ impl Streams {
             return Ok(());
         };
         let is_lasting = self.table[index].is_lasting;
+        let is_upload = self.table[index].turn != super::uploads::Turn::NotAnUpload;
         let receive = &mut self.table[index].receive;
+        let before = receive.credit.used();
         receive.on_data(offset, pieces, fin, &mut self.receive_credit)?;
+        if is_upload && receive.credit.used() > before {
+            self.upload_advanced = now;
+        }
         let is_lending = !(self.is_server && self.is_busy);
         if receive.state == ReceiveState::Open && !receive.size_known && is_lending {
             let (stream, session) = (&mut receive.credit, &mut self.receive_credit);

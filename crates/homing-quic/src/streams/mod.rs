@@ -72,6 +72,8 @@ pub(crate) struct Streams {
     is_busy: bool,
     /// Some upload may want a turn.
     turns_wanted: bool,
+    /// When an upload last began, or brought new bytes.
+    upload_advanced: crate::Time,
     /// A stream that owes the peer nothing more is reported.
     ends_watched: bool,
     /// The application has left the session, so no read waits for more.
@@ -139,6 +141,7 @@ impl Streams {
             head_start: 0,
             is_busy: false,
             turns_wanted: false,
+            upload_advanced: crate::Time::ZERO,
             ends_watched: false,
             is_left: false,
             is_tight: false,

@@ -82,7 +82,7 @@ impl Download {
 }
 
 impl Streams {
-    pub fn mark_upload(&mut self, id: StreamId) {
+    pub fn mark_upload(&mut self, begun: crate::Time, id: StreamId) {
         let Some(index) = self.find(id) else { return };
         // The session's window has room for one head start beside the other streams' windows.
         let is_alone = self.table.iter().all(|it| it.turn != Turn::Wanted);
@@ -94,6 +94,7 @@ impl Streams {
         if self.is_server {
             stream.receive.credit.freeze();
             self.turns_wanted = true;
+            self.upload_advanced = begun;
         } else {
             stream.send.held = self.is_busy;
             if is_alone {
@@ -146,6 +147,10 @@ impl Streams {
         uploads
             .map(|it| it.receive.credit.used())
             .reduce(u64::saturating_add)
+    }
+
+    pub fn upload_advanced(&self) -> Option<crate::Time> {
+        self.uploaded_bytes().map(|_| self.upload_advanced)
     }
 
     /// While the server is busy, it lends no stream a wider window, and a client's uploads wait.
