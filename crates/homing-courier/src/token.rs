@@ -58,6 +58,12 @@ impl TokenKey {
         Self(key, id)
     }
 
+    /// Names the key, and does not reveal it.
+    pub fn fingerprint(&self) -> u64 {
+        let digest = hmac::sign(&self.0, b"fingerprint");
+        u64::from_le_bytes(*digest.as_ref().first_chunk().expect("a digest is longer"))
+    }
+
     pub(crate) fn id(&self) -> KeyId {
         self.1
     }

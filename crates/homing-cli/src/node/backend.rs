@@ -18,6 +18,7 @@ use super::courier::CourierSlot;
 use super::identity::Identity;
 use super::metrics::{Histogram, Metrics};
 use super::tls::Tls;
+use super::token_keys::Entrance;
 use super::{NodeArgs, Role, Service, overload};
 use crate::config::{Config, Override};
 
@@ -108,7 +109,10 @@ impl Service for Backend {
     const ROLE: Role = Role::Backend;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
-        let courier = CourierSlot::default();
+        let courier = CourierSlot::new(Entrance {
+            secrets: secrets.clone(),
+            seeds: seeds.clone(),
+        });
         let (first, applications) = Offer::load(config, &courier, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
@@ -206,6 +210,7 @@ impl Service for Backend {
     fn set_fleet(&self, secrets: Secrets, seeds: Vec<SocketAddr>) {
         self.server.set_secrets(&secrets);
         self.server.set_seeds(&seeds);
+        self.courier.fleet.send_replace(Entrance { secrets, seeds });
     }
 
     /// The server drains by itself when an operator asks.

@@ -9,17 +9,19 @@ use homing::{Server, Session};
 use homing_courier::Courier;
 use homing_courier::protocol::{self, Load};
 use homing_dispatch::{BackendId, Dispatch, Follower, Hold, Membership};
+use tokio::sync::watch;
 
 use super::access::{PATIENCE, REFUSED, UNVETTED};
 use super::jwks::Fetcher;
+use super::token_keys::{self, Entrance, TokenKeys};
 use super::warden::{Warden, gateway_ledger};
 use super::{Role, dispatch};
 use crate::Program;
 use crate::config::{self, Config};
 
 /// Holds the courier from the first time that the settings ask for one.
-#[derive(Default)]
 pub struct CourierSlot {
+    pub fleet: watch::Sender<Entrance>,
     service: Arc<OnceLock<Arc<CourierService>>>,
     jwks: ArcSwapOption<Fetcher>,
     /// Follows the revocations until there is a courier.
@@ -30,11 +32,23 @@ pub struct CourierSlot {
 
 pub struct CourierService {
     pub courier: Courier,
+    keys: Arc<TokenKeys>,
     dispatch: Option<Dispatch>,
     follower: Option<Follower>,
 }
 
 impl CourierSlot {
+    pub fn new(fleet: Entrance) -> Self {
+        Self {
+            fleet: watch::Sender::new(fleet),
+            service: Arc::default(),
+            jwks: ArcSwapOption::empty(),
+            warden: ArcSwapOption::empty(),
+            services: Default::default(),
+            photos: Default::default(),
+        }
+    }
+
     /// Puts these settings in force, and gives the courier if they serve one.
     pub fn open(&self, config: &Config) -> Result<Option<Arc<CourierService>>> {
         let (mut served, mut warden) = (None, None);
@@ -42,7 +56,7 @@ impl CourierSlot {
             served = Some(self.serve(config, &table)?);
         } else if let Some(service) = self.service.get() {
             // It keeps its lease, for the gateways' sake.
-            service.courier.set_config(protocol::Config::closed());
+            service.keys.set_config(protocol::Config::closed());
             service
                 .follower
                 .iter()
@@ -98,18 +112,20 @@ impl CourierSlot {
         let review = move || service.get().iter().for_each(|it| it.courier.review());
         self.jwks.store(jwks.map(|it| Arc::new(it.start(review))));
         if let Some(service) = self.service.get() {
-            service.courier.set_config(settings);
+            service.keys.set_config(settings);
             service.courier.set_services(self.services.serve(services));
             service.follower.iter().for_each(|it| it.set_hold(hold));
             return Ok(Arc::clone(service));
         }
-        let courier = Courier::new(settings, Some(store.clone()));
+        let courier = Courier::new(settings.clone(), Some(store.clone()));
+        let memory = config.state_dir(Role::Backend)?.join("token-keys");
+        let keys = Arc::new(TokenKeys::new(courier.clone(), settings, memory));
         courier.set_services(self.services.serve(services));
-        let name = config.tunnel(Role::Backend)?.to_string();
+        let address = config.tunnel(Role::Backend)?;
         let membership = Membership {
             ledger: store.ledger().clone(),
             backend: BackendId(self.photos.backend_id()),
-            name,
+            name: address.to_string(),
         };
         let dispatch = dispatch.map(|it| Dispatch::start(it, courier.clone(), membership.clone()));
         let dispatch = dispatch.transpose()?;
@@ -118,8 +134,12 @@ impl CourierSlot {
         if let Some(setup) = setup {
             setup(courier.clone());
         }
+        let own = (0..config.workers().get())
+            .map(|it| (address.ip(), address.port().saturating_add(it)).into());
+        tokio::spawn(keys.clone().vet(own.collect(), self.fleet.subscribe()));
         let service = Arc::new(CourierService {
             courier,
+            keys,
             dispatch,
             follower,
         });
@@ -147,6 +167,7 @@ impl CourierSlot {
         let service = self.service.clone();
         let answer = move |question: &[u8]| {
             let answer = match (serde_json::from_slice(question), service.get()) {
+                (_, Some(it)) if question == token_keys::QUESTION => return it.keys.answer(),
                 (Ok(inquiry), Some(it)) => it.courier.answer(&inquiry, traces.as_deref()),
                 (Ok(_), None) => Ok(Vec::new()),
                 (Err(error), _) => Err(error.to_string()),
@@ -163,7 +184,7 @@ impl CourierSlot {
         (self.dispatch()).inspect(|it| it.add_metrics(metrics));
     }
 
-    /// A backend is unready while it holds its sessions to learn who is revoked, or lacks the keys of JWTs.
+    /// A backend is unready while it holds its sessions to learn who is revoked, or lacks good keys for tokens.
     pub fn is_dispatch_ready(&self) -> bool {
         self.warden()
             .is_none_or(|it| it.is_serving() && it.has_keys())
@@ -191,10 +212,12 @@ impl CourierSlot {
 impl CourierService {
     pub fn serve(&self, session: Session) {
         let courier = self.courier.clone();
-        if courier.is_serving() {
+        if courier.is_serving() && !self.keys.awaits_answers() {
             return drop(tokio::spawn(courier.serve(session)));
         }
+        let keys = self.keys.clone();
         tokio::spawn(async move {
+            keys.first_answers().await;
             match tokio::time::timeout(PATIENCE, courier.serving()).await {
                 Ok(()) => courier.serve(session).await,
                 Err(_) => session.close(REFUSED, UNVETTED),

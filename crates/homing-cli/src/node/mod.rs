@@ -16,6 +16,7 @@ mod reload;
 mod renewal;
 mod services;
 mod tls;
+mod token_keys;
 mod warden;
 
 use std::net::SocketAddr;

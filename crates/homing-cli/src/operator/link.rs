@@ -28,10 +28,12 @@ pub struct Link {
 }
 
 impl Link {
-    /// Prefers a ready balancer, since any other may have a partial view.
     pub async fn open(config: &Config) -> Result<Self> {
-        let secrets = config.secrets()?;
-        let seeds = config.seeds().await?;
+        Self::through(config.secrets()?, config.seeds().await?).await
+    }
+
+    /// Prefers a ready balancer, since any other may have a partial view.
+    pub async fn through(secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
         let mut answers: FuturesUnordered<_> = seeds
             .iter()
             .map(|&seed| ask(&secrets, seed, Request::Status))

@@ -8,6 +8,8 @@ mod link;
 mod roll;
 pub mod status;
 
+pub use link::Link;
+
 /// The fleet understood a request, and it is not safe to carry out yet. The exit code is 1.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

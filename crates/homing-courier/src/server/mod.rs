@@ -12,7 +12,7 @@ mod vetting;
 mod wall_clock;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -48,6 +48,7 @@ type Services = Box<dyn Fn(ServiceStream) + Send + Sync>;
 
 struct Shared {
     config: ArcSwap<Config>,
+    are_keys_stale: AtomicBool,
     store: Option<PhotoStore>,
     observer: ArcSwapOption<Observer>,
     admission: ArcSwapOption<Admission>,
@@ -74,6 +75,7 @@ impl Courier {
         let vetting = Arc::new(Vetting::new());
         Self(Arc::new(Shared {
             config: ArcSwap::from_pointee(config),
+            are_keys_stale: false.into(),
             store,
             observer: ArcSwapOption::empty(),
             admission: ArcSwapOption::empty(),
@@ -104,9 +106,15 @@ impl Courier {
         (lines.iter()).for_each(|line| line.review(&self.0.config.load(), &self.0.wall_clock));
     }
 
-    /// False while it is to accept JWTs, and has had no set of keys.
+    /// Has its backend count as impaired, since its token keys are not the fleet's.
+    pub fn set_keys_stale(&self, are_stale: bool) {
+        self.0.are_keys_stale.store(are_stale, Ordering::Relaxed);
+    }
+
+    /// False while it is to accept JWTs, and has had no set of keys, or while its keys are stale.
     pub fn has_keys(&self) -> bool {
-        self.0.config.load().jwt.iter().all(|it| it.has_keys())
+        !self.0.are_keys_stale.load(Ordering::Relaxed)
+            && self.0.config.load().jwt.iter().all(|it| it.has_keys())
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.
