@@ -103,16 +103,11 @@ pub enum Error {
 }
 
 /// Fails if this machine cannot pin that many threads, or run XDP on that interface. It starts nothing.
-pub fn check_host(
-    pinned: Option<NonZeroUsize>,
-    xdp: Option<&str>,
-    public: IpAddr,
-    tunnel: IpAddr,
-) -> Result<(), Error> {
+pub fn check_host(pinned: Option<NonZeroUsize>, xdp: Option<&str>) -> Result<(), Error> {
     if let Some(threads) = pinned {
         Cores::allowed()?.check_enough(threads)?;
     }
-    Ok(xdp.map_or(Ok(()), |it| Xdp::check(it, public, tunnel))?)
+    Ok(xdp.map_or(Ok(()), Xdp::check)?)
 }
 
 /// The handle of a running balancer. Dropping it stops the balancer.

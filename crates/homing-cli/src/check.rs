@@ -64,11 +64,7 @@ pub async fn run(args: CheckArgs) -> Result<String> {
         Some(Role::Balancer) => {
             let table = &config.balancer;
             let pinned = table.threads.filter(|_| table.pin == Some(true));
-            let tunnel = table
-                .tunnel
-                .map_or(config.fleet.backend_network.addr(), |it| it.ip());
-            let xdp = table.xdp.as_deref();
-            homing_balancer::check_host(pinned.map(Into::into), xdp, table.listen.ip(), tunnel)?;
+            homing_balancer::check_host(pinned.map(Into::into), table.xdp.as_deref())?;
             lack = lack.or(absent_address(&config, Role::Balancer));
         }
         Some(Role::Bridge) => {
@@ -118,6 +114,7 @@ fn absent_address(config: &Config, role: Role) -> Option<NotYet> {
     let mut addresses = Vec::from_iter(public.into_iter().map(|it| (key, it)));
     addresses.extend(config.tunnel(role).map(|it| (tunnel.as_str(), it)));
     addresses.push(("node.admin", config.node.admin));
+    addresses.retain(|it| !it.1.ip().is_unspecified());
     addresses.into_iter().find_map(|(key, mut address)| {
         // The node may be running, and have the port.
         address.set_port(0);

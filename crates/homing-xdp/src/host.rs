@@ -27,6 +27,15 @@ pub(crate) fn tick_ns() -> u32 {
     clock_getres(ClockId::MonotonicCoarse).tv_nsec as u32
 }
 
+pub(crate) fn expect_interface(interface: &str) -> Result<(), Cause> {
+    let is_name = !interface.is_empty() && !interface.contains(['/', '\0']);
+    let exists = is_name
+        && Path::new("/proc/sys/net/ipv4/conf")
+            .join(interface)
+            .exists();
+    exists.then_some(()).ok_or(Cause::NoInterface)
+}
+
 /// Without forwarding the kernel answers no routing question, and every packet would quietly take
 /// the socket path.
 pub(crate) fn check_interface(
@@ -34,9 +43,7 @@ pub(crate) fn check_interface(
     listen: IpAddr,
     tunnel: IpAddr,
 ) -> Result<(), Cause> {
-    if interface.is_empty() || interface.contains(['/', '\0']) {
-        return Err(Cause::NoInterface);
-    }
+    expect_interface(interface)?;
     for ip in public_ips(listen)
         .map_err(Cause::Host)?
         .into_iter()

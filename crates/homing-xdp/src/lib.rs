@@ -10,7 +10,7 @@ mod layout;
 
 use std::collections::HashSet;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
 use aya::programs::XdpMode;
@@ -57,10 +57,9 @@ pub struct Xdp {
 }
 
 impl Xdp {
-    /// Fails if this binary or this interface rules [`Self::attach`] out, whoever calls it.
-    pub fn check(interface: &str, public: IpAddr, tunnel: IpAddr) -> Result<(), Error> {
-        let outcome =
-            expect_program().and_then(|()| host::check_interface(interface, public, tunnel));
+    /// Fails if this binary has no program, or this machine no such interface.
+    pub fn check(interface: &str) -> Result<(), Error> {
+        let outcome = expect_program().and_then(|()| host::expect_interface(interface));
         outcome.map_err(|cause| Error {
             interface: interface.into(),
             cause,
