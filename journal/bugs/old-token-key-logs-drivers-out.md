@@ -16,6 +16,6 @@ Cause: each backend trusts its own `token.key` (`courier_settings` in crates/hom
 
 **Cost.** In a backend's first 3 s, a new session waits for the answers. To bring an old key back, a running backend must load it first.
 
-**Still open.** A stale backend serves if it reaches none that remembers the key.
+**Still open.** A stale backend serves if it reaches none that remembers the key. The case `lone-backend-admits-a-withdrawn-token` shows that, as an expected failure.
 
 **Tests.** The case of this name, and the two `stale-token-key-is-mended` cases.

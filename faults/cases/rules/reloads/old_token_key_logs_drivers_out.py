@@ -44,3 +44,19 @@ def old_token_key_logs_drivers_out(control: bool) -> None:
         f"{refused} of 16 good tokens were called invalid, {stopped} of those apps still sent nothing "
         f"10 s after that backend had gone, and {admitted} of 16 withdrawn tokens were admitted",
     )
+
+
+@case()
+def lone_backend_admits_a_withdrawn_token(control: bool) -> None:
+    """The backend that withdrew the key is down when the other returns. In the control it runs."""
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    running, away = fleet.backends
+    away.kill()
+    (running.folder / "token.key").write_text(secrets.token_hex(32))
+    running.signal(signal.SIGHUP)
+    need(until(lambda: "reloaded" in running.process.log(), 20), "it does not reload")
+    if not control:
+        running.kill()
+    until(away.start().is_ready, 15)
+    app = Probe("bare-courier", PUBLIC, fleet.ca, fleet.token())
+    expect(not app.does("ping", 30), "the withdrawn token is admitted")
