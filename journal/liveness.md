@@ -16,7 +16,7 @@ A silent session is always sending or being dialled for, and is given up only on
 | Who dials when a second session ends? | The app, the library or the dialer | The dialer, with the usual pause, since the fleet may be turning the app away |
 | What bounds a hang? | A timer of 15 s, or a new witness | The witness. A timer would break P3's two minutes without coverage. |
 | What ends a wait for an ID? | Its own timer, or the vigil | The vigil, since the timer counted a suspension too |
-| What does a round with no evidence do? | Nothing, or start the count again | A count forgives one, and starts again at the second. To forgive none would let a single lost packet cost 12 s. |
+| What does a round with no evidence do? | Nothing, or start the count again | A count forgives one, and starts again at the second. It forgives none once it has seen the path lose a check. To forgive none at all would let a single lost packet cost 12 s. |
 | Does a witness's answer to a repeat count? | Always, never, or only where no doubts come | The last. Where doubts have stopped and the witness needs repeats, the path may be losing the backend's answers too. |
 
 It costs a ping on the second session every 0.9 s for the whole wait, where only the last three rounds had one, and a handshake if that session ends.
@@ -37,7 +37,7 @@ The simulator now also breaks P2 if a phone with a path and a silent session sen
 ## What no rule can do
 
 - **A path that hides a waking.** In one run the backend is dead. In another it wakes for a second between two silences of 8 s, and the path loses just its answers.
-  The phone receives the same datagrams in both, and P2 makes it close the first within 15 s. The rule covers the losses that it can see.
+  The phone receives the same datagrams in both, and P2 makes it close the first within 15 s. The rule covers some of the losses that the phone can see, and so only lowers the chance.
 - **A quiet phone behind a rebound NAT, in a short drain.** No packet can reach it until it next sends, which may take 20 s, and by then the backend has stopped.
   It learns of the end by a reset. A drain that outlasts the keep-alive reaches it.
 

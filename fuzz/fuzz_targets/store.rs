@@ -14,7 +14,10 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     for area in ["", "v1/photos/", "v2/photos/"] {
         for ending in ["", ".0123456789abcdef01234567"] {
             if let Some((driver, item)) = names(&format!("{area}{text}{ending}")) {
-                assert_eq!(names(&fresh_key(&driver, &item, 0, 0)), Some((driver, item)));
+                assert_eq!(
+                    names(&fresh_key(&driver, &item, 0, 0)),
+                    Some((driver, item))
+                );
             }
         }
     }

@@ -440,7 +440,9 @@ impl Dialer {
         self.ways.on_fleet_heard(now, route.local);
         let slot = &mut self.slots[index];
         if slot.connection.is_silent() {
-            slot.vigil.get_or_insert(Vigil::new(now)).on_doubt(now);
+            slot.vigil
+                .get_or_insert(Vigil::new(now))
+                .on_doubt(now, route.local);
         }
         Some(index)
     }

@@ -34,6 +34,9 @@ pub(super) struct Vigil {
     rounds_without_id: u32,
     /// One of them may have missed a waking.
     has_missed_a_round: bool,
+    /// In one of them, a check was lost on a port that had drawn doubts before.
+    has_seen_loss: bool,
+    doubted_port: Option<u32>,
     strikes: u8,
     last_doubt: Option<Time>,
 }
@@ -42,6 +45,9 @@ pub(super) struct Vigil {
 #[derive(Clone, Copy)]
 struct Round {
     began: Time,
+    /// The port of its first check, and whether a doubt has come there.
+    port: Option<u32>,
+    is_port_doubted: bool,
     /// The witness was asked on a port that the silent session used too.
     is_paired: bool,
     /// Once the witness has answered: whether it did so with no loss.
@@ -56,13 +62,18 @@ impl Vigil {
             rounds: 0,
             rounds_without_id: 0,
             has_missed_a_round: false,
+            has_seen_loss: false,
+            doubted_port: None,
             strikes: 0,
             last_doubt: None,
         }
     }
 
-    pub fn on_doubt(&mut self, now: Time) {
+    pub fn on_doubt(&mut self, now: Time, port: u32) {
         self.last_doubt = Some(now);
+        if let Some(round) = self.round.as_mut().filter(|it| it.port == Some(port)) {
+            (round.is_port_doubted, self.doubted_port) = (true, Some(port));
+        }
     }
 
     /// Notes what has been heard, and makes the check if it is due. `witness` is the newer session, if that is open.
@@ -88,7 +99,8 @@ impl Vigil {
     /// Counts the round that has ended, and says whether it is a strike.
     ///
     /// A round in which the fleet was not heard, or the process stood still, may hide a backend's
-    /// waking between two silences. A count forgives one, since a balancer may have caused it.
+    /// waking between two silences. A count forgives one, since a balancer may have caused it,
+    /// unless the path is seen to lose packets.
     fn count_round(&mut self, now: Time) -> bool {
         let round = self.round.take();
         let is_doubted = round.is_some_and(|it| self.last_doubt > Some(it.began));
@@ -98,14 +110,20 @@ impl Vigil {
         let is_heard = is_doubted || round.is_none_or(is_witnessed);
         let is_missed = !is_heard || now > self.due + LATE_CHECK;
         let is_forgiven = self.rounds > 0 && !self.has_missed_a_round;
-        if (is_missed && !is_forgiven) || now > self.due + CHECK_EVERY {
-            (self.rounds, self.strikes, self.has_missed_a_round) = (0, 0, false);
+        let lost_on = round.and_then(|it| it.port.filter(|_| is_doubted && !it.is_port_doubted));
+        self.has_seen_loss |= lost_on.is_some() && lost_on == self.doubted_port;
+        self.has_missed_a_round |= is_missed;
+        if (is_missed && !is_forgiven)
+            || (self.has_missed_a_round && self.has_seen_loss)
+            || now > self.due + CHECK_EVERY
+        {
+            (self.rounds, self.strikes) = (0, 0);
+            (self.has_missed_a_round, self.has_seen_loss) = (false, false);
             return false;
         }
         let is_strike = CHECK_EVERY * self.rounds >= LONGEST_PAUSE
             && is_heard
             && (is_doubted || round.is_some_and(|it| it.is_paired));
-        self.has_missed_a_round |= is_missed;
         self.rounds += 1;
         self.strikes += u8::from(is_strike);
         is_strike
@@ -150,6 +168,8 @@ impl Vigil {
         }
         self.round = Some(Round {
             began: now,
+            port: shared.or(own).map(|(_, port)| port),
+            is_port_doubted: false,
             is_paired: shared.is_some() || is_spent,
             was_prompt: None,
         });

@@ -225,6 +225,26 @@ fn a_lossy_path_that_hides_a_backends_waking_does_not_end_its_session() {
 }
 
 #[test]
+fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
+    for waking in 60..69 {
+        let mut fleet = doubting();
+        let (_, own) = fleet.first().active_port().unwrap();
+        let finished = fleet.write(200);
+        // Two silences of under 8 s. Only the answers of the second between them are all lost.
+        for tenth in 0..145 {
+            let is_awake = (waking..waking + 10).contains(&tenth);
+            let is_lossy = (30..50).contains(&tenth);
+            fleet.loses_up = Box::new(move |port, _| is_lossy && port == own);
+            fleet.loses_down = Box::new(move |_, _| is_awake);
+            fleet.cut_off = [!is_awake, true];
+            fleet.run(100);
+        }
+        fleet.cut_off[0] = false;
+        assert!(fleet.await_event(3000, finished).is_some(), "{waking}");
+    }
+}
+
+#[test]
 #[should_panic = "P3"]
 fn a_session_outlives_a_move_that_finds_its_ids_spent_on_a_last_search() {
     let mut fleet = doubting();
