@@ -12,6 +12,9 @@ use aws_lc_rs::digest::{SHA256, digest};
 
 use crate::Error;
 
+/// A small item's body.
+const ORDINARY_VALUE_BYTES: usize = 4096;
+
 /// Something that a ledger can do in one transaction.
 pub trait Operation {
     type Output;
@@ -141,6 +144,16 @@ impl Script {
         let mut script = Self::default();
         operation.write(&mut script);
         script
+    }
+
+    /// The size of its values that are larger than any receipt's.
+    pub(crate) fn bulk_bytes(&self) -> usize {
+        let values = self.statements.iter().flat_map(|it| &it.values);
+        let sizes = values.map(|(_, value)| match value {
+            Value::Bytes(bytes) if bytes.len() > ORDINARY_VALUE_BYTES => bytes.len(),
+            _ => 0,
+        });
+        sizes.sum()
     }
 
     /// How many of its statements give rows.

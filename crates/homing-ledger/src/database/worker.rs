@@ -23,6 +23,8 @@ const RETRY: Duration = Duration::from_millis(250);
 const QUEUE: usize = 1024;
 /// No more requests join a round trip that has this many statements.
 const BATCH_STATEMENTS: usize = 320;
+/// Past this much in large values, only requests that have none join it.
+const BATCH_BULK_BYTES: usize = 512 << 10;
 
 enum Task {
     Found(LedgerId),
@@ -160,14 +162,20 @@ impl<D: Database> Worker<D> {
                     .script()
                     .is_some_and(|script| !script.drivers.is_empty())
             });
-            let mut statements = 0;
-            let batch = waiting.iter().take_while(|request| {
-                let has_room = statements < BATCH_STATEMENTS;
-                statements += request.script().map_or(0, |script| script.statements.len());
+            let (mut statements, mut bulk) = (0, 0);
+            let batch = waiting.extract_if(.., |request| {
+                if statements >= BATCH_STATEMENTS {
+                    return false;
+                }
+                let bytes = request.script().map_or(0, Script::bulk_bytes);
+                let has_room = bytes == 0 || bulk < BATCH_BULK_BYTES;
+                if has_room {
+                    statements += request.script().map_or(0, |script| script.statements.len());
+                    bulk += bytes;
+                }
                 has_room
             });
-            let rest = waiting.split_off(batch.count());
-            self.answer(std::mem::replace(&mut waiting, rest)).await;
+            self.answer(batch.collect()).await;
         }
     }
 
