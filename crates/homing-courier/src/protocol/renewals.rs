@@ -9,6 +9,8 @@ const USELESS_US: u64 = 5_000_000;
 #[derive(Debug, Default)]
 pub(super) struct Renewals {
     paid_at_us: u64,
+    /// When one last went out of turn.
+    hurried_at_us: u64,
     /// The newest token that has not been verified.
     waiting: Option<Box<[u8]>>,
 }
@@ -23,9 +25,12 @@ impl Renewals {
     }
 
     /// Gives the token to verify, if its turn has come or the session `needs_it` now.
+    /// That counts once in an instant, or a backlog that is read at the expiry would all be verified.
     pub fn take(&mut self, now_us: u64, needs_it: bool) -> Option<Box<[u8]>> {
         let is_due = self.deadline_us()? <= now_us;
-        self.waiting.take_if(|_| is_due || needs_it)
+        self.waiting.take_if(|_| {
+            is_due || (needs_it && std::mem::replace(&mut self.hurried_at_us, now_us) != now_us)
+        })
     }
 
     pub fn charge(&mut self, now_us: u64, was_useful: bool) {
@@ -57,5 +62,7 @@ mod tests {
         assert_eq!(renewals.deadline_us(), Some(now_us + USELESS_US));
         assert_eq!(renewals.take(now_us, true), Some([255].into()));
         assert_eq!(renewals.deadline_us(), None);
+        renewals.offer(&[0]);
+        assert_eq!(renewals.take(now_us, true), None);
     }
 }
