@@ -4,11 +4,12 @@
 //! service has a fixed number of wide connections. The others are narrow, and what little they hold is
 //! charged to their sessions.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use homing::quic::Account;
 use parking_lot::Mutex;
@@ -52,6 +53,16 @@ pub(crate) struct Grant {
     wide: OnceLock<Permit>,
     deep: OnceLock<Permit>,
     carried: AtomicUsize,
+}
+
+impl Widths {
+    /// They go by the service's address, since connections outlive the settings that made them.
+    pub fn of(address: &str) -> Self {
+        static IN_USE: LazyLock<Mutex<HashMap<String, Widths>>> = LazyLock::new(Mutex::default);
+        let mut in_use = IN_USE.lock();
+        in_use.retain(|_, it| Arc::strong_count(&it.wide) > 1);
+        in_use.entry(address.into()).or_default().clone()
+    }
 }
 
 impl Drop for Permit {

@@ -122,7 +122,7 @@ impl FromStr for Service {
         let authority = text.parse().ok().filter(is_plain);
         Ok(Self(Arc::new(Shared {
             authority: authority.ok_or_else(|| InvalidService(text.to_owned()))?,
-            widths: Widths::default(),
+            widths: Widths::of(text),
             lookup: Mutex::default(),
         })))
     }
@@ -145,6 +145,21 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap();
         (socket, address)
+    }
+
+    #[test]
+    fn a_reload_gives_a_service_no_more_wide_connections() {
+        let grant = || {
+            let service: Service = "reloaded.test:80".parse().unwrap();
+            service.grant(
+                Place::take(homing::quic::Account::Gateway(1))
+                    .unwrap()
+                    .into(),
+            )
+        };
+        let grants = Vec::from_iter((0..130).map(|_| grant()));
+        let wide = grants.iter().filter(|it| it.receive_charge() == 0);
+        assert_eq!(wide.count(), 128);
     }
 
     #[tokio::test]
