@@ -11,15 +11,15 @@ One driver took 1.9 GB while 92 MiB were counted, or every descriptor, or a work
 |---|---|---|
 | Handshakes, streams' buffers and records, gaps, unacknowledged packets | Strangers together, a driver or a gateway's client | The worker's budget |
 | A message that is arriving, pings in custody, unread answers, a token that waits | The session | The same |
-| Items' headings, headers and lists, and whole items that wait | The session, [newly](bugs/items-headers-take-gigabytes.md) | The same |
-| A gateway's tasks, chunks, heads and HTTP/2 tables | The session | The same |
+| Items' headings, headers and lists, and whole items that wait | The session, [newly](bugs/items-headers-take-gigabytes.md) | The same, and [deferred past half](bugs/backlog-of-items-closes-sessions.md) |
+| A gateway's tasks, chunks, heads and HTTP/2 tables | The session | The worker's budget |
 | Items' bodies, and what a resumption [reads back](bugs/tiny-resumptions-take-gigabytes.md) | The driver | 36 MiB of the store's 256 |
 | Writes, commits and deletions, and so the store's threads and lookups | The driver | 16 of 256, and as many commits |
 | Spools, [photos that wait in the store, and cancellations](bugs/hostile-items.md) | The driver | 256 |
 | [Descriptors and ports](bugs/one-drivers-streams-use-up-descriptors.md) for services | A driver or a gateway's client, over all workers | A share of what is free, after a reserve |
 | [Those sockets' buffers](bugs/stalled-service-fills-the-kernel.md) | The service's wide connections, or else the session | 128 MiB, or the budget |
 | [Lookups](bugs/silent-name-blocks-other-services.md) | The service | One |
-| [A session's streams](bugs/hung-service-blocks-every-item.md) | The session | 100, of which stalled services keep 64 |
+| [A session's streams](bugs/hung-service-blocks-every-item.md) | The session | 100, of which stalled services keep 94 |
 | [Signatures and backlogs](bugs/bad-renewals-freeze-a-worker.md) on the packet thread | The session | A useless token in 5 s, and 64 KiB in a turn |
 | A bridge's [descriptors](bugs/bridge-spins-without-descriptors.md) and queues | The address | Four fifths, after a reserve |
 | A balancer's tables for junk and replays | Nobody, since addresses can be forged | [Fixed sizes](bugs/balancer-grows-under-junk.md) |
@@ -60,3 +60,7 @@ Leaving those out would gain nothing, since anyone can draw a handshake's answer
    The gateway sees the same in both. If it resets within that minute, it breaks 60 sound uploads in the second run.
 
 Only the wait before the reset is a choice, and it is 180 s. Smaller first windows would make this rarer, but would slow every upload, and a stream that was read for a while before it stalled would have its whole window anyway.
+
+**Checked by** the independent test of the fix for budgets. Steps 1, 2, 4 and 5 hold, but step 3 shows only that no worker can spare *every* such session, and not that it cannot spare the case's one:
+a reserve or a file could keep the unread bytes of a few. So the crawl cannot be ruled out, and the case is not proven beyond mending.
+The change to `stalled-service-fills-the-kernel` is as strict as before, since it dials again until it has the same 7,200 connections, and its bound is the same.

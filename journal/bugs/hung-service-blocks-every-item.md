@@ -16,10 +16,10 @@
 
 **Elsewhere.** Whole streams that wait 5 s for an unreachable service should count in the same way.
 
-**Fix.** A whole stream whose answer is unwanted is reset after standing still for 3 s, while its session is open and has over 64. The manual allowed that from 48, but the phone does not count these, so up to 64 they hold nothing up.
+**Fix.** A whole stream whose answer is unwanted is reset after standing still for 3 s, while its session is open and has all but three of its streams in use. The manual allowed that from 48, but [until then they hold nothing up](paused-service-loses-whole-uploads.md).
 
 **Not chosen.** Refusing streams past 64 would drop whole uploads to a sound service, whose senders have left. Giving the phone more streams in their place would only move the limit to memory, where it costs the session.
 
-**Cost.** A service that pauses for over 3 s loses such uploads past a session's 64th, and sees them reset.
+**Cost.** A service that pauses for over 3 s loses such uploads past a session's 94th, and sees them reset.
 
 **Test.** The case `hung-service-blocks-every-item`.

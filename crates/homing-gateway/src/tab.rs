@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use homing::quic::{Account, Connection};
+use homing::quic::{Account, Connection, Inflow};
 use homing::{Session, StreamId};
 use tokio::time::Instant;
 
@@ -31,8 +31,6 @@ const DRIVER_STALL: Duration = Duration::from_secs(3);
 const DRIVER_STREAMS: usize = 4;
 /// A phone with this many streams will soon have to wait for one to end.
 const CROWDED_STREAMS: usize = 48;
-/// It does not count those that have arrived whole, so past this many they take its items' streams.
-const MOST_STREAMS: usize = 64;
 
 /// The sum of a session's charges. Clones share it.
 #[derive(Clone)]
@@ -42,14 +40,21 @@ struct Sum {
     session: Session,
     bytes: AtomicUsize,
     was_tight: AtomicBool,
-    /// The session is the courier's, which keeps its own account.
-    is_drivers: bool,
+    /// Is set if the session is the courier's, which keeps its own account.
+    drivers_stream: Option<StreamId>,
 }
 
 /// Memory that counts until this is dropped.
 pub(crate) struct Charge {
     tab: Tab,
     bytes: usize,
+}
+
+/// What the kernel holds for a connection. A driver's stream answers for what its reset would free,
+/// so that it goes before its session does.
+pub(crate) struct KernelCharge {
+    of_session: Charge,
+    of_stream: usize,
 }
 
 /// How far a stream has come. It changes as either end takes bytes.
@@ -72,21 +77,21 @@ impl Tab {
                 it.set_account(client);
             }
         });
-        Self::new(session, false)
+        Self::new(session, None)
     }
 
     /// For one stream of a courier's session.
-    pub fn of_driver(session: Session) -> Self {
-        Self::new(session, true)
+    pub fn of_driver(session: Session, stream: StreamId) -> Self {
+        Self::new(session, Some(stream))
     }
 
-    fn new(session: Session, is_drivers: bool) -> Self {
+    fn new(session: Session, drivers_stream: Option<StreamId>) -> Self {
         let bytes = AtomicUsize::new(0);
         Self(Arc::new(Sum {
             session,
             bytes,
             was_tight: AtomicBool::new(false),
-            is_drivers,
+            drivers_stream,
         }))
     }
 
@@ -141,7 +146,7 @@ impl Tab {
 
     pub fn refuses(&self, may_refuse: impl Fn(&mut Connection) -> bool) -> bool {
         self.session().with_connection(|it| {
-            let is_over_share = match self.0.is_drivers {
+            let is_over_share = match self.0.drivers_stream.is_some() {
                 true => it.is_memory_tight() && it.lasting_streams() > DRIVER_STREAMS,
                 false => it.is_over_memory_share(),
             };
@@ -159,7 +164,7 @@ impl Tab {
             let now = progress();
             if now.is_none() || now != last {
                 (last, since, first_refused) = (now, Instant::now(), None);
-            } else if self.0.is_drivers {
+            } else if self.0.drivers_stream.is_some() {
                 if self.is_tight() && since.elapsed() >= DRIVER_STALL {
                     return;
                 }
@@ -176,17 +181,18 @@ impl Tab {
     /// client can give up for itself. An app has closed its socket, and its phone needs the stream back.
     pub fn keeps_unanswered(&self, still: Duration) -> bool {
         let has_room = |it: &mut Connection| it.lasting_streams() < CROWDED_STREAMS;
-        !self.0.is_drivers
+        self.0.drivers_stream.is_none()
             || still < DRIVER_STALL
             || (still < STALL && self.session().with_connection(has_room))
     }
 
     /// Whether such an upload, though it has arrived whole, must make way for its driver's items.
     pub fn is_in_the_way(&self, still: Duration) -> bool {
-        let is_full = |it: &mut Connection| {
-            it.lasting_streams() > MOST_STREAMS && it.close_reason().is_none()
+        let Some(id) = self.0.drivers_stream.filter(|_| still >= DRIVER_STALL) else {
+            return false;
         };
-        self.0.is_drivers && still >= DRIVER_STALL && self.session().with_connection(is_full)
+        (self.session())
+            .with_connection(|it| it.crowds_out_streams(id) && it.close_reason().is_none())
     }
 
     /// A place for one more connection. It waits for one until the deadline, unless `may_refuse` agrees.
@@ -239,7 +245,7 @@ impl Tab {
         let Sum { session, bytes, .. } = &*self.0;
         let steps = (after / STEP_BYTES) as i32 - (before / STEP_BYTES) as i32;
         if steps != 0 {
-            session.with_connection(|it| match self.0.is_drivers {
+            session.with_connection(|it| match self.0.drivers_stream.is_some() {
                 true => it.add_lasting_bytes(steps * STEP_BYTES as i32),
                 false => it.set_application_bytes(bytes.load(Relaxed)),
             });
@@ -273,6 +279,35 @@ impl Charge {
             let before = self.tab.0.bytes.fetch_add(change, Relaxed);
             self.tab.report(before, before.wrapping_add(change));
         }
+    }
+}
+
+impl KernelCharge {
+    pub fn new(tab: &Tab) -> Self {
+        Self {
+            of_session: tab.charge(0),
+            of_stream: 0,
+        }
+    }
+
+    pub fn set(&mut self, unsent: usize, unread: usize) {
+        let tab = self.of_session.tab();
+        if let Some(id) = tab.0.drivers_stream
+            && unsent + unread + self.of_stream > 0
+        {
+            tab.session().with_connection(|it| {
+                // An upload that has arrived whole outlives its stream.
+                self.of_stream = unread + usize::from(it.inflow(id) != Inflow::Over) * unsent;
+                it.set_sheddable_bytes(id, self.of_stream);
+            });
+        }
+        self.of_session.set(unsent + unread - self.of_stream);
+    }
+}
+
+impl Drop for KernelCharge {
+    fn drop(&mut self) {
+        self.set(0, 0);
     }
 }
 

@@ -114,7 +114,7 @@ impl TcpGateway {
         stream: ServiceStream,
         route: Route,
     ) -> impl Future<Output = Outcome> + use<> {
-        let tab = Tab::of_driver(stream.send.session().clone());
+        let tab = Tab::of_driver(stream.send.session().clone(), stream.send.id());
         (self.clone()).forward(stream.send, stream.recv, Some(stream.driver), tab, route)
     }
 

@@ -100,12 +100,17 @@ impl Upload {
     #[cfg(feature = "server")]
     pub fn held_bytes(&self) -> usize {
         // The store's job has a copy of the headers, and so has a whole item's claim.
-        let (heading, copies, more) = match &self.stage {
+        // A small one counts as whole from its start, since only then can it be deferred.
+        let (heading, is_whole) = match &self.stage {
             Stage::Heading(bytes) => return bytes.capacity(),
-            Stage::Body(body) => (&body.heading, 2, 0),
-            Stage::Storing(it) if it.is_small() => (&**it, 3, WRITE_BYTES + it.size as usize),
-            Stage::Storing(it) => (&**it, 3, WRITE_BYTES),
+            Stage::Body(body) => (&body.heading, false),
+            Stage::Storing(heading) => (&**heading, true),
             _ => return 0,
+        };
+        let (copies, more) = match is_whole {
+            _ if heading.is_small() => (3, WRITE_BYTES + heading.size as usize),
+            true => (3, WRITE_BYTES),
+            false => (2, 0),
         };
         let streams = heading.passes.capacity() + heading.follows.capacity();
         copies * heading.headers.held_bytes() + streams * size_of::<StreamId>() + more
@@ -232,6 +237,10 @@ impl Upload {
             }
             if missing == 0 {
                 let heading = Heading::decode(bytes).ok_or(Refusal::Malformed)?;
+                #[cfg(feature = "server")]
+                if session.has_its_share_of_uploads() {
+                    return Err(Refusal::Deferred.into());
+                }
                 self.stage = Stage::Body(self.begin(desk, sender, heading)?.into());
                 break;
             }

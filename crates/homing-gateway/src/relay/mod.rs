@@ -319,7 +319,7 @@ impl Relay<'_> {
             let writing = pin!(send.write_all(&chunk));
             if self
                 .socket
-                .holding(id, chunk.capacity() + self.socket.receive_charge(), writing)
+                .holding(id, chunk.capacity(), writing)
                 .await?
                 .is_err()
             {

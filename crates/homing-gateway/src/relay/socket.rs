@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{CHUNK_BYTES, LEAST_CHUNK_BYTES};
 use crate::line::Line;
-use crate::tab::{Charge, Progress, Tab};
+use crate::tab::{KernelCharge, Progress, Tab};
 
 /// How long a socket may take nothing of what it is owed, once the peer has gone or others wait for it.
 pub(crate) const STALL: Duration = Duration::from_secs(180);
@@ -47,8 +47,8 @@ pub(crate) enum Owner {
 pub(crate) struct Socket {
     tcp: Line,
     tab: Option<Tab>,
-    /// What the kernel holds while the line is narrow, as of the last read or write.
-    in_kernel: Option<Mutex<Charge>>,
+    /// What the kernel holds while the line is narrow, as of the last read, write or look at a wait.
+    in_kernel: Option<Mutex<KernelCharge>>,
     expects_answer: bool,
     written: AtomicU64,
     /// Nothing more will be written.
@@ -65,7 +65,7 @@ impl Socket {
     pub fn new(tcp: Line, owner: Owner, tab: Option<Tab>) -> Self {
         Self {
             tcp,
-            in_kernel: tab.as_ref().map(|it| it.charge(0).into()),
+            in_kernel: tab.as_ref().map(|it| KernelCharge::new(it).into()),
             expects_answer: false,
             tab,
             written: AtomicU64::new(0),
@@ -89,6 +89,7 @@ impl Socket {
 
     pub fn note_written(&self) {
         self.is_written.store(true, Relaxed);
+        self.charge_kernel(0);
     }
 
     pub fn is_written(&self) -> bool {
@@ -179,16 +180,13 @@ impl Socket {
     fn charge_kernel(&self, carried: usize) {
         self.tcp.carry(carried);
         if let Some(charge) = &self.in_kernel {
-            charge.lock().set(match self.tcp.receive_charge() {
-                0 => 0,
-                bytes => unsent(&self.tcp) + usize::from(self.expects_answer) * bytes,
-            });
+            let (unsent, unread) = match self.tcp.receive_charge() {
+                0 => (0, 0),
+                most if self.expects_answer => (unsent(&self.tcp), most),
+                _ => (unsent(&self.tcp), unread(&self.tcp)),
+            };
+            charge.lock().set(unsent, unread);
         }
-    }
-
-    /// What the kernel may hold behind a chunk that was read and has to wait.
-    pub fn receive_charge(&self) -> usize {
-        self.tcp.receive_charge()
     }
 
     async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
@@ -227,6 +225,7 @@ impl Socket {
             return Ok(step.await);
         };
         let progress = || {
+            self.charge_kernel(0);
             let (written, queued) = self.progress().ok()?;
             let (inflow, delivery) =
                 (tab.session()).with_connection(|it| (it.inflow(id), it.watch_delivery(id)));
@@ -336,9 +335,14 @@ fn unsent(tcp: &TcpStream) -> usize {
     count(tcp, libc::SIOCOUTQNSD as _).unwrap_or(0) as usize
 }
 
+/// What has arrived and has yet to be read.
+fn unread(tcp: &TcpStream) -> usize {
+    count(tcp, libc::FIONREAD).unwrap_or(0) as usize
+}
+
 fn count(tcp: &TcpStream, request: libc::Ioctl) -> io::Result<libc::c_int> {
     let mut bytes = 0;
-    // SAFETY: The socket is open, and both requests write one `int`.
+    // SAFETY: The socket is open, and each request writes one `int`.
     match unsafe { libc::ioctl(tcp.as_raw_fd(), request, &raw mut bytes) } {
         0 => Ok(bytes),
         _ => Err(io::Error::last_os_error()),

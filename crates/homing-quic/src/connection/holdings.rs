@@ -7,6 +7,9 @@ use crate::paths::Paths;
 use crate::streams::{Footprint, Leeway};
 use crate::{ErrorCode, StreamId, Time};
 
+/// A session that holds less for its uploads may always begin another.
+const LEAST_UPLOAD_KIB: u16 = 4;
+
 /// Who answers for a session. A worker shares its memory and its uploads' turns between accounts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Account {
@@ -53,6 +56,8 @@ pub(super) struct Holdings {
     application_bytes: u32,
     lasting_bytes: u32,
     upload_kib: u16,
+    /// What the worker's sessions hold for uploads takes half of its budget.
+    are_uploads_crowded: bool,
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
@@ -81,6 +86,31 @@ impl Connection {
     /// Server: the same for what it holds until its uploads end, which no waiting frees.
     pub fn set_upload_bytes(&mut self, bytes: usize) {
         self.holdings.upload_kib = (bytes >> 10).try_into().unwrap_or(u16::MAX);
+    }
+
+    /// Server: whether a new upload should be put off, since such bytes take half of the worker's budget
+    /// and this session has some. No event tells of a change.
+    pub fn has_its_share_of_uploads(&self) -> bool {
+        self.holdings.are_uploads_crowded && self.holdings.upload_kib >= LEAST_UPLOAD_KIB
+    }
+
+    /// Server: counts what a reset of this [lasting](Self::mark_lasting) stream would free outside the
+    /// transport. The stream can then be reset in place of closing its session.
+    pub fn set_sheddable_bytes(&mut self, id: StreamId, bytes: usize) {
+        self.streams.set_outside_bytes(id, bytes);
+    }
+
+    /// Server: whether this stream is open, while the peer has all but a few of those that it may.
+    pub fn crowds_out_streams(&self, id: StreamId) -> bool {
+        self.streams.crowds_out_others(id)
+    }
+
+    pub(crate) fn set_uploads_crowded(&mut self, are_crowded: bool) {
+        self.holdings.are_uploads_crowded = are_crowded;
+    }
+
+    pub(crate) fn upload_kib(&self) -> u16 {
+        self.holdings.upload_kib
     }
 
     pub(crate) fn lasting_bytes(&self) -> usize {

@@ -99,6 +99,8 @@ pub(super) struct Charge {
     stuck: u32,
     /// The part of `buffers` that a gateway holds, outside the transport.
     in_gateway: u32,
+    /// What its application holds for uploads.
+    upload_kib: u16,
     is_established: bool,
     is_evicted: bool,
     /// It is a handshake from a proven address.
@@ -161,6 +163,7 @@ pub(super) struct Ledger {
     remains: usize,
     stuck: usize,
     in_gateways: usize,
+    upload_kib: usize,
     /// The part of `buffers` that gateways' clients answer for, remains included.
     of_gateways: usize,
     /// The part of `buffers` that handshakes from proven addresses hold, and of that what is unusual.
@@ -330,6 +333,7 @@ impl Ledger {
         self.buffers = self.buffers - old.buffers as usize + new.buffers as usize;
         self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
         self.in_gateways = self.in_gateways - old.in_gateway as usize + new.in_gateway as usize;
+        self.upload_kib = self.upload_kib - old.upload_kib as usize + new.upload_kib as usize;
         self.of_gateways = self.of_gateways - old.of_gateway() + new.of_gateway();
         self.remains = self.remains - old.remains() + new.remains();
         self.handshakes = self.handshakes - old.handshake() + new.handshake();
@@ -462,6 +466,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             in_gateway: units(
                 usize::from(is_gateway && !is_evicted) * slot.session.application_bytes(),
             ),
+            upload_kib: slot.session.upload_kib(),
             is_established: slot.session.is_established(),
         };
         if charge != slot.charge {
@@ -469,6 +474,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.ledger.replace(old, charge, self.config.memory);
         }
         let (ledger, budget) = (&self.ledger, self.config.memory);
+        (slot.session).set_uploads_crowded(ledger.upload_kib << 10 > budget / 2);
         if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
             let is_in_spell = !is_gateway && ledger.last_tight.is_some();
             (slot.session.streams).set_tight(is_in_spell || ledger.is_nearly_full(budget));

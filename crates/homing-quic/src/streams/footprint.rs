@@ -37,6 +37,7 @@ impl Streams {
             let received = &stream.receive.buffer;
             if stream.is_lasting {
                 sum.standing += received.allocated() + stream.send.buffer.allocated();
+                sum.standing += usize::from(stream.outside_kib) << 10;
                 continue;
             }
             match received.ordered_end() > received.read_offset() {

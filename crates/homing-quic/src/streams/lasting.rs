@@ -42,12 +42,27 @@ impl Streams {
         self.table.iter().any(|it| it.talk == Talk::Asked)
     }
 
+    #[cfg(feature = "server")]
+    pub fn set_outside_bytes(&mut self, id: StreamId, bytes: usize) {
+        if let Some(index) = self.find(id) {
+            self.table[index].outside_kib = (bytes >> 10).try_into().unwrap_or(u8::MAX);
+        }
+    }
+
+    #[cfg(feature = "server")]
+    pub fn crowds_out_others(&self, id: StreamId) -> bool {
+        const SPARE_STREAMS: usize = 4;
+        let most = self.theirs[id.dir() as usize].credit.window() as usize;
+        self.find(id).is_some() && self.table.len() + SPARE_STREAMS > most
+    }
+
     /// What [`Self::shed`] would free of each lasting stream.
     #[cfg(feature = "server")]
     pub fn sheddable(&self) -> impl Iterator<Item = (usize, StreamId)> {
         self.table.iter().filter(|it| it.is_lasting).map(|it| {
             let unread = usize::from(!it.receive.is_whole()) * it.receive.buffer.allocated();
-            (unread + it.send.buffer.allocated(), it.id)
+            let outside = usize::from(it.outside_kib) << 10;
+            (unread + it.send.buffer.allocated() + outside, it.id)
         })
     }
 
@@ -55,6 +70,7 @@ impl Streams {
     #[cfg(feature = "server")]
     pub fn shed(&mut self, id: StreamId) {
         let code = SHED_CODE;
+        self.set_outside_bytes(id, 0);
         _ = self.on_frame(crate::frame::Frame::StopSending { id, code });
         if let Some(index) = self.find(id)
             && self.inflow(id) != crate::Inflow::Over

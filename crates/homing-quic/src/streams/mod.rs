@@ -100,6 +100,9 @@ struct Stream {
     has_backlogs: bool,
     is_lasting: bool,
     talk: lasting::Talk,
+    /// What the application holds for a lasting stream, and frees when that is reset.
+    #[cfg(feature = "server")]
+    outside_kib: u8,
 }
 
 #[derive(Debug, Default)]
@@ -235,6 +238,8 @@ impl Streams {
             has_backlogs: false,
             is_lasting: false,
             talk: lasting::Talk::Answered,
+            #[cfg(feature = "server")]
+            outside_kib: 0,
         };
         if self.is_server {
             stream.receive.credit.tolerate(self.head_start);

@@ -24,7 +24,9 @@ def large_kept_updates_stop_the_ledger(control: bool) -> None:
         end = time.monotonic() + 45
         while left and time.monotonic() < end:
             names = ",".join(left)
-            answer = dispatcher.ask("updates", body, 20, Sequence=1, Keep=600, Drivers=names)
+            answer = dispatcher.ask(
+                "updates", body, 20, Sequence=1, Keep=600, Drivers=names
+            )
             left.difference_update(answer.get("drivers", {}).get("kept", []))
             time.sleep(0.5)
 
