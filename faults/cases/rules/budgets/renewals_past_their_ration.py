@@ -35,7 +35,7 @@ class Trial:
         pump(phones, lambda: False, 10)
         spent = self.busy_s() - before
         say(got := f"one driver's tokens took {spent:.1f} s of the backend's time")
-        expect(spent < 2, got)
+        expect(spent < 1, got)
 
 
 @case()
