@@ -21,7 +21,10 @@ def phone_returns_to_a_wifi_that_is_seconds_late(control: bool) -> None:
         program=HOMING,
         settings=["forward.to=127.0.0.1:7000", "forward.anonymous=true"],
     )
-    wifi, _ = (Delay((f"127.0.5.{n}", 443), ("127.0.9.1", 4433), RTT) for n in (1, 2))
+    wifi, cell = (
+        Delay((f"127.0.5.{n}", 443), ("127.0.9.1", 4433), RTT) for n in (1, 2)
+    )
+    cell.dead = {WIFI}
     app = Peer("client", "fleet.test:443", fleet.ca, enter=["env", "ALPN=homing/tcp"])
     app.do(
         f"network {WIFI} 0 127.0.5.1",
