@@ -248,6 +248,12 @@ impl From<ObjectMeta> for Object {
     }
 }
 
+/// Services throttle each prefix apart, and that says nothing of an object. MinIO's code for a damaged one is `SlowDownRead`.
+pub(crate) fn is_throttled(error: &io::Error) -> bool {
+    let text = error.to_string();
+    text.contains("<Code>SlowDown<") || text.contains("429 Too Many Requests")
+}
+
 /// A key as `object_store` takes it, with no further escaping.
 fn path(key: &str) -> io::Result<Path> {
     Path::parse(key).map_err(io::Error::other)

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::answer::Asked;
-use crate::skew::Skew;
+use crate::skew::{self, Skew};
 
 /// A request that makes no progress for this long has failed.
 const STALL: Duration = Duration::from_secs(30);
@@ -51,15 +51,12 @@ impl Clients {
         })
     }
 
-    /// Also says whether it was refused for its time.
-    async fn send(&self, mut request: HttpRequest) -> Result<(HttpResponse, bool), HttpError> {
-        let used = self.skew.correct(&mut request).await;
-        let response = match request.body().content_length() {
-            ..=SMALL_BYTES => self.small.call(request).await?,
-            _ => self.send_large(request).await?,
-        };
-        let is_mistimed = self.skew.learn(&response, used);
-        Ok((response, is_mistimed))
+    async fn send(&self, mut request: HttpRequest, skew: i64) -> Result<HttpResponse, HttpError> {
+        self.skew.correct(&mut request, skew).await;
+        match request.body().content_length() {
+            ..=SMALL_BYTES => self.small.call(request).await,
+            _ => self.send_large(request).await,
+        }
     }
 
     /// The client's own timeouts would count the time that the body takes to be sent.
@@ -115,10 +112,15 @@ impl HttpService for Clients {
         let checksum = request.headers().get("x-amz-checksum-sha256");
         let digest =
             checksum.and_then(|it| Digest::try_from(BASE64_STANDARD.decode(it).ok()?).ok());
-        let mut response = match self.send(request.clone()).await? {
-            (_, true) => self.send(request).await?.0,
-            (response, false) => response,
-        };
+        let used = self.skew.current();
+        let mut response = self.send(request.clone(), used).await?;
+        if let Some(guess) = skew::next_guess(&response, used) {
+            let second = self.send(request, guess).await?;
+            if !skew::is_refusal(&second) {
+                self.skew.adopt(guess);
+                response = second;
+            }
+        }
         // `object_store` has hashed the body, and its writer need not do so again.
         response.extensions_mut().insert(digest);
         asked.vet(response).await

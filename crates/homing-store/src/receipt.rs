@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::sleep;
 
+use crate::bucket::is_throttled;
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::item::{Item, content_type};
@@ -103,7 +104,7 @@ impl Inner {
         }
         self.prove().await?;
         let error = match read().await {
-            Err(error) => error,
+            Err(error) if !is_throttled(&error) => error,
             found => return found,
         };
         self.prove().await?;

@@ -38,9 +38,15 @@ impl Skew {
         }
     }
 
-    /// Gives the skew that the request is then signed with.
-    pub async fn correct(&self, request: &mut HttpRequest) -> i64 {
-        let skew = self.seconds.load(Relaxed);
+    pub fn current(&self) -> i64 {
+        self.seconds.load(Relaxed)
+    }
+
+    pub fn adopt(&self, skew: i64) {
+        self.seconds.store(skew, Relaxed);
+    }
+
+    pub async fn correct(&self, request: &mut HttpRequest, skew: i64) {
         if skew != 0
             && let Ok(keys) = self.credentials.get_credential().await
         {
@@ -51,21 +57,20 @@ impl Skew {
                 UNIX_EPOCH + Duration::from_secs(now.cast_unsigned()),
             );
         }
-        skew
     }
+}
 
-    /// Says whether the request was refused by a service whose clock is far from the one that was `used`.
-    pub fn learn(&self, response: &HttpResponse, used: i64) -> bool {
-        let date = response
-            .headers()
-            .get(DATE)
-            .filter(|_| matches!(response.status().as_u16(), 400 | 403));
-        let date = date.and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
-        let skew = date.map(|it| seconds(it) - seconds(SystemTime::now()));
-        let skew = skew.filter(|it| (it - used).abs() > HARMLESS_S);
-        skew.inspect(|&it| self.seconds.store(it, Relaxed))
-            .is_some()
-    }
+pub(crate) fn is_refusal(response: &HttpResponse) -> bool {
+    matches!(response.status().as_u16(), 400 | 403)
+}
+
+/// The skew to try after a refusal of the one that was `used`. A front may have written the date, by a wrong clock of its own.
+pub(crate) fn next_guess(response: &HttpResponse, used: i64) -> Option<i64> {
+    let date = is_refusal(response).then(|| response.headers().get(DATE))?;
+    let date = date.and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok());
+    let told = date.map(|it| seconds(it) - seconds(SystemTime::now()));
+    let told = told.filter(|it| (it - used).abs() > HARMLESS_S);
+    told.or((used != 0).then_some(0))
 }
 
 fn seconds(time: SystemTime) -> i64 {
