@@ -91,7 +91,7 @@ impl PhotoStore {
                 is_any_impaired: false,
             }),
         };
-        RUNTIME.spawn(async move {
+        let run = async move {
             tokio::select! {
                 () = watch.keep_reviewing(review) => {}
                 () = watch.keep_looking() => {}
@@ -101,7 +101,10 @@ impl PhotoStore {
                 () = watch.store.keep_linking() => {}
                 () = watch.store.keep_ballast() => {}
             }
-        });
+        };
+        // A node tells by the thread whether a panic has ended a lasting task.
+        let thread = std::thread::Builder::new().name("store-watch".into());
+        (thread.spawn(|| RUNTIME.block_on(Box::pin(run)))).expect("the system can start threads");
     }
 }
 

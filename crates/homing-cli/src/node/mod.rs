@@ -12,6 +12,7 @@ mod identity;
 mod issuers;
 mod jwks;
 mod overload;
+mod panics;
 mod reload;
 mod renewal;
 mod services;
@@ -172,6 +173,7 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
     let config = args.load()?;
     let (logger, _flush_on_exit) = Logger::install(&config.log);
     raise_file_limit()?;
+    panics::end_the_process();
 
     let (tunnel, admin) = (config.tunnel(S::ROLE)?, config.node.admin);
     let listener = TcpListener::bind(admin).await.with_context(|| {
