@@ -3,6 +3,7 @@
 import select
 import signal
 import threading
+import time
 
 from faults.cases.buckets import running_fleet
 from faults.cases.store import upload
@@ -34,8 +35,9 @@ class NarrowLink(Request):
     is_open = threading.Event()
 
     def serve(self) -> None:
-        has_body = int(self.headers.get("content-length", 0)) > 0
-        if not (self.is_narrow and has_body) or self.carry():
+        # A mark's body is shorter than any request's headers, which cost nothing here.
+        has_load = int(self.headers.get("content-length", 0)) > 100
+        if not (self.is_narrow and has_load) or self.carry():
             super().serve()
 
     def carry(self) -> bool:
@@ -44,11 +46,14 @@ class NarrowLink(Request):
             hang_up.register(self.connection, select.POLLRDHUP)
         self.carrying.append(self)
         self.is_open.wait()
+        last = time.monotonic()
         while carried < SECONDS_EACH and not hang_up.poll(100):
+            passed = time.monotonic() - last
+            last += passed
             if not self.takes_turns:
-                carried += 0.1 / len(self.carrying)
+                carried += passed / len(self.carrying)
             elif self.carrying[0] is self:
-                carried += 0.1
+                carried += passed
         self.carrying.remove(self)
         self.close_connection = carried < SECONDS_EACH
         return not self.close_connection

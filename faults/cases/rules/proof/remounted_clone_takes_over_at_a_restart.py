@@ -28,9 +28,11 @@ def remounted_clone_takes_over_at_a_restart(control: bool) -> None:
         backend.pause()
     sh("""cd disk; cp -a store frozen; ln -f store/v1/label frozen/v1/label
         mount -t overlay -o lowerdir=frozen,upperdir=changes,workdir=work none copy""")
-    for backend in running:
-        backend.resume()
+    # If the second gave this receipt, it would refuse the clone for lacking its own commit.
+    first.resume()
     need(send(fleet.ca, fleet.token(), "parcel", b"porch") == "receipt", "no receipt")
+    if not control:
+        second.resume()
     sh("ln -s disk/copy next; mv -T next way")
     if control:
         second.start()
