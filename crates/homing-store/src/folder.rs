@@ -253,9 +253,14 @@ fn write_all(mut file: &File, pieces: &[Bytes]) -> io::Result<()> {
 
 /// A link that leads nowhere is not absent: its target may be on a disk that is not mounted.
 fn is_absent(path: &Path) -> bool {
-    let is_not_found = |error: io::Error| error.kind() == ErrorKind::NotFound;
-    let nearest = (path.ancestors()).find(|it| !it.symlink_metadata().is_err_and(is_not_found));
-    nearest.is_some_and(|it| it != path && it.is_dir())
+    for (height, ancestor) in path.ancestors().enumerate() {
+        // Each is looked at once, since another writer may remove a directory that is in doubt.
+        match ancestor.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            found => return height > 0 && found.is_ok_and(|it| it.is_dir() || ancestor.is_dir()),
+        }
+    }
+    false
 }
 
 /// Gives a path of root's to the owner of `model`.
