@@ -28,3 +28,6 @@ They also killed a `create` whose schema was committed only after the next run h
 
 **That tab spoils listings of `v1/` by the crate `object_store`.** The old release is such a program, and makes the same request, so no bucket can fail the one and serve the other.
 Its only earlier request reads the label, as release 0.3 does with the same client, so that must succeed. The choice is between those listings and second receipts.
+
+**An independent reader's verdict.** The argument for the spoiled listings holds, since a listing of all `v1/` includes whatever the old release lists.
+The one for a bucket that allows neither key shows only that no third fence has been found.

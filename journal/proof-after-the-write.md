@@ -65,3 +65,6 @@ A receipt takes one more read of the ledger and three more of the store, of whic
 On a local MinIO, one phone's median receipt went from 13 to 19 ms. That is one run of 60 photos on a busy machine, and the later build was the less optimized.
 The whole fleet writes about four marks a second while photos come, and one in 15 s otherwise. A look reads the ledger and the store once more each.
 A mark takes two commits and a reading of the clock, and one read of each later part. Small items are followed by marks as photos are. Neither adds a round trip to a receipt.
+
+**An independent reader's verdict.** The arguments for the clone that nobody answers, the turned and alternating addresses, and both unseen restores hold.
+The one beside the last release holds only until its backends store another photo, which the ledger names and the clone lacks, but a backend looks for that only as it joins; and the standby's `fsync` is a choice for availability, not an impossibility.

@@ -25,3 +25,6 @@ It now says what to repeat in every case, `import` of a newer folder brings such
 **A lone orphan.** A backend that dies before its claim leaves the same object as one whose commit is lost, so `recover` gives both a receipt. It is a whole photo that the driver sent for that delivery.
 
 **A photo that MinIO hides.** Release 0.2 made twins of such photos, and a migration finds those. With no twin, no listing of all drivers differs from that of a bucket without the photo. It is found once its driver is named or sends anything for that delivery.
+
+**An independent reader's verdict.** All three hold: on MinIO, listings of both versions of the API and of objects' versions, with and without a delimiter, show no trace of the photo.
+The first holds only for a `recover` that reads the store and the ledger, since a stream of events may still have the small items and headers.
