@@ -4,6 +4,8 @@
 //! tell keys of one moment apart. The first release with a ledger, and an age that needs more bits, have
 //! 32 bits of age and no clock.
 
+use std::ops::RangeInclusive;
+
 const DATED: u128 = 0b1000;
 const TICK_US: u64 = 62_500;
 const TICKS: u64 = 1 << 36;
@@ -18,10 +20,11 @@ pub fn key_ending(age: u64, at_us: u64, unique: u64) -> String {
     }
 }
 
-/// The time in a key, which is up to a sixteenth of a second late.
-pub fn key_time_us(key: &str) -> Option<u64> {
+/// The sixteenth of a second in which a key was made.
+pub fn key_times_us(key: &str) -> Option<RangeInclusive<u64>> {
     let ending = ending(key).filter(|it| it >> 92 == DATED)?;
-    Some((ending >> 32) as u64 % TICKS * TICK_US)
+    let latest = (ending >> 32) as u64 % TICKS * TICK_US;
+    Some(latest.saturating_sub(TICK_US - 1)..=latest)
 }
 
 pub(super) fn age_of(key: &str) -> Option<u64> {
@@ -47,11 +50,12 @@ mod tests {
             let (age, at_us) = (random.u64(..2 * AGES), random.u64(..1 << 51));
             let key = key_ending(age, at_us, random.u64(..));
             assert_eq!(age_of(&key), Some(age));
-            let is_near = key_time_us(&key).map(|it| (at_us..at_us + TICK_US).contains(&it));
+            let is_near =
+                key_times_us(&key).map(|it| it.contains(&at_us) && it.end() - it.start() < TICK_US);
             assert_eq!(is_near, (age < AGES).then_some(true));
             let released = format!(".{age:08x}{:016x}", random.u64(..));
             assert_eq!(
-                (age_of(&released), key_time_us(&released)),
+                (age_of(&released), key_times_us(&released)),
                 (Some(age), None)
             );
         }

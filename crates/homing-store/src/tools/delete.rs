@@ -108,7 +108,8 @@ impl Inner {
                     && (is_selected
                         || !places::is_write(&copy)
                         || self.is_barred(&self.shelf, &copy).await?
-                        || self.digest(&copy.key).await? == row.digest)
+                        || (self.digest(&copy.key).await? == row.digest
+                            && !self.may_be_resent(&row, &copy).await?))
             }
         };
         // The delivery's next photo may have the plain name.

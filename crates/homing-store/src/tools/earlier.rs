@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
-use homing_ledger::{ItemId, Photo, Revoke, key_time_us};
+use homing_ledger::{ItemId, Photo, Revoke, key_times_us};
 use tokio::time::sleep;
 
 use super::{AT_ONCE, micros};
@@ -127,14 +127,17 @@ impl Found {
 }
 
 pub(super) fn photo((driver, item): (String, ItemId), object: Object) -> Photo {
-    // A copy may have the time of its copying.
-    let made_us = layout::below(layout::PHOTOS, &object.key).and_then(key_time_us);
+    // A copy may have the time of its copying, and a store's clock may be wrong.
+    let made_us = layout::below(layout::PHOTOS, &object.key).and_then(key_times_us);
+    let stored_us = micros(object.stored);
     Photo {
         driver,
         item,
         bytes: object.bytes,
         key: object.key,
-        at_us: micros(object.stored).min(made_us.unwrap_or(u64::MAX)),
+        at_us: made_us
+            .filter(|it| !it.contains(&stored_us))
+            .map_or(stored_us, |it| *it.end()),
         ..Photo::default()
     }
 }

@@ -197,6 +197,9 @@ impl Inner {
                 .await?
                 .map(Finding::Mended)),
             Verdict::Spare if is_named && !row.erased => Ok(None),
+            Verdict::Spare if row.erased && self.may_be_resent(&row, &object).await? => {
+                self.orphan(object, clear_unclaimed).await
+            }
             Verdict::Spare => self.clear(object).await,
             Verdict::Unknown if !row.erased => Ok(Some(Finding::Undecided(object))),
             // A folder's link is mended when its photo is examined.
