@@ -5,6 +5,7 @@
 //! after its sender has gone.
 
 mod last_bytes;
+mod ports;
 mod requests;
 mod socket;
 

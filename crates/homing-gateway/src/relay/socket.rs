@@ -109,13 +109,15 @@ impl Socket {
         SockRef::from(&*self.tcp).set_linger(None)
     }
 
-    /// Closes a connection that the service would have kept. Whoever closes first holds a port for a minute,
-    /// so the kernel is told to forget this one once the service has taken every byte, and the end.
+    /// Closes a connection that the service would have kept. If its [port](super::ports) cannot be spared,
+    /// the kernel is told to reset it once the service has taken every byte, and the end.
     pub fn leave(self) {
-        let (never, size): (libc::c_int, _) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
-        let (tcp, never) = (self.tcp.as_raw_fd(), (&raw const never).cast());
-        // SAFETY: The socket is open, and the option is one `int`.
-        unsafe { libc::setsockopt(tcp, libc::IPPROTO_TCP, libc::TCP_LINGER2, never, size) };
+        if !super::ports::hold(self.written.load(Relaxed)) {
+            let (never, size): (libc::c_int, _) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
+            let (tcp, never) = (self.tcp.as_raw_fd(), (&raw const never).cast());
+            // SAFETY: The socket is open, and the option is one `int`.
+            unsafe { libc::setsockopt(tcp, libc::IPPROTO_TCP, libc::TCP_LINGER2, never, size) };
+        }
         _ = self.close();
     }
 
