@@ -27,13 +27,14 @@ def build_bindings() -> None:
     os.environ["PYTHONPATH"] = str(built / "python")
 
 
-def audit(story: str, folder: Path, is_full: bool) -> bool:
+def audit(story: str, folder: Path, is_full: bool, is_untimed: bool) -> bool:
     folder.mkdir(parents=True)
     programs: list[Word] = [HOMING, HOMING.with_name("audit-phone")]
     programs += [release.HOMING, release.AUDIT_PHONE]
     recorder = ["-m", "audit.record", "full" if is_full else "short", story, *programs]
     # Judging a record must not take the cores of the stories that still keep time.
-    checker = "nice", "-n", "19", sys.executable, "-B", "-m", "audit.check", str(folder)
+    checker = [sys.executable, "-B", "-m", "audit.check", str(folder)]
+    checker = [*checker, "--untimed"] if is_untimed else ["nice", "-n", "19", *checker]
     with (folder / "report").open("a+") as report:
         passed = sandbox.run(recorder, folder, 3600, report)
         passed = passed and not subprocess.call(checker, stdout=report, stderr=report)
@@ -47,6 +48,7 @@ def main() -> int:
     add = parser.add_argument
     add("stories", nargs="*", help=f"each may add +direct or +ipv6 [default: {USUAL}]")
     add("--full", action="store_true", help="more phones and faults")
+    add("--untimed", action="store_true", help="only checks that need no speed")
     add("--records", type=Path, help="a new folder, which any user can reach")
     cores = len(os.sched_getaffinity(0))
     add("--jobs", type=int, default=(cores + 2) // 3, help="each needs three cores")
@@ -61,7 +63,9 @@ def main() -> int:
     root.mkdir(parents=True, exist_ok=True)
     root.chmod(0o755)
     with ThreadPoolExecutor(args.jobs) as pool:
-        passed = pool.map(lambda it: audit(it, root / it, args.full), stories)
+        passed = pool.map(
+            lambda it: audit(it, root / it, args.full, args.untimed), stories
+        )
         failed = [story for story, did in zip(stories, passed) if not did]
     print(f"\nStories: {len(stories)}, failed: {' '.join(failed) or 'none'}.")
     print(f"The records are in {root}.")

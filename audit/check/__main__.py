@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .plants import PLANTS
 from .record import Record
-from .suites import SUITES
+from .suites import SUITES, UNTIMED
 from .verdict import Check, Verdict, judge
 
 SHOWN = 4
@@ -67,11 +67,18 @@ def missed_plants(verdicts: dict[Check, Verdict]) -> list[str]:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("folder", type=Path)
+parser.add_argument("--untimed", action="store_true")
+args = parser.parse_args()
 # The record is millions of objects that all live to the end.
 gc.disable()
-record = Record(parser.parse_args().folder)
-plants = [(check, plant) for story, check, plant in PLANTS if story == record.story]
-verdicts = {check: judge(check, record) for check in SUITES[record.story]}
+record = Record(args.folder)
+suite = [it for it in SUITES[record.story] if it in UNTIMED or not args.untimed]
+plants = [
+    (check, plant)
+    for story, check, plant in PLANTS
+    if story == record.story and check in suite
+]
+verdicts = {check: judge(check, record) for check in suite}
 for check, verdict in verdicts.items():
     report(check.__name__, check.__doc__, verdict)
 late = [event.by for event in record["late"] + record["backlog"]]

@@ -1,6 +1,7 @@
 """Who is let in."""
 
 from collections import defaultdict
+from types import SimpleNamespace as Event
 
 from .frames import HANDSHAKE, INITIAL, RETRY
 from .record import NEVER, Record
@@ -10,6 +11,7 @@ CLOSE_CODES = {"version": 2, "key": 3, "expiry": 4}
 UNPROVEN_HANDSHAKES = 256
 # Just inside the handshake timeout.
 HALF_OPEN_FOR = 9.5
+RELOADS = 0.7
 
 
 def bad_tokens(record: Record, verdict: Verdict) -> None:
@@ -36,9 +38,18 @@ def certificates_demanded(record: Record, verdict: Verdict) -> None:
                 verdict.in_time(
                     reload.t,
                     opened if admitted else reload.t,
-                    0.7,
+                    RELOADS,
                     f"shutting out {session}",
                 )
+
+
+def reload_closes_what_it_refuses(record: Record, verdict: Verdict) -> None:
+    """Forwarding: once a reload demands certificates, the service gets nothing more from a session that has none"""
+    for reload in record["certificates_demanded"]:
+        for session in record.echoes:
+            served = record.streams[session.stream]["served"]
+            if served and served[-1].t > reload.since - 1:
+                verdict.in_time(reload.t, served[-1].t, RELOADS, f"closing {session}")
 
 
 def retry_comes_first(record: Record, verdict: Verdict) -> None:
@@ -55,21 +66,25 @@ def retry_comes_first(record: Record, verdict: Verdict) -> None:
             )
 
 
+def to_forgers(record: Record) -> list[Event]:
+    real = {path.outer for path in record["path"]}
+    return [event for event in record["down"] if event.outer not in real]
+
+
+def forged_handshakes(record: Record) -> dict[tuple[str, int], list[float]]:
+    """When each worker began them, in order."""
+    wires = {w for e in to_forgers(record) for kind, w in e.long if kind == INITIAL}
+    starts = defaultdict(list)
+    for wire in sorted(wires, key=record.issued.__getitem__):
+        starts[record.meanings[wire][:2]].append(record.issued[wire])
+    return starts
+
+
 def retry_under_load(record: Record, verdict: Verdict) -> None:
     """Retry: a worker begins 256 handshakes with forged addresses in any 9.5 s at most, and turns to Retry"""
-    real = {path.outer for path in record["path"]}
-    forged = [
-        (e.outer, *long)
-        for e in record["down"]
-        for long in e.long
-        if e.outer not in real
-    ]
-    verdict.require(any(kind == RETRY for _, kind, _ in forged), "no Retry was sent")
-    starts = defaultdict(list)
-    for wire in {wire for _, kind, wire in forged if kind == INITIAL}:
-        starts[record.meanings[wire][:2]].append(record.issued[wire])
-    for worker, times in starts.items():
-        times.sort()
+    has_retried = any(RETRY in dict(event.long) for event in to_forgers(record))
+    verdict.require(has_retried, "no Retry was sent")
+    for worker, times in forged_handshakes(record).items():
         for first, extra in zip(times, times[UNPROVEN_HANDSHAKES:], strict=False):
             verdict.require(
                 extra - first > HALF_OPEN_FOR,

@@ -14,23 +14,28 @@ from .verdict import Verdict
 ROUND_TRIPS_TO_MOVE = 4
 FIRST_PHOTO_STREAM = 8
 DRAIN_LIMIT = 120
+# A stream to a service is an upload once it has brought this much.
+RELAYED_UPLOAD = 16 << 10
 # For a signal to reach every worker, and a handshake that is under way to leave.
 SIGNALLED = 0.05
 
 
 def last_upload(record: Record, fault: Event) -> float:
-    """When a photo's bytes last came for the process that drained. An upload that advances prolongs a drain."""
-    gone = record.exit(fault).t
-    times = (
-        packet.event.t
-        for session in record.sessions
-        if record.phones[session.phone].app == "photos"
-        and fault in record.faults(session)
-        for packet, frame in each(session.up, "STREAM")
-        if frame.numbers[0] >= FIRST_PHOTO_STREAM
-        and packet.event.t < min(gone, session.down[-1].event.t)
-    )
-    return max(times, default=0.0)
+    """When an upload's bytes last came for the process that drained. One that advances prolongs a drain."""
+    gone, last = record.exit(fault).t, 0.0
+    for session in (s for s in record.sessions if fault in record.faults(s)):
+        end = min(gone, max((p.event.t for p in session.down), default=0))
+        pieces = [
+            (packet.event.t, *frame.numbers)
+            for packet, frame in each(session.up, "STREAM")
+            if fault.since < packet.event.t < end
+        ]
+        if record.phones[session.phone].app == "photos":
+            pieces = [it for it in pieces if it[1] >= FIRST_PHOTO_STREAM]
+        elif not pieces or pieces[-1][2] - pieces[0][2] < RELAYED_UPLOAD:
+            continue
+        last = max([last, *(it[0] for it in pieces)])
+    return last
 
 
 def draining(record: Record, verdict: Verdict) -> None:

@@ -121,7 +121,7 @@ def lost_machine(record: Record, verdict: Verdict) -> None:
 
 
 def slow_is_not_dead(record: Record, verdict: Verdict) -> None:
-    """P3: only its owner's death ends a session: no pause, cut, darkness, key change or reload"""
+    """P3: only its owner's death ends a session: no pause, cut, darkness, key change, or reload that admits it"""
     for session in record.sessions:
         phone = record.phones[session.phone]
         if (
@@ -144,7 +144,7 @@ def slow_is_not_dead(record: Record, verdict: Verdict) -> None:
             if packet.event.t < hung_up:
                 errors.append((packet.event.t, f"close {frame.numbers} {frame.data!r}"))
         t, error = min(errors, default=(NEVER, ""))
-        entitled = not errors or record.death(session, before=t)
+        entitled = t >= record.shut_out(session) or record.death(session, before=t)
         verdict.require(entitled, f"{session} ended {record.at(t)} with {error}")
 
 

@@ -59,7 +59,8 @@ def clear_sessions(
             record.streams[session.stream]["wrote"],
         )
         if bool(phone.loss) == lossy and phone.moves not in ("dead", "exhaust"):
-            edges = [(0, writes[0].t + 1), (writes[-1].t, NEVER)]
+            last = min(writes[-1].t, record.shut_out(session))
+            edges = [(0, writes[0].t + 1), (last, NEVER)]
             yield session, record.outages(session) + edges
 
 

@@ -24,6 +24,7 @@ SILENCES_APART = 1.0
 # Our client's probe timeout backs off to 2 s, so a fault is felt for this long afterwards.
 RECOVERY = 2.5
 UNASKED_ROTATIONS = 84
+NO_CERTIFICATE = 47
 NEVER = float("inf")
 
 
@@ -159,8 +160,9 @@ class Record:
         sources: list[bytes] = [
             source for event in handshakes for _, source in event.long
         ]
+        # A worker that has been out of reach takes another incarnation, and renews its sessions' IDs.
         ours = (
-            s for s in reversed(sources) if self.meanings[s][:3] == session.owner[:3]
+            s for s in reversed(sources) if self.meanings[s][:2] == session.owner[:2]
         )
         return next(ours, b"")
 
@@ -195,6 +197,18 @@ class Record:
         return forwarded and any(
             opened > e.since for e in self["certificates_demanded"]
         )
+
+    def shut_out(self, session: Session) -> float:
+        """When a forwarded session was closed for lack of the certificate that a reload had demanded."""
+        demands = (event.since for event in self["certificates_demanded"])
+        since = min(demands, default=NEVER)
+        closes = (
+            packet.event.t
+            for packet, frame in each(session.down, "CONNECTION_CLOSE")
+            if frame.numbers == [NO_CERTIFICATE] and packet.event.t > since
+        )
+        is_forwarded = self.phones[session.phone].app in ("echo", "hoard")
+        return next(closes, NEVER) if is_forwarded else NEVER
 
     def next_status(self, node: str, after: float, ready: bool) -> float:
         changes = (e for e in self["status"] if e.node == node and e.t > after)

@@ -105,8 +105,7 @@ def owed_packets(
     serving = serving_since(record)
     for session in record.sessions:
         phone = record.phones[session.phone]
-        # An attacked ID's packets may be dropped by the flood guard.
-        if phone.attacked or not session.down:
+        if not session.down:
             continue
         acknowledged, retired = acknowledgements(session.down), retirements(session)
         faults = record.faults(session)

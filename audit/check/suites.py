@@ -91,6 +91,7 @@ SUITES: dict[str, list[Check]] = {
         *FLOWING,
         admission.bad_tokens,
         admission.certificates_demanded,
+        admission.reload_closes_what_it_refuses,
         delivery.web_requests,
         endings.dead_process,
         endings.lost_machine,
@@ -254,6 +255,25 @@ SUITES: dict[str, list[Check]] = {
         trials.other_layouts,
     ],
 }
+# These hold however late any process runs, so CI can judge by them.
+UNTIMED = [
+    operations.record_is_whole,
+    operations.bad_settings,
+    delivery.exactly_once,
+    delivery.acknowledged_is_readable,
+    delivery.no_false_fin,
+    delivery.web_requests,
+    identity.never_issued_twice,
+    identity.unlinkable,
+    identity.unforgeable,
+    identity.one_id_one_path,
+    routing.replies_take_their_way,
+    addresses.no_amplifier,
+    addresses.challenge_first,
+    addresses.services_see_proven_addresses,
+    photos.receipts,
+    photos.synced_before_receipt,
+]
 
 
 def home(check: Check) -> str:

@@ -2,9 +2,11 @@
 
 import json
 from datetime import UTC, datetime
+from itertools import islice
 
 from .. import admission, identity, keys, photos
 from ..frames import INITIAL, RETRY, Frame
+from ..ids import Meaning
 from ..record import Record
 from ..sessions import each
 from .tools import caught_by, delay, healthy_session
@@ -123,17 +125,26 @@ def old_ticket_lets_in(record: Record) -> None:
         record.streams[session.stream]["accepted"] = record["accepted"]
 
 
+@caught_by(admission.reload_closes_what_it_refuses)
+def open_session_outlasts_the_reload(record: Record) -> None:
+    record["served"][-1].t = record["certificates_demanded"][0].t + 0.8
+
+
 @caught_by(admission.retry_comes_first)
 def no_retry_is_sent(record: Record) -> None:
     record["down"][:] = [e for e in record["down"] if RETRY not in dict(e.long)]
 
 
 @caught_by(admission.retry_under_load)
-def fifty_handshakes_past_the_limit(record: Record) -> None:
-    real = {path.outer for path in record["path"]}
-    forged = (event for event in record["down"] if event.outer not in real)
-    for retry in [event for event in forged if RETRY in dict(event.long)][:50]:
-        retry.long = [(INITIAL, source) for _, source in retry.long]
+def one_handshake_past_the_limit(record: Record) -> None:
+    """Retries become handshakes, until a worker's first 9.5 s have 257."""
+    worker, times = next(iter(admission.forged_handshakes(record).items()))
+    begun = sum(t - times[0] <= admission.HALF_OPEN_FOR for t in times)
+    retries = (e for e in admission.to_forgers(record) if RETRY in dict(e.long))
+    for retry in islice(retries, max(1, admission.UNPROVEN_HANDSHAKES + 1 - begun)):
+        wire = dict(retry.long)[RETRY]
+        retry.long, record.issued[wire] = [(INITIAL, wire)], times[0]
+        record.meanings[wire] = Meaning(*worker, 0, 0, 0, False)
 
 
 @caught_by(admission.phones_pass_a_flood)

@@ -96,6 +96,11 @@ def living_owner_is_reset(record: Record) -> None:
     record.streams[session.stream]["ended"].append(reset)
 
 
+@caught_by(endings.slow_is_not_dead)
+def certificates_are_demanded_before_the_reload(record: Record) -> None:
+    record["certificates_demanded"][0].since += 60
+
+
 @caught_by(endings.survives_darkness)
 def session_lost_in_the_dark(record: Record) -> None:
     for events in record.streams.values():
