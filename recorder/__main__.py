@@ -13,6 +13,7 @@ from pathlib import Path
 
 from audit import release
 from recorder import check, play
+from recorder.check import plants
 from recorder.scenarios import SCENARIOS
 from rig import sandbox
 
@@ -49,6 +50,10 @@ def main() -> int:
     print(f"The records are in {root}.", flush=True)
     whole = [folder for folder, is_done in zip(folders, done) if is_done]
     is_right = check.report(whole, every=False)
+    for job, folder in zip(args.scenarios, folders):
+        name = job.split(":")[0]
+        if folder in whole and name in ("brief", "planned"):
+            is_right &= plants.are_caught(folder)
     return 2 if not all(done) else int(not is_right)
 
 

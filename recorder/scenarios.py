@@ -59,6 +59,26 @@ def calm(site: Site) -> None:
     sleep(30)
 
 
+@scenario(scale=0.25, is_untimed=True)
+def brief(site: Site) -> None:
+    """One fault of each part, judged by the rules that need no speed. CI plays it."""
+    for fault in (
+        lambda: faults.storm(site),
+        lambda: restart(site.backends[0], "empty", 1),
+        lambda: kill_app(site, site.apps["queue"]),
+        lambda: faults.fail_over(site, 1),
+        lambda: restart(site.balancers[0], "old", 1),
+        lambda: rotate(site, 2),
+        lambda: stop_nats(site.nats[0], signal.SIGKILL),
+        lambda: kill_app(site, site.apps["queue"]),
+        lambda: faults.stop_now(site, site.backends[1]),
+    ):
+        burst(site)
+        fault()
+    with site.backends[2].paused():
+        sleep(4)
+
+
 @scenario()
 def single(site: Site) -> None:
     """One random fault at a time, with a rest after each"""

@@ -51,9 +51,18 @@ class Plan:
     visitors: int = 0
     # How an app with a folder takes updates, if it needs time to show them: `recv` or `peek`.
     screen: str = ""
+    # Only the rules that need no speed judge it, and each must catch a planted fault.
+    is_untimed: bool = False
     # For random faults: how long they go on, and words of the names of those to draw.
     seconds: float = 150
     only: str = ""
+
+
+def phones_of(kind: str, scale: float) -> tuple[int, int]:
+    """The first, and how many. The queue's last phones send items, so a smaller site keeps those."""
+    first, usual = APPS[kind]
+    whole, count = (int(usual * it) // 3 * 3 for it in (1, scale))
+    return first + max(0, whole - count) * (kind == "queue"), count
 
 
 class Site:
@@ -158,10 +167,9 @@ class Site:
                     ip route add {OUTSIDE} via {HOST}""")
         links = [self.link_to_router(it) for it in self.balancers]
         self.relay = App(self.record, "relay", PHONES, "relay", self.record, *links)
-        self.sizes = {
-            kind: (first, int(count * plan.scale) // 3 * 3)
-            for kind, (first, count) in APPS.items()
-        } | ({"visitor": (100, plan.visitors)} if plan.visitors else {})
+        self.sizes = {kind: phones_of(kind, plan.scale) for kind in APPS} | (
+            {"visitor": (100, plan.visitors)} if plan.visitors else {}
+        )
         drivers = [
             first + n
             for first, count in (self.sizes["uploader"], self.sizes["queue"])

@@ -42,12 +42,25 @@ CHECKS = [
     operations.drains,
     operations.recovery,
 ]
+# The starts of the names of the rules that hold however late any process runs, so that CI can judge by them.
+UNTIMED = (
+    *("B1", "B4", "B5/T4", "B7"),
+    *("C1 ", "C2", "C10", "C11"),
+    *("S1 a stored", "I1", "I2", "E2", "J1", "J3"),
+    *("D1 read", "D1 offline and", "D1 superseded", "D1 a malformed"),
+    *("D4 each", "D4 a ping", "D4 an announced", "D6 a revocation"),
+    "No node",
+)
 
 
 def judge(recorded: Events) -> Record:
     record = Record(recorded)
     for check in CHECKS:
         check(record)
+    if record.plan.get("is_untimed"):
+        for rule in [it for it in record.cases if not it.startswith(UNTIMED)]:
+            del record.cases[rule]
+            record.violations.pop(rule, None)
     return record
 
 

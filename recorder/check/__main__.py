@@ -12,7 +12,7 @@ parser.add_argument("--all", action="store_true", help="print every violation")
 parser.add_argument(
     "--plants",
     action="store_true",
-    help="plant faults, one at a time, in a record of the scenario `planned`",
+    help="plant faults, one at a time, in a record of the scenario `brief` or `planned`",
 )
 args = parser.parse_args()
 if args.plants:

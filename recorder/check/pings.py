@@ -23,6 +23,8 @@ LOST_BY_NATS = "were acknowledged by the stream, which then lost them"
 ELECTION = 20
 # The last release's client does not say which.
 CONFIRMED = SAVED, SENT, OK
+# What a failed node may cost a ping, at p99.9.
+DETOURS = {"balancer": 0.5, "backend": 2.5}
 RESENT = "C9 pings are resent until they are confirmed"
 KEEPS_ITS_ID = "D4 a ping keeps its driver and its Nats-Msg-Id"
 
@@ -71,6 +73,12 @@ def is_any_whole(r: Record, role: str, a: float, b: float) -> bool:
     return any(it.startswith(role) and it not in struck for it in r.logs)
 
 
+def has_stand_in(r: Record, role: str, a: float, b: float) -> bool:
+    """Whether some node of a role was in reach, and not draining, between two times."""
+    struck = {name for it in r.during(a, b, ON_PATHS | {"drain"}) for name in it.nodes}
+    return any(it.startswith(role) and it not in struck for it in r.logs)
+
+
 def waits(r: Record) -> None:
     delays = defaultdict[str, list[tuple[float, float, str]]](list)
     heard = by(r["on_ping"], "name")
@@ -91,9 +99,11 @@ def waits(r: Record) -> None:
         roles = {(it.kind, min(it.nodes, default="")[:-1]) for it in faults}
         is_plain = is_steady(phone) and phone % 13 and phone < 3000 and rtt(phone) < 0.1
         if len(roles) == 1 == len(r.during(t - 3, end, ON_PATHS)) and is_plain:
-            delays[roles.pop()[1]].append((end - t - rtt(phone), t, name))
-    for role, limit in ("balancer", 0.5), ("backend", 2.5):
-        met = delays[role] if f"{role}1" in r.logs else []
+            _, role = roles.pop()
+            if role in DETOURS and has_stand_in(r, role, t, t + DETOURS[role]):
+                delays[role].append((end - t - rtt(phone), t, name))
+    for role, limit in DETOURS.items():
+        met = delays[role]
         is_rare = sum(delay > limit for delay, *_ in met) <= len(met) / 1000
         for delay, t, name in met:
             rule = f"T8 a failed {role} delays a ping {limit} s at p99.9"

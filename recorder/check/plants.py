@@ -4,9 +4,10 @@ import multiprocessing
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from recorder.check import judge
+from recorder.check import UNTIMED, judge
 from recorder.check.photos import name
 from recorder.check.record import NEVER, OK, ON_PATHS, Event, Record, load
+from recorder.check.updates import identity
 
 # The start of the name of the rule that must catch it, and the edit.
 Plant = tuple[str, Callable[[], object]]
@@ -42,41 +43,51 @@ def of_the_transport(r: Record) -> Iterator[Plant]:
         met = r.during(a, b, ON_PATHS) or r.during(a, b, {"drain"}, session["node"])
         return is_still and not met
 
-    lasting = next(
-        s
-        for s in r.sessions.values()
-        if s["end"] == NEVER
-        and s["phone"] < 500
-        and s["session"] in r.arrived
-        and not r.during(s["t"] - 1, NEVER, {"drain"}, s["node"])
-    )
-    close = {"t": r.over - 1, "session": lasting["session"]}
+    def lasting() -> Event:
+        return next(
+            s
+            for s in r.sessions.values()
+            if s["end"] == NEVER
+            and s["phone"] < 500
+            and s["session"] in r.arrived
+            and not r.during(s["t"] - 1, NEVER, {"drain"}, s["node"])
+        )
+
+    def close(why: str) -> None:
+        r["close"].append(
+            {"t": r.over - 1, "session": lasting()["session"], "why": why}
+        )
+
+    def sample() -> Event:
+        return pick(r, "metrics", lambda it: it["t"] > r.over - 3, node="balancer0")
+
     kills = [{"t": r.over - 5, "node": it} for it in r.logs if "backend" in it]
-    sample = pick(r, "metrics", lambda it: it["t"] > r.over - 3, node="balancer0")
     drops = {'dropped_packets_total{reason="invalid_id"}': 1e6}
     yield "B1 echoes", lambda: pick(r, "echo").update(sha="0")
     yield "B1 echoes", lambda: r["echo"].remove(pick(r, "echo"))
-    yield "B2", lambda: r["kill"].append(lasting | {"t": lasting["t"] + 3})
+    yield "B2", lambda: r["kill"].append(lasting() | {"t": lasting()["t"] + 3})
     yield "T2", lambda: r["kill"].extend(kills)
     yield "B3 no packet", lambda: delay([pick(r, "echo", is_undisturbed)], 0.5)
-    yield "B3 balancers", lambda: sample["values"].update(drops)
+    yield "B3 balancers", lambda: sample()["values"].update(drops)
     yield "B4", lambda: r["amplified"].append({"at": r.over})
-    yield "B5", lambda: r["relay"][0].update(data_to_forged=1)
+    yield "B5/T4", lambda: r["relay"][0].update(data_to_forged=1)
     yield "B6", lambda: delay(r["echo"], 0.3)
     yield "B7", lambda: r["id_reused"].append({"t": r.over, "phone": 1, "other": 1})
-    yield "T3", lambda: r["close"].append(close | {"why": "Reset"})
-    yield "D9", lambda: r["close"].append(close | {"why": "Application { code: 4"})
+    yield "T3", lambda: close("Reset")
+    yield "T3", lambda: close("Application { code: 3")
+    yield "D9", lambda: close("Application { code: 4")
     yield "F10/F11", lambda: pick(r, "drained").update(code=2)
     log = r.logs["backend0"]
     yield "X8", lambda: remove(log, lambda it: it["message"] == "a session ended")
+    yield "No node", lambda: log.append({"message": "thread 'main' panicked"})
 
 
 def of_photos(r: Record) -> Iterator[Plant]:
     store, receipt = r["store"][-1], pick(r, "uploaded", outcome=OK)
     photos, stored = store["photos"], name(pick(r, "upload", ticket=receipt["ticket"]))
     conflicts = [it for it in r["uploaded"] if "Conflict" in it["outcome"]]
-    yield "C1", lambda: photos.pop(stored)
-    yield "C1", lambda: photos.update({stored: "0"})
+    yield "C1 ", lambda: photos.pop(stored)
+    yield "C1 ", lambda: photos.update({stored: "0"})
     yield "C2 rival", lambda: change(conflicts, outcome=OK)
     yield "C2 a conflict", lambda: receipt.update(outcome="Conflict")
     yield "C3/C4", lambda: r["uploaded"].remove(receipt)
@@ -96,7 +107,7 @@ def of_items(r: Record) -> Iterator[Plant]:
         [it for it in r["fetched"] if it.get("name") == "note"],
     )
     statuses = [it for it in r["fetched"] if it.get("name") == "status"]
-    yield "C1", lambda: r["store"][-1]["photos"].pop(name(note))
+    yield "C1 ", lambda: r["store"][-1]["photos"].pop(name(note))
     yield "I1", lambda: note.pop("headers")
     yield "I2", lambda: note.update(body_base64="")
     yield "I3 other", lambda: change(notes, seq=0)
@@ -117,14 +128,23 @@ def of_requests(r: Record) -> Iterator[Plant]:
         "subject": f"homing.photo.{revoked['driver']}",
         "time_ms": (revoked["t"] + 0.5 - r.t0 + r.plan["unix"]) * 1000,
     }
-    read, superseded = (pick(r, "pushed", result=it) for it in ("read", "superseded"))
+    read = pick(r, "pushed", result="read")
     note = pick(r, "asked_to_keep", result="read", has_key=False)
+    confirmed = pick(r, "confirmed", lambda it: " notes " in it["head"])
+    again = pick(r, "shown", head=confirmed["head"])
     yield "K1", lambda: change(r["asked_to_keep"], result="offline")
     yield "K2", lambda: remove(r["shown"], lambda it: it["head"] == note["head"])
     yield "B1/D1", lambda: pick(r, "shown").update(sha="0")
     yield "C10", lambda: r["shown"].append(pick(r, "shown"))
-    yield "D1 read", lambda: superseded.update(result="read")
-    yield "D1 offline and", lambda: change(r["pushed"][:500], result="backed-up")
+    yield (
+        "C10",
+        lambda: r["shown"].insert(r["shown"].index(again) + 1, again | {"run": 0}),
+    )
+    yield (
+        "D1 read",
+        lambda: remove(r["shown"], lambda it: identity(it) == identity(read)),
+    )
+    yield "D1 offline and", lambda: change(r["pushed"], result="backed-up")
     yield "D1 offline means", lambda: change(reads, result="offline")
     yield "D1 superseded", lambda: read.update(result="superseded")
     yield "D1 a malformed", lambda: pick(r, "malformed").update(result="read")
@@ -188,8 +208,16 @@ def are_caught(folder: Path) -> bool:
     record = judge(load(folder))
     groups = of_the_transport, of_photos, of_items, of_requests, of_events
     PLANTED[:] = [(record, plant) for group in groups for plant in group(record)]
+    unplanted = []
+    if record.plan.get("is_untimed"):
+        PLANTED[:] = [it for it in PLANTED if it[1][0].startswith(UNTIMED)]
+        names = tuple(rule for _, (rule, _) in PLANTED)
+        unplanted = [
+            f"none for {it}" for it in record.cases if not it.startswith(names)
+        ]
     with multiprocessing.get_context("fork").Pool(5, maxtasksperchild=1) as pool:
         caught = pool.map(is_caught, range(len(PLANTED)), chunksize=1)
     missed = [rule for (_, (rule, _)), was in zip(PLANTED, caught) if not was]
+    missed += unplanted
     print(f"caught {sum(caught)} of {len(caught)} planted faults; missed: {missed}")
     return not missed

@@ -4,7 +4,16 @@ import re
 from bisect import bisect
 from itertools import pairwise
 
-from recorder.check.record import NEVER, ON_PATHS, Event, Record, by, is_revocable, rtt
+from recorder.check.record import (
+    NEVER,
+    ON_PATHS,
+    Event,
+    Record,
+    by,
+    driver_of,
+    is_revocable,
+    rtt,
+)
 
 EXACT = "B1 echoes are exact and in order"
 AMPLIFIED = "B4 at most 3 times to an unvalidated address"
@@ -100,11 +109,15 @@ def has_quorum(r: Record, a: float, b: float) -> bool:
 
 
 def is_stranded(r: Record, t: float) -> bool:
-    """Whether the router had sent to a balancer that was cut off, for as long as quinn waits."""
+    """Whether the router had sent to a balancer that was cut off and said so, for as long as quinn waits."""
     mask = [it["mask"] for it in r["route"] if it["t"] < t][-1]
+    said = {it["node"]: it["said"] for it in r["state"] if it["t"] < t}
     cuts = (it for it in r.during(t, t, {"cut-fleet"}) if it.since < t - 29)
     return any(
-        mask >> int(n[-1]) & 1 for it in cuts for n in it.nodes if "balancer" in n
+        mask >> int(n[-1]) & 1 and said[n] != "ready"
+        for it in cuts
+        for n in it.nodes
+        if "balancer" in n
     )
 
 
@@ -144,7 +157,12 @@ def may_end(r: Record, s: Event, end: float) -> bool:
     cut_off = {"cut-nats", "cut-store", "cut-ledger"}
     return bool(
         r.during(s["t"] - 1, end, {"drain"}, node)
-        or re.search("Local|code: 3|code: 4", why)
+        or re.search("Local|code: 4", why)
+        or (
+            "code: 3" in why
+            and s["phone"] >= 1000
+            and is_revocable(int(driver_of(s["phone"])[1:]))
+        )
         or ("code: 0" in why and r.during(end - 45, end, cut_off, node))
         or (why == "Reset" and re.search("revoked|expired", r.cause(s)))
         or r.silence(node, s["t"], end) > 8

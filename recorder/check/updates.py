@@ -17,6 +17,7 @@ def identity(event: Event) -> tuple[str, str, int]:
 def showings(r: Record) -> None:
     pushes, last = {it["head"]: it for it in r["push"]}, dict[tuple[int, str], int]()
     to_keep, in_hand = {it["head"] for it in r["asked_to_keep"]}, dict[int, Event]()
+    confirmed = {(it["phone"], it["run"], it["head"]) for it in r["confirmed"]}
     for it in r["shown"]:
         driver, sender, sequence = identity(it)
         is_intact = pushes[it["head"]]["sha"] == it["sha"] and driver == it["driver"]
@@ -24,7 +25,9 @@ def showings(r: Record) -> None:
         # A run of the app may have ended before it confirmed its last update.
         previous, in_hand[it["phone"]] = in_hand.get(it["phone"], it), it
         is_carried_over = (
-            previous["head"] == it["head"] and previous["run"] != it["run"]
+            previous["head"] == it["head"]
+            and previous["run"] != it["run"]
+            and (it["phone"], previous["run"], it["head"]) not in confirmed
         )
         if is_carried_over and it["head"] in to_keep:
             continue

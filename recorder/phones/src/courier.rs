@@ -87,6 +87,7 @@ impl Phone {
             let head = String::from_utf8_lossy(update.split(|b| *b == b'\n').next().unwrap());
             log!("shown", "phone": self.id, "driver": self.driver(), "run": *RUN, "head": head, "sha": sha(&update), "asked": asked);
             updates.confirm();
+            log!("confirmed", "phone": self.id, "run": *RUN, "head": head);
             if self.id.is_multiple_of(9) && fastrand::u8(..8) == 0 && !QUIET.load(Relaxed) {
                 log!("not_reading", "phone": self.id);
                 about(7.0).await;
