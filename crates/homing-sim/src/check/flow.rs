@@ -152,13 +152,6 @@ impl Flow {
             .for_each(|it| it.rtt = it.rtt.max(rtt));
     }
 
-    /// The same, as the phone gets a packet that was `sent` then.
-    pub fn on_reply(&mut self, sent: Duration, rtt: Duration) {
-        if self.moved.is_some_and(|it| sent > it.began) {
-            self.on_round_trip(rtt);
-        }
-    }
-
     /// The packets that take this path from now on need `rtt`.
     pub fn on_path_changed(&mut self, path: u32, rtt: Duration) {
         if self.moved.is_some_and(|it| it.path.path == path) {

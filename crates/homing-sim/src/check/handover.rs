@@ -44,7 +44,7 @@ pub(super) struct Handover {
     /// The balancers that the router has given the session's packets to.
     balancers: SmallVec<[u32; 2]>,
     met_no_balancer: bool,
-    /// That of a later session, which carried the probe too.
+    /// That of a later session, which carried the probe. It excuses only a move that nothing else carried.
     met_dead_owner: bool,
     /// When the phone first used the new path.
     first_sent: Option<Duration>,
@@ -391,7 +391,7 @@ impl Handover {
         };
         self.blackout
             || self.met_no_balancer
-            || self.met_dead_owner
+            || self.met_dead_owner && !self.has_sent()
             || session.owner.is_some_and(owner_failed)
             || session.met_failed_balancer(faults, self.began, at)
             || (self.balancers.iter()).any(|&it| failed(it, faults, since, at))

@@ -24,7 +24,7 @@ const OUTAGE_SURVIVED: Duration = Duration::from_secs(120);
 const EXCESS_BORNE: Duration = Duration::from_secs(60);
 /// P4: a healthy fleet that ignores this many packets is not routing them. Packets count only if
 /// they are this far apart, since the copies of a packet that has been answered need no answer.
-const IGNORED: (u32, Duration) = (3, Duration::from_millis(500));
+const IGNORED: (u32, Duration) = (2, Duration::from_millis(500));
 
 /// A worker replies through a balancer again within this long of its return: one heartbeat.
 const REPLIES_RETURN: Duration = Duration::from_millis(500);

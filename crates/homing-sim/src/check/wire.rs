@@ -355,9 +355,6 @@ impl Judge {
         };
         session.transit.1 = at.saturating_sub(note.sent);
         session.heard(at, note.sent);
-        if let Some(flow) = &mut session.flow {
-            flow.on_reply(note.sent, session.transit.0 + session.transit.1);
-        }
         // An older or a standby path that answers does not make the paths that the phone moves to
         // less silent. Until a move's probe its address is not in use, so a packet came by another.
         let is_on_new_path = handover.map_or(!is_in_gap, |it| it.reached_phone(at, &note));
