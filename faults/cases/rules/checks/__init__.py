@@ -1,0 +1,1 @@
+"""A check excuses only what the promise's own words excuse."""
