@@ -62,7 +62,7 @@ def calm(site: Site) -> None:
 @scenario(scale=0.25, is_untimed=True)
 def brief(site: Site) -> None:
     """One fault of each part, judged by the rules that need no speed. CI plays it."""
-    for fault in (
+    script: list[Callable[[], None]] = [
         lambda: faults.storm(site),
         lambda: restart(site.backends[0], "empty", 1),
         lambda: kill_app(site, site.apps["queue"]),
@@ -72,7 +72,8 @@ def brief(site: Site) -> None:
         lambda: stop_nats(site.nats[0], signal.SIGKILL),
         lambda: kill_app(site, site.apps["queue"]),
         lambda: faults.stop_now(site, site.backends[1]),
-    ):
+    ]
+    for fault in script:
         burst(site)
         fault()
     with site.backends[2].paused():

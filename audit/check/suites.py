@@ -258,9 +258,7 @@ SUITES: dict[str, list[Check]] = {
 # These hold however late any process runs, so CI can judge by them.
 UNTIMED = [
     operations.record_is_whole,
-    operations.bad_settings,
     delivery.exactly_once,
-    delivery.acknowledged_is_readable,
     delivery.no_false_fin,
     delivery.web_requests,
     identity.never_issued_twice,

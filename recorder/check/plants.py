@@ -64,7 +64,7 @@ def of_the_transport(r: Record) -> Iterator[Plant]:
     kills = [{"t": r.over - 5, "node": it} for it in r.logs if "backend" in it]
     drops = {'dropped_packets_total{reason="invalid_id"}': 1e6}
     yield "B1 echoes", lambda: pick(r, "echo").update(sha="0")
-    yield "B1 echoes", lambda: r["echo"].remove(pick(r, "echo"))
+    yield "B1 echoes", lambda: r["echo"].pop(0)
     yield "B2", lambda: r["kill"].append(lasting() | {"t": lasting()["t"] + 3})
     yield "T2", lambda: r["kill"].extend(kills)
     yield "B3 no packet", lambda: delay([pick(r, "echo", is_undisturbed)], 0.5)
@@ -168,8 +168,9 @@ def of_events(r: Record) -> Iterator[Plant]:
         for it in r["kept_ping"]:
             it["at"] *= -1
 
-    def lose_unacknowledged(kind: str) -> None:
-        r[kind].remove(pick(r, kind))
+    def lose_unacknowledged(kind: str, test: Callable[[Event], object]) -> None:
+        lost = pick(r, kind, test)
+        r[kind].remove(lost)
         r["acked"].clear()
 
     arrival, ping = pick(r, "on_arrived"), pick(r, "pinged", is_first_phones)
@@ -187,9 +188,14 @@ def of_events(r: Record) -> Iterator[Plant]:
         "E4",
         lambda: r["kill"].append({"t": r["start"][0]["t"] + 5, "node": "backend0"}),
     )
-    yield "J1", lambda: lose_unacknowledged("kept_ping")
-    yield "J1", lambda: r["kept_ping"].append(pick(r, "kept_ping") | {"id": "x"})
-    yield "J2", lambda: lose_unacknowledged("kept_departed")
+    yield "J1", lambda: lose_unacknowledged("kept_ping", is_first_phones)
+    yield (
+        "J1",
+        lambda: r["kept_ping"].append(
+            pick(r, "kept_ping", is_first_phones) | {"id": "x"}
+        ),
+    )
+    yield "J2", lambda: lose_unacknowledged("kept_departed", bool)
     yield "J3", reverse_stream
 
 

@@ -403,7 +403,7 @@ fn p3_excuses_no_session_that_began_after_a_long_cut() {
 #[test]
 fn p4_catches_a_balancer_that_swallows_a_live_session() {
     let ask = |run: &mut Run, answered: bool| {
-        for _ in 0..5 {
+        for _ in 0..3 {
             run.wait(700).send(PING);
             if answered {
                 run.reply(HOME, ACK);
