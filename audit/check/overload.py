@@ -42,9 +42,10 @@ def work_stays_near_its_peak(record: Record, verdict: Verdict) -> None:
 
 
 def median_wait(record: Record, kind: str) -> float:
+    """Of all that waited in the overload. Few photos both begin and end in it, and those are the quickest."""
     span = phase(record, "throng")
-    begun = [e for e in record[kind] if span.since + ONSET < e.since < span.t]
-    return float(median([event.t - event.since for event in begun] or [NEVER]))
+    waited = [e for e in record[kind] if span.since + ONSET < e.t and e.since < span.t]
+    return float(median([event.t - event.since for event in waited] or [NEVER]))
 
 
 def photos_wait_first(record: Record, verdict: Verdict) -> None:
