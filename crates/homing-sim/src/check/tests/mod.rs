@@ -903,9 +903,9 @@ fn p4_gives_a_cut_balancer_only_the_time_to_find_a_relay_or_stand_aside() {
         run.broken().contains(&Promise::P4)
     };
     let cut = |number| (OWNER, Fault::CutFromBalancer(number));
-    assert!(!ignored(&[cut(0)], 5) && ignored(&[cut(0)], 8));
+    assert!(!ignored(&[cut(0)], 4) && ignored(&[cut(0)], 7));
     assert!(!ignored(&[cut(0), cut(1)], 8));
     let apart = (Node::Balancer(0), Fault::Apart);
-    assert!(!ignored(&[apart], 9) && ignored(&[apart], 12));
+    assert!(!ignored(&[apart], 8) && ignored(&[apart], 11));
     assert!(!ignored(&[apart, (Node::Backend(0), Fault::Apart)], 12));
 }
