@@ -40,7 +40,7 @@ Nothing from outside covers named services, JWTs, weights and zones, XDP, an ove
 | e2956c40 | 18 of the recorder's scenarios, with two upgrades | 14 | `small`, `half-vanishes`, `short-drains` and `stopped-upgrade` |
 | e2956c40 | 19 short stories, and `faults` in full | 15 | Both `faults`, `overload`, `crowd+direct` and `recoveries+direct` |
 
-The recorder caught all 63 of its planted faults. Once the rules were mended, the kept records of `upgrade`, `races`, `recoveries+direct`, `two-phones` and `zone-cut-ignored` passed. That of `recoveries+direct` needs [one more line](audit-finds-a-handshake.patch), without which its checker can crash.
+The recorder caught all 63 of its planted faults. Once the rules were mended, the kept records of `upgrade`, `races`, `recoveries+direct`, `two-phones` and `zone-cut-ignored` passed. That of `recoveries+direct` needed one more line, without which its checker could crash.
 
 ## Findings in the product
 

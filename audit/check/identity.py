@@ -76,7 +76,8 @@ def dead_paths(record: Record, verdict: Verdict) -> None:
             over = [event.t for event in events["eof"] + events["broke"]]
             if events["wrote"][0].t > began or min(over, default=began) < began:
                 continue
-            if record.death(session, before=burst.t + 3):
+            due = burst.t + 3
+            if record.death(session, before=due) or record.shut_out(session) < due:
                 continue
             reasons = [event.reason for event in events["ended"]]
             # A session that has long had no answer keeps its last ID, and lives.

@@ -35,7 +35,7 @@ Independent readers found five more that were looser than they had been, or than
 These holes are left. **No case shows them,** since they are faults of the checks.
 
 - The simulator has no checker for P11.
-- Its P4 counts three unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
-- The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift, and it skips attacked phones for P4.
+- Its P4 counts two unanswered packets in a row, so it misses a brief or partial loss, unless a balancer chose the wrong owner.
+- The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift.
 - `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.
 - `bounded_memory` samples once a second. A balancer that had grown by 2.7 MiB and then stayed level failed its 4 MiB in `keys`, by a peak of one sample just after a reload.

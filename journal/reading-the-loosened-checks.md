@@ -1,0 +1,43 @@
+# Reading the loosened checks, and playing the outside checks in CI
+
+Checkers had been changed after they failed, and neither the audit nor the recorder ran in CI. Someone who made none of those changes read them against the words of [the promises](../docs/promises.md).
+
+## The reading
+
+| Change | Verdict |
+|---|---|
+| 1fc55aa4: a photo's round trip includes a queue on the downlink | **Undone.** The backend can make that queue itself. No stored scenario needs the excuse any longer. |
+| 1fc55aa4: a later session's reset excuses a move | **Narrowed** to a move on which the first session sent nothing. In its seed the app had left that session in a cut, and the second one's backend was killed, which is P8's failed node. |
+| 1fc55aa4: the other five | They stand. Each names a loss, a longer path or a standby, as P8 does, or an echo that came in time, or a packet that its copies overtook. |
+| The simulator's P4 needed three unanswered packets | **It needs two.** With one it failed both stored scenarios that were tried, which were not traced. |
+| The recorder's C10 | **Narrowed.** The app records each confirmation, and no confirmed update may come again. |
+| T3 for a stock client behind a balancer that is cut off | **Narrowed** to a balancer that does not call itself `ready`. It is still wider than P3's words. |
+| T3 excused every close for a refused token | **Narrowed** to the drivers whom the dispatcher revokes |
+| B2 and T2 need a quorum; D1's `offline`; the drains' limit | They stand, by the words of P2, of `offline` and of `backend.drain_limit` |
+| C3, C9, C11, E3, E4, L2, D5 and `synced_before_receipt` | They stand. They allow for an earlier release, a scenario's own faults or a ledger's copy. |
+| J2 lets a drain that runs out lose events | It stands only with `homing.gone`, and each such loss is printed. That is less than "an event stays with its source". |
+| `never_issued_twice` ignores the incarnation | It stands, since a worker that was out of reach takes another. The search for a first ID crashed for lack of the same rule. |
+| The audit's P4 skipped attacked phones | **Undone** |
+| 8547d035, the overload benchmark | It is easier, and its figures do not compare with earlier ones. It judges no promise, and the results say that its goal is not shown. |
+| 436d025f and 49ab5bdc | As strict. The balancer had two secrets already, and no assertion changed. |
+| Four cases of unfixable bugs came to check something else | **The first forms are back,** as expected failures, in `faults/cases/rules/checks/`. |
+
+With both of the simulator's excuses taken out whole, and P4 at two packets, plain seeds 0 to 1,499 broke no promise. Nor did 6,000 plain and 6,000 dense seeds from 530000000.
+
+## Checks that were wrong
+
+- `slow_is_not_dead`, `dead_paths` and the moves did not know that a reload closes the sessions that it would refuse. They now excuse that close alone, and a new check requires that it works.
+- `draining` did not know that an upload to a service prolongs a drain.
+- T8 timed pings while one of two backends drained and the other was cut off. It now needs a node that could have taken the ping.
+- `overload` took a typical photo's wait from those that began after its onset, which were 7 of 504. It now takes all that waited.
+- The plant for `retry_under_load` added fifty handshakes to whichever workers sent the first Retries, which need not pass any worker's limit. It now gives one worker 257.
+
+## CI
+
+`.ci/steps/outside` plays the audit's `faults` and the recorder's `brief` side by side. Each tool's `UNTIMED` lists the checks that judge them, and each of those must catch a planted fault.
+Excusing lateness was the other option, but a run with too many excuses is void, which fails by luck. Five runs passed, in 102 to 152 s on an overloaded machine.
+`acknowledged_is_readable` is left out, because a reload's close may race with the last bytes. That was not seen.
+
+## What is left
+
+Full runs of `faults` still show an old epoch's ID 10.7 s after a rotation, and a burst of four lost packets. The simulator has no checker for P11.
