@@ -16,7 +16,7 @@ A silent session is always sending or being dialled for, and is given up only on
 | Who dials when a second session ends? | The app, the library or the dialer | The dialer, with the usual pause, since the fleet may be turning the app away |
 | What bounds a hang? | A timer of 15 s, or a new witness | The witness. A timer would break P3's two minutes without coverage. |
 | What ends a wait for an ID? | Its own timer, or the vigil | The vigil, since the timer counted a suspension too |
-| What does a round with no evidence do? | Nothing, or start the count again | A count forgives one, and starts again at the second. It forgives none once it has seen the path lose a check. To forgive none at all would let a single lost packet cost 12 s. |
+| What does a round with no evidence do? | Nothing, or start the count again | A count forgives one, and starts again at the second. It also starts again if over a quarter of the doubts that it expected did not come. To forgive none would let a single lost packet cost 12 s. |
 | Does a witness's answer to a repeat count? | Always, never, or only where no doubts come | The last. Where doubts have stopped and the witness needs repeats, the path may be losing the backend's answers too. |
 
 It costs a ping on the second session every 0.9 s for the whole wait, where only the last three rounds had one, and a handshake if that session ends.

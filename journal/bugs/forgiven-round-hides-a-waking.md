@@ -6,10 +6,19 @@
 
 **Cause.** A count of doubts forgives one round in which it hears nothing, since a balancer may have caused that. It did so on a path that was plainly losing packets too.
 
-**Fix.** A count forgives no round if a port that had drawn doubts has drawn none in a round in which other ports did. P2's time is promised only with no loss.
+**Fix.** The phone tallies the checks on ports that drew a doubt last time. A round in which most of them draw none is not evidence, and a count in which over a quarter draw none begins again. P2's time is promised only with no loss.
 
-**Tests.** That scenario, unchanged, and `a_path_that_has_lost_doubts_is_forgiven_no_round`.
+**What was tried.** These are the seeds from 1 to 400 of that scenario that broke P3.
 
-**Cost.** On a lossy path with no resets, a dead session's close starts its 12 s again after one wholly silent round, where it took two.
+| Rule | Seeds |
+|---|---|
+| As it was | 24 |
+| Forgive no round once the session's own port has lost a check | Not swept, since the scenario's own seed still failed. That port sends so much that some doubt nearly always comes. |
+| A round in which most checks are lost is missed | 21. The scenario's own seed passed, so that alone would have passed for a fix. |
+| That, and the quarter over the whole count | 0 |
+
+**Tests.** That scenario, unchanged, eight more of its seeds in `a_lossy_path_hides_no_waking_whatever_it_loses`, and `a_round_in_which_most_checks_are_lost_is_no_evidence`.
+
+**Cost.** While a path loses over about 15% each way, doubts seldom close a dead session. A reset still does, and the phone has dialled a second session long before.
 
 **What is left.** A path that loses only the backend's answers still [hides a waking](../liveness.md#what-no-rule-can-do).

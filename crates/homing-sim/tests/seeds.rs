@@ -92,6 +92,21 @@ fn seeds_that_once_found_faults_pass() {
     }
 }
 
+#[test]
+fn a_lossy_path_hides_no_waking_whatever_it_loses() {
+    let file = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../scenarios/deterministic/drawn/waking-lost-in-a-fade.toml"
+    );
+    // Each of these once ended a living session.
+    for seed in [4, 61, 95, 108, 110, 112, 155, 171] {
+        let mut scenario = Scenario::load(file.as_ref()).unwrap();
+        scenario.seed = seed;
+        let report = play(&scenario).unwrap();
+        assert_eq!(report.exit_code(), 0, "seed {seed}: {report}");
+    }
+}
+
 /// Random scenarios that once failed, kept as files since a seed's meaning changes.
 #[test]
 fn scenarios_that_once_found_faults_pass() {

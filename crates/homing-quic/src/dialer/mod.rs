@@ -3,6 +3,7 @@
 mod backoff;
 mod liveness;
 mod race;
+mod tally;
 mod tcp;
 #[cfg(all(test, feature = "server"))]
 mod tests;
@@ -342,6 +343,9 @@ impl Dialer {
         let transmit = self.slots.iter_mut().rev().find_map(|slot| {
             slot.connection.try_ways(now, &mut self.ways);
             let transmit = slot.connection.poll_transmit(now, buffer)?;
+            if let Some(vigil) = &mut slot.vigil {
+                vigil.on_sent(now, transmit.route.local);
+            }
             Some((slot.number, transmit))
         });
         if transmit.is_none() {

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use super::tally::Tally;
 use crate::ways::Ways;
 use crate::{CloseReason, Connection, Time};
 
@@ -34,20 +35,15 @@ pub(super) struct Vigil {
     rounds_without_id: u32,
     /// One of them may have missed a waking.
     has_missed_a_round: bool,
-    /// In one of them, a check was lost on a port that had drawn doubts before.
-    has_seen_loss: bool,
-    doubted_port: Option<u32>,
     strikes: u8,
     last_doubt: Option<Time>,
+    tally: Tally,
 }
 
 /// The time from one check to the next.
 #[derive(Clone, Copy)]
 struct Round {
     began: Time,
-    /// The port of its first check, and whether a doubt has come there.
-    port: Option<u32>,
-    is_port_doubted: bool,
     /// The witness was asked on a port that the silent session used too.
     is_paired: bool,
     /// Once the witness has answered: whether it did so with no loss.
@@ -62,17 +58,21 @@ impl Vigil {
             rounds: 0,
             rounds_without_id: 0,
             has_missed_a_round: false,
-            has_seen_loss: false,
-            doubted_port: None,
             strikes: 0,
             last_doubt: None,
+            tally: Tally::default(),
         }
     }
 
     pub fn on_doubt(&mut self, now: Time, port: u32) {
         self.last_doubt = Some(now);
-        if let Some(round) = self.round.as_mut().filter(|it| it.port == Some(port)) {
-            (round.is_port_doubted, self.doubted_port) = (true, Some(port));
+        self.tally.on_doubt(port);
+    }
+
+    /// The doubt that a later packet draws may come in the next round.
+    pub fn on_sent(&mut self, now: Time, port: u32) {
+        if self.round.is_some_and(|it| now < it.began + LATE_CHECK) {
+            self.tally.on_check(port);
         }
     }
 
@@ -99,31 +99,29 @@ impl Vigil {
     /// Counts the round that has ended, and says whether it is a strike.
     ///
     /// A round in which the fleet was not heard, or the process stood still, may hide a backend's
-    /// waking between two silences. A count forgives one, since a balancer may have caused it,
-    /// unless the path is seen to lose packets.
+    /// waking between two silences. A count forgives one, since a balancer may have caused it.
+    /// So may any round on a path that loses many checks, and a count over such a path begins again.
     fn count_round(&mut self, now: Time) -> bool {
         let round = self.round.take();
-        let is_doubted = round.is_some_and(|it| self.last_doubt > Some(it.began));
+        let have_doubts_failed = self.tally.end_round();
+        let is_doubted =
+            round.is_some_and(|it| self.last_doubt > Some(it.began)) && !have_doubts_failed;
         // Where doubts have stopped and the witness needs repeats, the path is losing packets.
         let is_witnessed =
             |it: Round| (it.was_prompt).is_some_and(|prompt| prompt || self.last_doubt.is_none());
         let is_heard = is_doubted || round.is_none_or(is_witnessed);
         let is_missed = !is_heard || now > self.due + LATE_CHECK;
         let is_forgiven = self.rounds > 0 && !self.has_missed_a_round;
-        let lost_on = round.and_then(|it| it.port.filter(|_| is_doubted && !it.is_port_doubted));
-        self.has_seen_loss |= lost_on.is_some() && lost_on == self.doubted_port;
-        self.has_missed_a_round |= is_missed;
+        let is_ripe = CHECK_EVERY * self.rounds >= LONGEST_PAUSE;
         if (is_missed && !is_forgiven)
-            || (self.has_missed_a_round && self.has_seen_loss)
             || now > self.due + CHECK_EVERY
+            || (is_ripe && self.tally.take_loss())
         {
-            (self.rounds, self.strikes) = (0, 0);
-            (self.has_missed_a_round, self.has_seen_loss) = (false, false);
+            (self.rounds, self.strikes, self.has_missed_a_round) = (0, 0, false);
             return false;
         }
-        let is_strike = CHECK_EVERY * self.rounds >= LONGEST_PAUSE
-            && is_heard
-            && (is_doubted || round.is_some_and(|it| it.is_paired));
+        let is_strike = is_ripe && is_heard && (is_doubted || round.is_some_and(|it| it.is_paired));
+        self.has_missed_a_round |= is_missed;
         self.rounds += 1;
         self.strikes += u8::from(is_strike);
         is_strike
@@ -168,8 +166,6 @@ impl Vigil {
         }
         self.round = Some(Round {
             began: now,
-            port: shared.or(own).map(|(_, port)| port),
-            is_port_doubted: false,
             is_paired: shared.is_some() || is_spent,
             was_prompt: None,
         });

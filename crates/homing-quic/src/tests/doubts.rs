@@ -225,7 +225,7 @@ fn a_lossy_path_that_hides_a_backends_waking_does_not_end_its_session() {
 }
 
 #[test]
-fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
+fn a_round_in_which_most_checks_are_lost_is_no_evidence() {
     for waking in 60..69 {
         let mut fleet = doubting();
         let (_, own) = fleet.first().active_port().unwrap();
@@ -234,7 +234,7 @@ fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
         for tenth in 0..145 {
             let is_awake = (waking..waking + 10).contains(&tenth);
             let is_lossy = (30..50).contains(&tenth);
-            fleet.loses_up = Box::new(move |port, _| is_lossy && port == own);
+            fleet.loses_up = Box::new(move |port, _| is_lossy && port != own);
             fleet.loses_down = Box::new(move |_, _| is_awake);
             fleet.cut_off = [!is_awake, true];
             fleet.run(100);
