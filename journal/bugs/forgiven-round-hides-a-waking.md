@@ -6,7 +6,7 @@
 
 **Cause.** A count of doubts forgives one round in which it hears nothing, since a balancer may have caused that. It did so on a path that was plainly losing packets too.
 
-**Fix.** The phone tallies the checks on ports that drew a doubt last time. A round in which most of them draw none is not evidence, and a count in which over a quarter draw none begins again. P2's time is promised only with no loss.
+**Fix.** The phone tallies the checks on ports that drew a doubt last time. A round in which most of them draw none is not evidence, and a count in which over a quarter draw none begins again, unless a second session shows that the path is sound. P2's time is promised only with no loss.
 
 **What was tried.** These are the seeds from 1 to 400 of that scenario that broke P3.
 
@@ -15,10 +15,12 @@
 | As it was | 24 |
 | Forgive no round once the session's own port has lost a check | Not swept, since the scenario's own seed still failed. That port sends so much that some doubt nearly always comes. |
 | A round in which most checks are lost is missed | 21. The scenario's own seed passed, so that alone would have passed for a fix. |
-| That, and the quarter over the whole count | 0 |
+| That, and the quarter over the whole count | 0, but a dead session outlived P2 where balancers' doubts came and went on a sound path |
+| The same, unless the second session answers promptly | 8 or 9 of 1,000. A session that is uploading gets some prompt answer on any path. |
+| The same, unless the second session loses under a tenth of its packets | 1 of 1,000. This is the rule. |
 
-**Tests.** That scenario, unchanged, eight more of its seeds in `a_lossy_path_hides_no_waking_whatever_it_loses`, and `a_round_in_which_most_checks_are_lost_is_no_evidence`.
+**Tests.** That scenario, unchanged, eight more of its seeds in `a_path_that_is_seen_to_lose_checks_hides_no_waking`, and `a_round_in_which_most_checks_are_lost_is_no_evidence`.
 
 **Cost.** While a path loses over about 15% each way, doubts seldom close a dead session. A reset still does, and the phone has dialled a second session long before.
 
-**What is left.** A path that loses only the backend's answers still [hides a waking](../liveness.md#what-no-rule-can-do).
+**What is left.** A path that loses only the backend's answers still [hides a waking](../liveness.md#what-no-rule-can-do). Seed 465 still ends a session, was not traced, and is the expected failure `no_lossy_path_hides_a_waking`.

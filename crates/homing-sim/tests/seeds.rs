@@ -92,19 +92,28 @@ fn seeds_that_once_found_faults_pass() {
     }
 }
 
-#[test]
-fn a_lossy_path_hides_no_waking_whatever_it_loses() {
+fn play_a_waking_in_a_fade(seed: u64) {
     let file = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/../../scenarios/deterministic/drawn/waking-lost-in-a-fade.toml"
     );
-    // Each of these once ended a living session.
+    let mut scenario = Scenario::load(file.as_ref()).unwrap();
+    scenario.seed = seed;
+    let report = play(&scenario).unwrap();
+    assert_eq!(report.exit_code(), 0, "seed {seed}: {report}");
+}
+
+#[test]
+fn a_path_that_is_seen_to_lose_checks_hides_no_waking() {
     for seed in [4, 61, 95, 108, 110, 112, 155, 171] {
-        let mut scenario = Scenario::load(file.as_ref()).unwrap();
-        scenario.seed = seed;
-        let report = play(&scenario).unwrap();
-        assert_eq!(report.exit_code(), 0, "seed {seed}: {report}");
+        play_a_waking_in_a_fade(seed);
     }
+}
+
+#[test]
+#[should_panic = "violations of P3"]
+fn no_lossy_path_hides_a_waking() {
+    play_a_waking_in_a_fade(465);
 }
 
 /// Random scenarios that once failed, kept as files since a seed's meaning changes.

@@ -101,7 +101,7 @@ impl Vigil {
     /// A round in which the fleet was not heard, or the process stood still, may hide a backend's
     /// waking between two silences. A count forgives one, since a balancer may have caused it.
     /// So may any round on a path that loses many checks, and a count over such a path begins again.
-    fn count_round(&mut self, now: Time) -> bool {
+    fn count_round(&mut self, now: Time, is_path_sound: bool) -> bool {
         let round = self.round.take();
         let have_doubts_failed = self.tally.end_round();
         let is_doubted =
@@ -115,7 +115,7 @@ impl Vigil {
         let is_ripe = CHECK_EVERY * self.rounds >= LONGEST_PAUSE;
         if (is_missed && !is_forgiven)
             || now > self.due + CHECK_EVERY
-            || (is_ripe && self.tally.take_loss())
+            || (is_ripe && !is_path_sound && self.tally.take_loss())
         {
             (self.rounds, self.strikes, self.has_missed_a_round) = (0, 0, false);
             return false;
@@ -135,7 +135,12 @@ impl Vigil {
         witness: Option<&mut Connection>,
         ways: &mut Ways,
     ) {
-        let is_strike = self.count_round(now);
+        // Balancers may stop doubting, so a witness that loses next to nothing speaks for the path.
+        let is_path_sound = witness.as_ref().is_some_and(|it| {
+            let stats = it.stats();
+            !it.is_silent() && 10 * stats.packets_lost < stats.packets_sent
+        });
+        let is_strike = self.count_round(now, is_path_sound);
         self.due = now + CHECK_EVERY;
         if self.strikes == STRIKES {
             return silent.give_up(now, CloseReason::Superseded);
