@@ -1,0 +1,33 @@
+"""A backend that refuses one address still has room for the others, so a cordoned one must not get them."""
+
+import time
+
+from rig.case import case, expect, need, until
+from rig.fleet import Fleet, setting, wait_ready
+from rig.stock import Stock, public
+
+
+@case()
+def one_address_sends_the_others_to_a_cordoned_backend(control: bool) -> None:
+    """One address holds 32 of a backend's 40 sessions, and four others then dial. In the control each has its own."""
+    fleet = Fleet().start(1, 1, settings=["backend.max_sessions=40"])
+    [backend] = fleet.backends
+    cordoned = fleet.backend(*setting("backend.weight=0")).start()
+    wait_ready(cordoned)
+
+    def dial(host: int) -> None:
+        phone = Stock(fleet, public(1), source=f"127.0.8.{host}")
+        phone.gap = 20
+        need(until(lambda: phone.echoes, 10), "a phone is not served")
+
+    for n in range(32):
+        dial(100 + n * control)
+    time.sleep(2)
+    for host in range(10, 14):
+        dial(host)
+    time.sleep(2)
+    strays = cordoned.metric("homing_sessions ")
+    expect(
+        not strays and backend.is_ready(),
+        f"the cordoned backend took {strays:.0f} of 4 sessions, and the one with room says {backend.get('/ready')}",
+    )
