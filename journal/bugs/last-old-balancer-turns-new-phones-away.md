@@ -17,3 +17,5 @@ Cause: the old balancer hears no new backend, and counts draining ones as heard.
 Fix: c18dcb62 cannot change, so the steps must: take the last old balancer out of the router before step 6. The case then needs that step too.
 
 **Open.** The case `last-old-balancer-turns-new-phones-away` shows it, as an expected failure.
+
+**Checked by** the independent test of the fix for reloads. The final demand is unchanged, but it is now put to an upgraded balancer, so the case tests only that the new step works. The old balancer still turns phones away until it is restarted.

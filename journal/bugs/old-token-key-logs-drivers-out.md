@@ -14,7 +14,7 @@ Cause: each backend trusts its own `token.key` (`courier_settings` in crates/hom
 
 **Fix.** [Backends remember the keys that they have withdrawn](../withdrawn-token-keys.md), and one that starts asks them. With such a key it answers every hello with "later", and is impaired.
 
-**Cost.** In a backend's first 3 s, a new session waits for the answers. To bring an old key back, a running backend must load it first.
+**Cost.** A backend's first sessions wait up to 3 s for the answers. To bring an old key back, a running backend must load it first.
 
 **Still open.** A stale backend serves if it reaches none that remembers the key. The case `lone-backend-admits-a-withdrawn-token` shows that, as an expected failure.
 

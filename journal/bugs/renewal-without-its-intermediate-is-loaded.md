@@ -21,3 +21,5 @@ Elsewhere, untested: bridges use the same check.
 **Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file.
 
 **Tests.** The case of this name, and `a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does`, which had asserted the bug.
+
+**Checked by** the independent test of the fix for reloads. The reversed assertion had stated the bug, and the test is as strict as it was.

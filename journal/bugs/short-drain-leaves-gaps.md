@@ -18,3 +18,5 @@ phone sent too late for a handshake. Likewise a photo that needs longer than the
 
 What would close them is in the operator's or the phone's hands: a grace above the 20 s for which a phone may be quiet, as the default of 30 s is, or a keep-alive shorter than the grace.
 Otherwise every phone would have to keep two sessions at all times. The proof does not cover a photo that a phone begins in the last second, before it has heard of the stop.
+
+**Checked by** the independent test of the fix for reloads. The argument holds for a phone that is out of reach for the whole grace. It does not cover every restarted photo, so the bug rightly stays open.

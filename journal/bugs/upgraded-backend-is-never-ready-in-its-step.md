@@ -17,3 +17,5 @@ Cause: the nodes' messages have a new version (crates/homing-fleet/src/message.r
 Fix: say in step 4 that new backends stay `starting` until the first balancer is new. Better, restart one balancer before step 3, which also shortens the time without receipts. Log a warning while no balancer answers.
 
 **Open.** The case `upgraded-backend-is-never-ready-in-its-step` shows it, as an expected failure.
+
+**Checked by** the independent test of the fix for reloads. The changed case is stricter than it was.

@@ -19,3 +19,5 @@ It cannot simply serve. Another process may write that folder through another mo
 **Cost.** Such a fleet must set `forward.revocable = false` as it upgrades.
 
 **Test.** The case of this name, which follows the refusal's remedy. As first written, it demanded service with no change.
+
+**Checked by** the independent test of the fix for reloads. The case asks for less than it did, but rightly: to serve there with no lease would break a revocation's promise. It still demands a named remedy that works, and no refusal in the control.

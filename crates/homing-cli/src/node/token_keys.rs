@@ -5,10 +5,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homing_courier::{Courier, TokenKey, protocol};
 use homing_fleet::admin::{Request, Response};
 use homing_fleet::{Role, Secrets, State};
@@ -23,11 +23,13 @@ use crate::operator::Link;
 pub const QUESTION: &[u8] = b"\"token keys\"";
 const MOST_REMEMBERED: usize = 32;
 const MOST_ASKED: usize = 16;
-/// How long after the start a new session may wait for the first answers.
+/// How long sessions may wait for the first answers, from when the first one comes.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a backend goes on asking while it seems to be alone.
 const ALONE: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
+/// Until a balancer answers. Sessions may come as soon as one would.
+const EAGER_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// What a backend says of its keys, by their fingerprints.
@@ -83,7 +85,7 @@ pub struct TokenKeys {
     courier: Courier,
     file: PathBuf,
     known: Mutex<Known>,
-    started: Instant,
+    first_session: OnceLock<Instant>,
     has_asked: watch::Sender<bool>,
 }
 
@@ -108,7 +110,7 @@ impl TokenKeys {
             courier,
             file,
             known: known.into(),
-            started: Instant::now(),
+            first_session: OnceLock::new(),
             has_asked: watch::Sender::new(false),
         };
         keys.set_config(settings);
@@ -131,16 +133,24 @@ impl TokenKeys {
     }
 
     pub fn answer(&self) -> Vec<u8> {
-        encode(&self.known().account)
+        let known = self.known();
+        let mut account = known.account.clone();
+        if !known.stale.is_empty() {
+            // Its file is wrong, so what has left it may be the fleet's key.
+            account.withdrawn.clear();
+        }
+        encode(&account)
     }
 
     pub fn awaits_answers(&self) -> bool {
-        !*self.has_asked.borrow() && self.started.elapsed() < PATIENCE
+        !*self.has_asked.borrow()
+            && (self.first_session.get()).is_none_or(|it| it.elapsed() < PATIENCE)
     }
 
     pub async fn first_answers(&self) {
         let mut has_asked = self.has_asked.subscribe();
-        let _ = timeout_at(self.started + PATIENCE, has_asked.wait_for(|it| *it)).await;
+        let deadline = *self.first_session.get_or_init(Instant::now) + PATIENCE;
+        let _ = timeout_at(deadline, has_asked.wait_for(|it| *it)).await;
     }
 
     /// Returns once nothing speaks against the keys. `own` are the addresses of this backend's workers.
@@ -150,9 +160,10 @@ impl TokenKeys {
             let entrance = fleet.borrow().clone();
             if let Ok(answers) = ask_others(entrance, &own).await {
                 let since = first_listed.get_or_insert_with(Instant::now).elapsed();
-                let is_alone = answers.is_empty() && since >= ALONE;
-                let is_enough = is_alone || answers.iter().any(Result::is_ok);
-                let is_good = self.judge(answers.into_iter().filter_map(account).collect());
+                let is_alone = answers.iter().all(Result::is_ok) && since >= ALONE;
+                let accounts = Vec::from_iter(answers.into_iter().filter_map(account));
+                let is_enough = is_alone || !accounts.is_empty();
+                let is_good = self.judge(accounts);
                 self.has_asked.send_replace(true);
                 if is_good && is_enough {
                     self.known().account.is_settled = true;
@@ -160,9 +171,10 @@ impl TokenKeys {
                 }
             }
             sleep(pause).await;
-            if !self.awaits_answers() {
-                pause = LONGEST_PAUSE.min(2 * pause);
-            }
+            pause = (2 * pause).min(match *self.has_asked.borrow() {
+                true => LONGEST_PAUSE,
+                false => EAGER_PAUSE,
+            });
         }
     }
 
@@ -190,7 +202,7 @@ impl TokenKeys {
         }
         self.courier.set_config(protocol::Config::closed());
         tracing::error!(
-            "`courier.token_key` holds a key that the other backends have withdrawn, so this one admits no driver: install their file and send SIGHUP, or first give the key back to one of them"
+            "`courier.token_key` holds a key that the other backends have withdrawn, so this one admits no driver: install their file and send SIGHUP, or first give the key back to one of them, or restart this one if they are gone for good"
         );
     }
 
@@ -213,6 +225,10 @@ fn account(answer: Result<Response>) -> Option<Account> {
 
 async fn ask_others(fleet: Entrance, own: &[SocketAddr]) -> Result<Vec<Result<Response>>> {
     let link = Link::through(fleet.secrets, fleet.seeds).await?;
+    ensure!(
+        link.balancer.report.state.is_fit(),
+        "its list may lack backends"
+    );
     let mut others = link.nodes_of(link.balancer.address).await?;
     others.retain(|it| {
         let runs = !it.suspect && it.report.state != State::Stopped;
