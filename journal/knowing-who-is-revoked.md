@@ -16,7 +16,7 @@ A backend's heartbeat gives the age of its last [prompt](bugs/slow-ledger-holds-
 A backend that follows the ledger and has not read it for 5 s is also impaired, so new sessions go elsewhere.
 
 A balancer with no quorum may be on the small side of a cut. Ignoring it would stop a fleet of two balancers that loses one in an outage, so its word counts while it reaches every worker.
-It forgets lost workers after 200 s, so the backend remembers how many there were.
+It forgets lost workers after 200 s or [in a restart](bugs/restarted-balancer-speaks-for-a-cut-off-zone.md), so the backend remembers how many there were.
 
 Nodes of a895c637 send neither field, and count as saying no. Counting a well one as a reader would let an old backend with no ledger stop the new ones throughout an outage. The price is that a cut-off backend serves on, as that release did, until a balancer and a backend that reads the ledger are upgraded too.
 
@@ -54,3 +54,11 @@ Memory took only a request that refused more, while the ledger took the higher s
 
 The simulation's rule that a running backend always serves excuses only one that hears no balancer, or has gone a term without word while another was well. An earlier version excused any pause, and so hid a bug. That is now a planted fault. The Spin models do not have the new rule, which only serves less than theirs.
 The recorder no longer excuses a second `arrived` from a lapsed backend. It also dates a refusal by the backend's log, since the phone learns of it a trip later.
+
+## The independent reading
+
+The two runs prove what they claim, and also cover a zone with no quorum and backends that all start in an outage. But holding [breaks the other promise](bugs/wider-outage-holds-sessions.md), and stops named services, which the table overlooks.
+They do not cover a split's hold, a backend that is known to be dead, or [a revocation just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). A missing `gone` is beyond help only if the hearers lose their disks too.
+
+The simulation's new excuse is sound, since a backend that hears no balancer has no traffic to stop. Its rewritten one had come to excuse a short hold when all lose the ledger together, and is strict again.
+It still excuses more than the promise: 8 s after any pause, and a hold from 5 s without word, where the manual says 8. It has no balancer without a quorum, and no rule for regions.

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import nats
 from nats.aio.msg import Msg
 
+from rig import gateway
 from rig.case import need, say, until
 from rig.fleet import PUBLIC, Fleet, Node
 from rig.process import HOMING, Process, run
@@ -102,6 +103,21 @@ def open_tunnel(fleet: Fleet, port: int, driver: str) -> None:
         "--key",
         key,
     )
+    need(connect.line(60), "homing connect did not start")
+
+
+def echo_service() -> str:
+    """Starts the service `api`, and gives the setting that names it."""
+    return f'services.api="tcp://{gateway.serve(gateway.Echo)}"'
+
+
+def open_service(fleet: Fleet, port: int) -> None:
+    """Runs `homing connect` to that service, with a token of Ann's."""
+    token = Path(f"{port}.token").absolute()
+    token.write_text(fleet.token())
+    place = "--name", "localhost", "--listen", f"127.0.0.1:{port}", "--ca", fleet.ca
+    proof = "--service", "api", "--token-file", token
+    connect = Process("connect", HOMING, "connect", PUBLIC, *place, *proof)
     need(connect.line(60), "homing connect did not start")
 
 

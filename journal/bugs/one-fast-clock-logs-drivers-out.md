@@ -16,7 +16,7 @@ Cause: each backend judges by its own clock alone (`homing-courier/src/server/li
 
 It spreads: that backend stays empty, so after a minute the others send it their idle sessions. In one run, 17 of 30 phones on the sound backend could no longer upload after 80 s, against 0 in a control. Untested: with a token source, a second refusal in a row fails uploads.
 
-**Fix.** Heartbeats carry wall clocks, and each balancer answers with the median of its own and its backends'. A backend that is over a minute ahead of that judges tokens by it. One that is behind keeps its own time, so a majority of fast clocks closes no sound backend's sessions. Either logs a warning, and says `Busy` in place of calling a token invalid, since to a slow clock a fresh JWT has yet to begin.
+**Fix.** Heartbeats carry wall clocks, and each balancer answers with the median of its own and its backends'. A backend that is over a minute ahead of that judges tokens by it. One that is behind at first kept its own time, and [now follows it too](one-slow-clock-accepts-expired-tokens.md). Either logs a warning, and says `Busy` in place of calling a token invalid, since to a slow clock a fresh JWT has yet to begin.
 
 Impairing it was the first plan. But it can now judge, and the fault model lets clocks show any time, so a rolling restart must not stall on one. With one balancer and one backend there is no majority, and the backend's clock stands.
 

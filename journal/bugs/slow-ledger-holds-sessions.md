@@ -17,4 +17,4 @@ Cause, by the code: a renewal waits behind one other request on the one connecti
 
 **Tests.** The case of this name.
 
-**Cost.** A backend whose lease had already lapsed, and that loses NATS while the ledger is slow, serves on. `revoked` names it.
+**Cost.** A backend whose lease had already lapsed, and that loses NATS while the ledger is slow, serves on. So a revocation is then [`unknown`](slow-ledger-lets-a-lapsed-backend-serve.md).

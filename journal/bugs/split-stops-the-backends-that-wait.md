@@ -15,6 +15,6 @@ So by the code the hold lasts until about half of the fleet has restarted, and a
 
 **Fix.** A backend that holds sends its phones to any other that is ready, at a drain's pace.
 
-**Tests.** The case of this name.
+**Tests.** The case of this name. The expected failure `split-holds-the-backends-that-wait` shows the cost, and passes on a895c637.
 
 **Cost.** The phones are still held for about 10 s first, and then crowd onto the restarted backends. Letting the old setting renew in the first part would avoid both, and was not tried.

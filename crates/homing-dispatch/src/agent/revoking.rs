@@ -157,10 +157,13 @@ impl<H: Host> Agent<H> {
     }
 
     fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {
+        // A backend that is cut off takes a slow ledger for an outage, and serves on.
+        let do_others_hold = lapsed.is_empty() || self.lease.reads_promptly();
         for it in self.revoking.committed.extract_if(.., |it| is_enforced(it)) {
             // Another request may have overridden it meanwhile. A retry then learns which stands.
             let in_force = self.lease.revocations.get(&it.revocation.driver);
-            let answer = match in_force.is_some_and(|own| own.until_s == it.revocation.until_s) {
+            let stands = in_force.is_some_and(|own| own.until_s == it.revocation.until_s);
+            let answer = match stands && do_others_hold {
                 true => Answer {
                     lapsed: lapsed.to_vec(),
                     ..Answer::numbered(Verdict::Revoked, Some(it.revocation.sequence))

@@ -66,6 +66,13 @@ impl Word {
     }
 }
 
+impl super::Lease {
+    /// Whether its latest read is one that makes a cut-off backend hold.
+    pub fn reads_promptly(&self) -> bool {
+        self.word.prompt_read_at == self.word.read_at
+    }
+}
+
 fn after(time: Option<Duration>, span: Duration) -> Duration {
     time.map_or(Duration::ZERO, |it| it + span)
 }

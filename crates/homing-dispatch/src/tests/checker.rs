@@ -329,7 +329,12 @@ impl Checker {
         let word_at = self.heard_ledger.get(&backend).max(self.told.get(&backend));
         let term_ends = word_at.map_or(Duration::ZERO, |&at| at + TERM - SLOW_ANSWER);
         let mut others = self.heard_ledger.iter().filter(|it| *it.0 != backend);
-        now >= term_ends && others.any(|(_, &at)| at >= term_ends || now < at + WELL + LOOK)
+        // Nobody is left behind if all lost the ledger together.
+        let was_away =
+            (self.heard_ledger.get(&backend)).is_none_or(|&at| at + SLOW_ANSWER / 2 < self.up_at);
+        was_away
+            && now >= term_ends
+            && others.any(|(_, &at)| at >= term_ends || now < at + WELL + LOOK)
     }
 
     fn check_sessions(&mut self, now: Duration, backends: &Backends) {

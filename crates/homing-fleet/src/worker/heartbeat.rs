@@ -80,6 +80,8 @@ pub(super) struct Known {
     /// When the first heartbeat that is still unanswered was sent.
     asked: Option<Time>,
     added: Time,
+    /// When its present process was first heard.
+    met: Time,
     /// It is known only as the source of a tunnel packet.
     is_hearsay: bool,
 }
@@ -283,7 +285,10 @@ impl Heartbeat {
         let Some(known) = self.balancers.get_mut(&sender) else {
             return false;
         };
-        self.version += u64::from(known.run() != contact.stamp.run);
+        if known.run() != contact.stamp.run {
+            self.version += 1;
+            known.met = now;
+        }
         known.contact = contact;
         match beat {
             Some(beat) => {
@@ -321,7 +326,7 @@ impl Heartbeat {
         // A balancer that speaks unasked may not hear this backend.
         let Some(answer) = &beat.answer else { return };
         known.asked = None;
-        self.reads.hear(asked, beat);
+        self.reads.hear(asked, known.met, beat);
         known.new_secret = beat.report.secrets.new;
         let before = known.answer.replace((state, answer.can_route));
         if !answer.can_route && before.is_none_or(|(_, could)| could) {

@@ -4,41 +4,35 @@ import shutil
 import time
 from pathlib import Path
 
-from faults.kit.fleets import NATS, Dispatcher, echoes
-from rig import config, gateway
+from faults.kit.fleets import NATS, Dispatcher, echo_service, echoes, open_service
+from rig import config
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp
 from rig.postgres import Ledger
-from rig.process import HOMING, Process
+from rig.process import HOMING
 
 
-def play(control: bool, keeps_nats: bool) -> None:
+def play(control: bool, keeps_nats: bool, has_dispatch: bool = True) -> None:
     """The east loses the ledger and NATS, which are in the west. In the control it loses only the ledger."""
     Nats().start()
     ledger, folder = Ledger(), Path("store").absolute()
     east = Fleet(ledger=ledger, folder=folder)
     west = Fleet(name="west", ledger=ledger, folder=folder)
     shutil.copy(east.home / "token.key", west.home)
-    service = f'services.api="tcp://{gateway.serve(gateway.Echo)}"'
+    service = echo_service()
     servers = ["nats://127.0.2.1:4222", *["nats://127.0.0.1:4223"] * keeps_nats]
-    east.start(1, 1, PUBLIC, HOMING, [service, f"dispatch.nats={servers}"])
+    dispatch = [f"dispatch.nats={servers}"] * has_dispatch
+    east.start(1, 1, PUBLIC, HOMING, [service, *dispatch])
     west.balancer().start()
     other = west.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
     config.put(other.config, "courier.ledger", ledger.url(2))
     wait_ready(other.start())
-    Path("token").write_text(east.token())
-
-    def connect(port: int) -> None:
-        place = "--name", "localhost", "--listen", f"127.0.0.1:{port}", "--ca", east.ca
-        proof = "--service", "api", "--token-file", "token"
-        process = Process("connect", HOMING, "connect", PUBLIC, *place, *proof)
-        need(process.line(60), "homing connect did not start")
-
-    connect(8000)
+    open_service(east, 8000)
     need(echoes(8000), "the service is not reached")
-    ledger.cut_off(1)
+    if has_dispatch or not control:
+        ledger.cut_off(1)
     if not control:
         cut_tcp([4222], "127.0.2.1")
         if keeps_nats:
@@ -51,7 +45,7 @@ def play(control: bool, keeps_nats: bool) -> None:
         time.sleep(5)
     say([it.get("/ready") for it in east.nodes + west.nodes])
     need(other.is_ready(), "the west is not well")
-    connect(8001)
+    open_service(east, 8001)
     served = echoes(8000), echoes(8001)
     expect(
         not any(served),
@@ -68,3 +62,9 @@ def cut_off_region_serves_a_revoked_driver(control: bool) -> None:
 def cut_off_region_with_its_own_nats_serves_on(control: bool) -> None:
     """After the cut, the east has a server of NATS that reaches no other."""
     play(control, keeps_nats=True)
+
+
+@case()
+def cut_off_region_without_dispatch_serves_on(control: bool) -> None:
+    """The east has no `[dispatch]`. In the control it keeps the ledger."""
+    play(control, keeps_nats=False, has_dispatch=False)

@@ -32,8 +32,7 @@ def split(first: Postgres) -> str:
     )
 
 
-@case()
-def split_stops_the_backends_that_wait(control: bool) -> None:
+def begin(control: bool) -> tuple[Fleet, list[App]]:
     """A fleet with no NATS has its ledger split, and the first of four backends is restarted. In the control none is yet."""
     ledger = Ledger()
     fleet = Fleet(ledger=ledger)
@@ -51,6 +50,21 @@ def split_stops_the_backends_that_wait(control: bool) -> None:
         wait_ready(first.start())
         is_well = until(lambda: first.metric("homing_photo_store_ready"), 20)
         need(is_well, "the restarted backend has no store")
+    return fleet, apps
+
+
+@case()
+def split_holds_the_backends_that_wait(control: bool) -> None:
+    _, apps = begin(control)
+    end = time.monotonic() + 20
+    while time.monotonic() < end:
+        expect(all(it.does("ping", 5) for it in apps), "a split holds a ping for 5 s")
+        time.sleep(0.2)
+
+
+@case()
+def split_stops_the_backends_that_wait(control: bool) -> None:
+    fleet, apps = begin(control)
     time.sleep(10)
     for app in apps:
         app.tell("ping")
