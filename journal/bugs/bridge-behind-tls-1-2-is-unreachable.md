@@ -1,5 +1,7 @@
 # A phone cannot reach a bridge whose front speaks TLS 1.2 under the fleet's own root
 
+Status: fixed
+
 **Found by** the independent test of the transport.
 
 **Kind:** broken promise. **It takes** plain use.
@@ -18,6 +20,8 @@
 
 **Elsewhere.** Each ready-made client has such settings: crates/homing/src/tls.rs:42, crates/homing-cli/src/connect.rs:132 and crates/homing-mobile/src/settings.rs:42.
 
-**Fix.** Build the bridge's settings from `outer_tls()` with the fleet's verifier, which `Destination` must then keep. Or allow both versions in the sessions' settings, since QUIC uses only 1.3 anyway.
+**Fix.** Every ready-made client begins its settings with `tls::client_builder`, which adds TLS 1.2 and its suites. rustls 0.23.49, which is now the least version, neither offers nor accepts those in QUIC, by a reading of its source. Giving the fleet's verifier to separate settings was the other choice, but rustls has no call that takes a verifier out of settings.
 
-**Open.** The case `bridge-behind-tls-1-2-is-unreachable` shows it, as an expected failure.
+**Cost.** None to sessions. An app's own settings that allow only TLS 1.3 still hold the bridge to that, under the app's roots.
+
+**Test.** `faults/run bridge-behind-tls-1-2-is-unreachable`.

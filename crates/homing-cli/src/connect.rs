@@ -130,8 +130,7 @@ fn read_token(path: &Path) -> Result<String> {
 
 impl ConnectArgs {
     async fn destination(&self) -> Result<Destination> {
-        let tls = rustls::ClientConfig::builder_with_provider(homing::tls::provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
+        let tls = homing::tls::client_builder()
             .with_root_certificates(self.ca.as_deref().map_or_else(system_roots, pem::roots)?);
         let mut tls = match self.cert.clone().zip(self.key.clone()) {
             Some((cert, key)) => {

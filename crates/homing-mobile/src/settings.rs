@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use homing::Destination;
+use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
 
 use crate::HomingError;
 
@@ -38,8 +38,7 @@ impl Settings {
         if !(1..=255).contains(&protocol.len()) {
             return Err("a protocol's name has 1 to 255 bytes".into());
         }
-        let tls = ClientConfig::builder_with_provider(homing::tls::provider())
-            .with_protocol_versions(&[&rustls::version::TLS13])?;
+        let tls = homing::tls::client_builder();
         let tls = match &self.roots {
             Some(roots) => {
                 let mut store = RootCertStore::empty();

@@ -11,6 +11,18 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(homing_quic::provider())
 }
 
+/// The start of a client's settings. They also allow TLS 1.2, which a bridge's front may need.
+/// QUIC neither offers nor accepts it.
+#[cfg(feature = "client")]
+pub fn client_builder() -> rustls::ConfigBuilder<rustls::ClientConfig, rustls::WantsVerifier> {
+    let mut provider = homing_quic::provider();
+    let usual = rustls::crypto::aws_lc_rs::DEFAULT_CIPHER_SUITES.iter();
+    (provider.cipher_suites).extend(usual.filter(|suite| suite.tls13().is_none()));
+    rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has suites for both versions")
+}
+
 /// Settings for reaching `server`, whose certificate for `name` is signed by one of `roots`.
 #[cfg(feature = "client")]
 pub fn client_config(
@@ -38,8 +50,7 @@ pub fn client_settings(
 ) -> Result<rustls::ClientConfig, rustls::Error> {
     let mut store = rustls::RootCertStore::empty();
     roots.into_iter().try_for_each(|root| store.add(root))?;
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
+    let mut tls = client_builder()
         .with_root_certificates(store)
         .with_no_client_auth();
     tls.alpn_protocols = vec![alpn.to_vec()];
