@@ -1,5 +1,7 @@
 # Behind the manual's HAProxy recipe, two draining bridges shut out new phones although other bridges are ready
 
+Status: fixed
+
 **Found by** the independent test of the connectors.
 
 **Kind:** hang. **It takes** plain use.
@@ -14,6 +16,8 @@
 
 **Limits and variations.** One draining bridge of two or four is harmless.
 
-**Fix.** Have the load balancer put the bridge in its drain state: answer 404 while draining with `http-check disable-on-404`, or use an agent check.
+**Fix.** `/ready?draining=404` answers 404 during a drain, and the recipe has `http-check disable-on-404`. HAProxy then keeps that bridge's connections and sends it no new ones. Plain `/ready` is unchanged, since other checks expect 503. An earlier bridge ignores the query, so the recipe still accepts the word `draining`.
 
-**Open.** The case `two-draining-bridges-shut-phones-out` shows it, as an expected failure.
+**Cost.** Operators must change two lines of their recipe.
+
+**Test.** `faults/run two-draining-bridges-shut-phones-out`.

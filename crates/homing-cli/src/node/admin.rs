@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use homing_fleet::State;
 use http_body_util::{Empty, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
@@ -73,7 +74,13 @@ fn answer(request: &Request<Incoming>, node: &impl Observed) -> Response<Full<By
             (StatusCode::METHOD_NOT_ALLOWED, TEXT, "use GET\n".into())
         }
         "/live" => plainly(node.liveness()),
-        "/ready" => plainly(node.readiness()),
+        "/ready" => match (node.readiness(), request.uri().query()) {
+            // HAProxy takes 404 alone for "keep the connections, and send no more".
+            (Err(word), Some("draining=404")) if word == State::Draining.name() => {
+                (StatusCode::NOT_FOUND, TEXT, format!("{word}\n"))
+            }
+            (verdict, _) => plainly(verdict),
+        },
         "/grade" => plainly(node.grade()),
         "/metrics" => (StatusCode::OK, OPEN_METRICS, node.metrics().into_text()),
         _ => (
