@@ -1,5 +1,7 @@
 # After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return
 
+Status: fixed
+
 **Found by** the independent test of the connectors.
 
 **Kind:** other broken promise. **It takes** an ordinary fault.
@@ -14,6 +16,8 @@
 
 **Limits and variations.** Without the option it stayed on cellular too, 8 s after Wi-Fi came back up. With `--no-standby` off and a silent Wi-Fi the move itself is right.
 
-**Fix.** Make routes on different interfaces different paths, with the second as the standby.
+**Fix.** With `--no-standby`, where the two families reach the fleet by the default routes of different links, the one with the higher metric gets no socket. The other must be Wi-Fi, a cable or a link of the same kind. A tunnel is never barred, nor is any route while a rule or a narrower prefix leads to the fleet, nor the only route.
 
-**Open.** The case `connect-stays-on-the-costly-link` shows it, as an expected failure.
+**Cost.** With that option, the second link does not help while the first is silent. Without it, the two links are still one path, so a session that has moved to the second stays there until that fails or the routes change. Making it the standby would mend that, and was not tried.
+
+**Test.** `faults/run connect-stays-on-the-costly-link`.
