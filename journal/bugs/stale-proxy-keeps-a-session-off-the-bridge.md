@@ -1,5 +1,7 @@
 # When UDP fails in mid-session, a slow or unreachable proxy keeps the session off the bridge for up to two minutes
 
+Status: fixed
+
 **Found by** the independent test of the transport.
 
 **Kind:** broken promise. **It takes** an ordinary fault.
@@ -18,6 +20,8 @@
 
 **Elsewhere.** Not run: anything else that makes an opening take over 0.9 s, such as a round trip of 450 ms, a slow resolver, or the second handshake behind a TLS inspector.
 
-**Fix.** Let an attempt run to its end, and give UDP its last try when the connection opens. Also remember that a proxy did not answer, and then go direct at once.
+**Fix.** The driver tells the dialer when an attempt goes through a proxy, and the dialer leaves such an attempt to run. Remembering a silent proxy would still have cost the 16 s until the second attempt, and would not have helped a slow one. Direct attempts stay brief, so a direct opening that takes over 0.9 s still waits for a later, longer attempt.
 
-**Open.** The case `stale-proxy-keeps-a-session-off-the-bridge` shows it, as an expected failure.
+**Cost.** Behind a proxy, TCP may be the first to find the end of a long loss of coverage. The session then uses a bridge until its next try of UDP.
+
+**Test.** `faults/run stale-proxy-keeps-a-session-off-the-bridge`.

@@ -25,6 +25,14 @@ impl Dialer {
         self.ways.take_tcp_dial(is_held)
     }
 
+    /// This TCP port is being opened through a proxy, which may be slow or gone. The dialer will
+    /// not cut the attempt short, so the driver must end it.
+    pub fn tcp_proxied(&mut self, local: u32) {
+        if let Some(bridge) = self.ways.bridge(local) {
+            bridge.is_proxied = true;
+        }
+    }
+
     /// This TCP port takes datagrams from now on.
     pub fn tcp_opened(&mut self, now: Time, local: u32) {
         if let Some(bridge) = self.ways.bridge(local) {

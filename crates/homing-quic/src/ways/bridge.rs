@@ -28,6 +28,8 @@ pub(crate) struct Bridge {
     pub(super) owes_attempt: bool,
     /// When that attempt begins, while UDP has its last try.
     begins: Option<Time>,
+    /// The latest attempt goes through a proxy, and so cannot be brief.
+    pub is_proxied: bool,
     pub(super) due: Option<Time>,
 }
 
@@ -46,6 +48,7 @@ impl Bridge {
     }
 
     pub(super) fn add_attempt(&mut self, port: u32) {
+        self.is_proxied = false;
         self.ports.insert(0, port);
         self.ports.truncate(ATTEMPTS.into());
     }
@@ -73,7 +76,8 @@ impl Bridge {
         self.owes_attempt |= self.begins.take_if(|at| *at <= now).is_some();
         let next = (self.begins).unwrap_or(needed_at.max(self.next_attempt(udp)));
         let ends = self.since + BRIEF_ATTEMPT * (1 << (self.attempts / ATTEMPTS).min(3));
-        let due = match (self.is_open, is_wary && self.begins.is_none()) {
+        let is_brief = is_wary && !self.is_proxied;
+        let due = match (self.is_open, is_brief && self.begins.is_none()) {
             (true, _) => dead_at,
             (false, true) if now < ends && self.attempts > 0 => ends,
             (false, is_over) => {
@@ -125,6 +129,23 @@ mod tests {
         let (asked, began, under_way_ms) = silence(Udp::Works);
         assert!(began.len() == 4 && under_way_ms < 6000);
         assert!(asked.iter().map(|at| at + 250).eq(began));
+    }
+
+    #[test]
+    fn an_attempt_through_a_proxy_is_left_to_run() {
+        for is_proxied in [false, true] {
+            let mut bridge = Bridge::default();
+            for ms in 0..15_000 {
+                let now = Time::from_micros(1000 * ms);
+                bridge.tend(now, Udp::Works, Time::ZERO, Time::NEVER);
+                if std::mem::take(&mut bridge.owes_attempt) {
+                    bridge.add_attempt(1);
+                    bridge.is_proxied = is_proxied;
+                }
+                assert!(bridge.due > Some(now));
+            }
+            assert_eq!(bridge.ports.len(), usize::from(is_proxied));
+        }
     }
 
     #[test]

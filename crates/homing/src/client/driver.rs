@@ -293,7 +293,7 @@ fn mind_tcp_ports(
     let Some(local) = phone.dialer.poll_tcp_dial() else {
         return false;
     };
-    match phone.paths.open_tcp(&phone.dialer, local) {
+    match phone.paths.open_tcp(&mut phone.dialer, local) {
         Some(port) => ports.push(port),
         None => phone.dialer.tcp_closed(now, local),
     }

@@ -312,7 +312,7 @@ impl PathSockets {
     }
 
     /// Begins the connection of a TCP port that the dialer has asked for.
-    pub fn open_tcp(&self, dialer: &Dialer, local: u32) -> Option<TcpPort> {
+    pub fn open_tcp(&self, dialer: &mut Dialer, local: u32) -> Option<TcpPort> {
         let path = &self.paths[self.index_of_port(local)?];
         let (heard, mut home) = self.homes.newest(dialer);
         let mut addresses = Vec::new();
@@ -327,6 +327,9 @@ impl PathSockets {
             }
         }
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
+        if bridges.is_proxied_on(&*network) {
+            dialer.tcp_proxied(local);
+        }
         Some(TcpPort::open(local, bridges, network, addresses, home))
     }
 

@@ -96,9 +96,7 @@ impl Bridges {
         addresses: Vec<SocketAddr>,
         home: Option<SocketAddr>,
     ) -> io::Result<Opened> {
-        let proxy = network.proxy().filter(|_| !self.host.is_loopback());
-        let authority = self.host.authority(self.port);
-        let proxy = proxy.and_then(|it| it.hop_to(&authority).transpose());
+        let proxy = self.proxy_on(&*network);
         let approach = |proxy: Option<Hop>, addresses| Approach {
             home: home.filter(|_| proxy.is_none()),
             bridges: self.clone(),
@@ -111,6 +109,15 @@ impl Bridges {
         let all = proxied.into_iter().chain([Ok(approach(None, addresses))]);
         let open = |approach: io::Result<Approach>| async { approach?.open().await };
         first_of(Vec::from_iter(all.map(open)), WITHOUT_PROXY).await
+    }
+
+    pub fn is_proxied_on(&self, network: &dyn Network) -> bool {
+        matches!(self.proxy_on(network), Some(Ok(_)))
+    }
+
+    fn proxy_on(&self, network: &dyn Network) -> Option<io::Result<Hop>> {
+        let proxy = network.proxy().filter(|_| !self.host.is_loopback())?;
+        proxy.hop_to(&self.host.authority(self.port)).transpose()
     }
 
     /// What is inside is authenticated by the fleet's roots alone, so this may trust a company's.
