@@ -1,5 +1,7 @@
 # A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby
 
+Status: fixed
+
 **Found by** the independent test of the core.
 
 **Kind:** late update. **It takes** one long stall of Wi-Fi. It is like the known late updates after stalled round trips, but this session had quick round trips before, and the return is the cause.
@@ -14,6 +16,8 @@
 
 **Cause.** The path in reserve changes port every 0.9 s, faster than its answers come, so it looks dead. `ends_outage` then passes its probation on the first answer, however late (crates/homing-quic/src/paths/client/standby/probation.rs:68, :75). By reading, the server then takes that round trip for the path's least (paths/server.rs:505 forgets the best), and so copies late.
 
-**Fix.** Let only a prompt answer end an outage.
+**Fix.** One answer ends an outage only if it came within the wait that the network's best round trip allows. After a later one, the network needs its run of eight.
 
-**Open.** The case `phone-returns-to-a-wifi-that-is-seconds-late` shows it, as an expected failure.
+**Cost.** A network whose first answer after an outage is slow gets the session back a little later.
+
+**Test.** `faults/run phone-returns-to-a-wifi-that-is-seconds-late`.

@@ -18,7 +18,7 @@ const ABSENCES: [Duration; 4] = [
     Duration::from_secs(16),
     Duration::from_secs(60),
 ];
-/// A network that gave no answer at all for this long was down, not poor. The first time, one answer will do.
+/// A network that gave no answer at all for this long was down, not poor. The first time, one quick answer will do.
 const OUTAGE: Duration = Duration::from_secs(8);
 /// So will one that is this much quicker than the path in use.
 pub(super) const FAR_QUICKER: Duration = Duration::from_millis(150);
@@ -65,12 +65,13 @@ impl Probation {
     /// judged by this network's best round trip, and by that of the path which the session is on.
     pub fn on_answer(&mut self, now: Time, sent: Time, rtts: (Duration, Duration)) -> Time {
         let (best_rtt, rtt_in_use) = rtts;
-        let ends_outage = !self.has_answered && now >= self.begins + OUTAGE;
+        let is_quick = now - sent <= wait_for(best_rtt);
+        let ends_outage = is_quick && !self.has_answered && now >= self.begins + OUTAGE;
         self.has_answered = true;
         if now < self.asked {
             return self.asked;
         }
-        let is_prompt = sent < self.asked + FIRST_TRY && now - sent <= wait_for(best_rtt);
+        let is_prompt = sent < self.asked + FIRST_TRY && is_quick;
         let is_far_quicker = !self.was_slow && now - sent + FAR_QUICKER < rtt_in_use;
         if self.is_first && (is_far_quicker || ends_outage) {
             (self.run, self.asked) = (RUN, now + PAUSES.1);
