@@ -5,7 +5,7 @@ a backend that gets heartbeats and requests. It drops one only when a write to i
 
 | Option | Outcome |
 |---|---|
-| Short server pings | Tried earlier. No effect on 2.9 |
+| Short server pings | No effect on 2.9, unless they fit between requests. See below |
 | Subscribe with a limit (`UNSUB sid max`), and keep raising it | A dead man's switch by count, not by time. A limit that is small enough for a quiet fleet runs out in a healthy backend's burst, and those requests get "no responders". Not built |
 | A second queue group | Doubles the cost of every request, and with two copies neither can say that nothing was sent. Not built |
 | Ask the server to drop the client | It needs NATS 2.10 and the system account. Not built |
@@ -16,6 +16,20 @@ a backend that gets heartbeats and requests. It drops one only when a write to i
 
 A late heartbeat also used to move a backend's shards and void its drivers' hints, so lateness drew lists of drivers and roll calls. Now a backend keeps its place for up to 30 s, until its lease lapses or NATS says that nobody listens.
 NATS says so only to one who writes. Without that, three stories lost an update to a dead keeper, so a late keeper gets one empty message with each heartbeat.
+
+## NATS 2.9 with no filler
+
+2.9 pings a client after any whole `ping_interval` in which it sent nothing, and unanswered pings add up. So a very short interval works, with a `ping_max` that makes 4 s.
+These are single runs of the seconds until 2.9.10 dropped a paused backend on loopback, with requests of 100 bytes at random times. A star means that the socket filled first.
+
+| Requests a second to that backend | 5 | 50 | 130 | 200 | 300 | 1,000 |
+|---|---|---|---|---|---|---|
+| `ping_interval` of 2 s | over 70 | 38* | | 19* | | 6* |
+| 10 ms | 5 | 8 | 16 | 20* | 14* | |
+| **5 ms, in `deploy/nats-2.9.conf`** | 5 | 7 | 10 | 13 | 13* | 6* |
+
+An idle server of a cluster of three then took 11 to 14% of a core, and each client adds to that. So it is a file of its own. Larger socket buffers would lengthen the starred times.
+`old-nats-drops-a-hung-backend-with-its-own-settings` tests it. With unchanged settings, `old-nats-keeps-a-hung-backend` still fails.
 
 ## How the filling worked
 
@@ -28,3 +42,5 @@ NATS's default `write_deadline` of 10 s would add 8 s.
 
 A backend that was replaced at once still swallowed requests for 18 s or more, in 4 of 12 losses from a fleet of four. The hashing had chosen its replacement, which had never heard it.
 So the choice is now among the backends that were heard before the silent one's last heartbeat. Where views differ, two fill it, which costs only bytes.
+
+**The independent reader's verdict.** Moving `hung-backend-swallows-requests` and the simulated NATS to 2.15.1's behaviour made both weaker, and the expected failure keeps the old story whole. The options missed very short pings.

@@ -15,7 +15,7 @@ from nats.aio.client import Client
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
 from rig.nats import OLD, RECENT, Nats
-from rig.process import HOMING, Probe, Process
+from rig.process import HOMING, ROOT, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"
@@ -247,9 +247,16 @@ def old_nats_keeps_a_hung_backend(control: bool) -> None:
     pause_a_backend(control, OLD)
 
 
-def pause_a_backend(control: bool, program: str | Path) -> None:
+@case()
+def old_nats_drops_a_hung_backend_with_its_own_settings(control: bool) -> None:
+    """The same on NATS 2.9, with `deploy/nats-2.9.conf`."""
+    Path("deploy").symlink_to(ROOT / "deploy")
+    pause_a_backend(control, OLD, 'include "deploy/nats-2.9.conf"')
+
+
+def pause_a_backend(control: bool, program: str | Path, more: str = "") -> None:
     async def story() -> None:
-        Nats(program=program).start()
+        Nats(program=program, more=more).start()
         fleet, dispatcher = await join(backends=2)
         # A malformed request is answered by whichever backend takes it.
         headers = {"Homing-Sequence": "none"}

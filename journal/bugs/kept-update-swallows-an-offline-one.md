@@ -15,6 +15,8 @@ Cause: cab0a5fe makes any confirmed kept update overtake all of its sender's low
 
 **Fix.** The phone again compares a plain update only with plain ones. It cannot tell this update from [a replaced route's plain retry](superseded-update-is-shown-by-its-retry.md), since it saw neither first try. Backends can, so they give such a retry its key back.
 
-**Cost.** Only the backends that handled the keyed try know, and only for their latest 65,536. So the older bug returns if those restart or the driver leaves them before the retry. The expected failure `superseded-update-is-shown-after-a-restart` shows that. To close it, the ledger would have to be asked about every plain update.
+**Cost.** Only the backends that handled the keyed try knew it, so the older bug [returned after a restart](superseded-update-is-shown-after-a-restart.md).
+
+**The independent reader's verdict.** The claim that the ledger would have to be asked about every plain update was wrong, since once for each arrival is enough. The phone's property test is as strict as before cab0a5fe.
 
 **Test.** `faults/run kept-update-swallows-an-offline-one`.

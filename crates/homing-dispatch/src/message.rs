@@ -261,6 +261,12 @@ impl Push {
         })
     }
 
+    /// Makes it an update that is kept under the key which has this slot.
+    pub fn restore_key(&mut self, slot: u64, seconds: u32) {
+        let key = Some(unmix(slot) ^ mix(!self.sender));
+        self.purpose = Purpose::KeptUpdate { seconds, key };
+    }
+
     /// What the ledger knows it by, if it has a key.
     pub fn keyed_id(&self) -> Option<KeptId> {
         self.kept_id().filter(|it| it.has_key)

@@ -60,7 +60,9 @@ pub use rules::events::{
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
-pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
+pub use rules::kept::{
+    ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire, Trace,
+};
 pub use rules::keys::{key_ending, key_times_us};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
 pub use rules::marks::{ReadClock, ReadHolders, ReadNewestPhoto, Remark};

@@ -884,6 +884,15 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
     let page = ledger.run(collect(Vec::new())).await;
     assert_eq!(page.updates, [0, 1, 2].map(|it| (id(it, 3), vec![1])));
 
+    // A replaced update leaves its trace, until later ones crowd it out.
+    let is_first = |it: &Trace| it.is_of(u64::MAX, 1, &[1]) && !it.is_of(u64::MAX, 1, &[2]);
+    assert!(page.traces.iter().any(is_first));
+    ledger
+        .run(Vec::from_iter((4..80).map(|it| keep(id(0, it), 2 * hour))))
+        .await;
+    let traces = ledger.run(collect(Vec::new())).await.traces;
+    assert!(traces.len() == 64 && !traces.iter().any(is_first));
+
     // One that found no room replaces nothing.
     let large = Keep {
         body: vec![0; 4 << 20],

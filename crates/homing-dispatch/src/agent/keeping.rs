@@ -18,7 +18,7 @@ use super::keys::Keys;
 use super::mailboxes::Mailboxes;
 use super::{Agent, Host};
 use crate::lease::{Query, TERM};
-use crate::message::{BackendId, KeptTry, Push, Verdict};
+use crate::message::{BackendId, KeptTry, Purpose, Push, Verdict};
 
 /// The most that may wait for one part of the ledger.
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -26,6 +26,10 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 pub struct Keeping {
     pub mailboxes: Mailboxes,
     pub keys: Keys,
+    /// Plain updates of drivers who have just arrived, in their order.
+    untraced: Vec<Push>,
+    /// When those were last looked at. A wait runs out by this clock, so that no later update passes them.
+    traced_at: Duration,
     /// The requests that wait for each part.
     waiting_bytes: Vec<usize>,
     /// Its lease may have lapsed while roll calls could not reach it. The next renewal shows.
@@ -37,6 +41,8 @@ impl Keeping {
         Self {
             mailboxes: Mailboxes::new(parts),
             keys: Keys::default(),
+            untraced: Vec::new(),
+            traced_at: Duration::ZERO,
             waiting_bytes: vec![0; parts],
             may_have_missed_news: false,
         }
@@ -81,6 +87,39 @@ impl<H: Host> Agent<H> {
         }
     }
 
+    /// A plain update may be a replaced route's retry. It gives the update back unless that cannot yet be told.
+    pub(super) fn trace(&mut self, now: Duration, mut push: Push) -> Option<Push> {
+        if push.purpose == Purpose::Update && push.is_ordered() {
+            let keeping = &mut self.keeping;
+            (keeping.mailboxes).follow(now, &push.driver, self.host.session(&push.driver));
+            if keeping
+                .mailboxes
+                .awaits_traces(keeping.traced_at, &push.driver)
+                && self.lease.recent_roll(now).is_some()
+                && keeping.reserve(&push)
+            {
+                keeping.untraced.push(push);
+                return None;
+            }
+            keeping.mailboxes.restore_key(now, &mut push);
+        }
+        Some(push)
+    }
+
+    pub(super) fn deliver_traced(&mut self, now: Duration) {
+        self.keeping.traced_at = now;
+        let Keeping {
+            untraced,
+            mailboxes,
+            ..
+        } = &mut self.keeping;
+        let due = untraced.extract_if(.., |it| !mailboxes.awaits_traces(now, &it.driver));
+        for push in Vec::from_iter(due) {
+            self.keeping.release(&push);
+            self.deliver(now, push);
+        }
+    }
+
     /// Asks the ledger whether the update is replaced. It gives the update back if there is nothing to ask.
     pub(super) fn check(&mut self, now: Duration, mut push: Push) -> Option<Push> {
         let Some(id) = push
@@ -102,12 +141,10 @@ impl<H: Host> Agent<H> {
 
     pub(super) fn checked(&mut self, now: Duration, is_replaced: Option<bool>, push: Push) {
         self.keeping.release(&push);
-        match is_replaced {
-            Some(true) => {
-                self.keeping.keys.remember(now, &push);
-                self.tell(&push, Verdict::Superseded);
-            }
-            _ => self.deliver(now, push),
+        match is_replaced.filter(|&it| it).and_then(|_| push.to_keep()) {
+            // That is refused in its turn, but leaves its trace.
+            Some(keep) => self.keep(keep, push),
+            None => self.deliver(now, push),
         }
     }
 
@@ -170,6 +207,7 @@ impl<H: Host> Agent<H> {
 
     pub(super) fn collected(&mut self, now: Duration, part: usize, pages: Option<Vec<KeptPage>>) {
         (self.keeping.mailboxes).collected(now, part, pages, &mut self.host);
+        self.deliver_traced(now);
     }
 
     /// Without the ledger, a backend trusts its mailboxes only while it hears just those that it knew.

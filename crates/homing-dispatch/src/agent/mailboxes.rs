@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use homing_ledger::{Collect, KeptId, KeptPage, Part};
+use homing_ledger::{Collect, KeptId, KeptPage, Part, Trace};
 
 use super::Host;
-use crate::message::{KeptTry, Since};
+use crate::message::{KeptTry, Push, Since};
 
 /// One query reads this many mailboxes, so its answer holds 16 MiB at most.
 const BATCH: usize = 64;
@@ -20,6 +20,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const DOUBT_PAUSE: Duration = Duration::from_millis(10);
 /// The most updates of one driver that wait to be retired, which is twice what a mailbox holds.
 const MAX_ANSWERED: usize = 2000;
+/// After its arrival, a session's plain updates wait for its traces for at most this long.
+const TRACE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Mailboxes {
     drivers: BTreeMap<String, Mailbox>,
@@ -52,6 +54,10 @@ struct Mailbox {
     /// How often each has been doubted on `session`.
     doubts: BTreeMap<KeptId, u32>,
     due_at: Option<Duration>,
+    /// They are as of `read_at`.
+    traces: Vec<Trace>,
+    read_at: Duration,
+    awaits_traces_until: Duration,
 }
 
 impl Mailboxes {
@@ -66,6 +72,9 @@ impl Mailboxes {
     pub fn follow(&mut self, now: Duration, driver: &str, session: Option<Since>) {
         if self.drivers.get(driver).and_then(|it| it.session) != session {
             let mailbox = self.drivers.entry(driver.into()).or_default();
+            if mailbox.session.is_none() {
+                mailbox.awaits_traces_until = now + TRACE_PATIENCE;
+            }
             (mailbox.session, mailbox.awaited) = (session, Vec::new());
             mailbox.doubts.clear();
             self.hear_news(now, driver);
@@ -86,6 +95,22 @@ impl Mailboxes {
     /// Whether a new update would follow all those that are kept.
     pub fn is_sent(&self, driver: &str) -> bool {
         self.drivers.get(driver).is_some_and(|it| it.is_sent)
+    }
+
+    pub fn awaits_traces(&self, now: Duration, driver: &str) -> bool {
+        (self.drivers.get(driver)).is_some_and(|it| now < it.awaits_traces_until)
+    }
+
+    /// Gives a plain retry the key that the ledger says it had.
+    pub fn restore_key(&self, now: Duration, push: &mut Push) {
+        if let (Some(mailbox), Some(sequence)) = (self.drivers.get(&push.driver), push.sequence)
+            && let Some(trace) =
+                (mailbox.traces.iter()).find(|it| it.is_of(push.sender, sequence, &push.body))
+            && let expires = mailbox.read_at + Duration::from_micros(trace.left_us)
+            && let seconds @ 1.. = expires.saturating_sub(now).as_secs() as u32
+        {
+            push.restore_key(trace.slot, seconds);
+        }
     }
 
     /// Takes an update that a phone has read, or whose replacement it has read.
@@ -140,6 +165,8 @@ impl Mailboxes {
                 continue;
             };
             let is_whole = mailbox.send(host, (&driver, session), &page);
+            (mailbox.traces, mailbox.read_at, mailbox.awaits_traces_until) =
+                (page.traces, now, now);
             mailbox.is_sent = is_whole && !mailbox.has_news;
             let wait = if mailbox.is_stuck { RETRY } else { FIRST_RETRY };
             mailbox.is_stuck = !is_whole && mailbox.awaited.is_empty();

@@ -454,6 +454,7 @@ impl<H: Host> Agent<H> {
         let roll = self.lease.recent_roll(now);
         (self.roster).expire(now, |id| roll.is_some_and(|it| listens(it, id)));
         self.review_news(now);
+        self.deliver_traced(now);
         if let Some(within) = self.gaps.take(now) {
             self.host.repeat_arrivals(within);
         }

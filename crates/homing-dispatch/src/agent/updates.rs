@@ -50,7 +50,9 @@ impl<H: Host> Agent<H> {
             push.direct = false;
             return self.push(now, push);
         }
-        let fresh = self.unless_stale(now, push);
+        let fresh = self
+            .unless_stale(now, push)
+            .and_then(|it| self.trace(now, it));
         let Some(mut push) = fresh.and_then(|it| self.check(now, it)) else {
             return;
         };

@@ -1,7 +1,10 @@
 //! Updates that are kept for a driver until they are read, replaced or expired.
 //!
 //! Each key also has a *mark*, which outlasts its updates. It holds the key's sender, and its highest
-//! sequence that has been kept or read. `schema.sql` says how a mark is stored.
+//! sequence that has been kept or read. Each update with a key leaves a [`Trace`] too.
+//! `schema.sql` says how both are stored.
+
+use aws_lc_rs::digest::{Context, SHA256};
 
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
 
@@ -10,6 +13,10 @@ const MAX_UPDATES: u64 = 1000;
 const MAX_BYTES: u64 = 4 << 20;
 /// A driver has marks for as many keys as a phone remembers.
 const MAX_MARKS: u64 = 4096;
+/// Every reading of a mailbox gives all of these.
+const MAX_TRACES: u64 = 64;
+/// It is added to a trace's expiry, which puts that below every mark's.
+const TRACED: i64 = i64::MIN / 2;
 /// A page ends with the update that takes it past this.
 const PAGE_BYTES: u64 = 192 << 10;
 
@@ -25,7 +32,36 @@ pub struct KeptId {
     pub sender: Option<u64>,
 }
 
-/// Keeps an update, in place of a lower one in its slot. A repeat does not move its expiry.
+/// What an update with a key leaves until it expires, even if it is replaced. It knows a retry that has dropped the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trace {
+    pub slot: u64,
+    pub left_us: u64,
+    sequence: u64,
+    name: u64,
+}
+
+impl Trace {
+    pub fn is_of(&self, sender: u64, sequence: u64, body: &[u8]) -> bool {
+        self.sequence == sequence && self.name == Self::name(sender, sequence, body)
+    }
+
+    fn name(sender: u64, sequence: u64, body: &[u8]) -> u64 {
+        let mut hash = Context::new(&SHA256);
+        for part in [&sender.to_be_bytes(), &sequence.to_be_bytes(), body] {
+            hash.update(part);
+        }
+        u64::from_be_bytes(
+            *hash
+                .finish()
+                .as_ref()
+                .first_chunk()
+                .expect("SHA-256 is longer"),
+        )
+    }
+}
+
+/// Keeps an update, in place of a lower one in its slot. Of a repeat's expiries, the latest stands.
 #[derive(Clone, Debug)]
 pub struct Keep {
     pub driver: String,
@@ -74,6 +110,7 @@ impl Operation for Keep {
             room = MAX_BYTES.saturating_sub(self.body.len() as u64),
         );
         raise_mark(script, &self.driver, self.id, false);
+        self.leave_trace(script);
     }
 
     fn read(&self, results: &mut Results) -> Kept {
@@ -82,6 +119,34 @@ impl Operation for Keep {
             Some(standing) if standing > self.id.sequence => Kept::Superseded,
             _ => Kept::Full,
         }
+    }
+}
+
+impl Keep {
+    /// One that found no room leaves none.
+    fn leave_trace(&self, script: &mut Script) {
+        let Some(sender) = self.id.sender else {
+            return;
+        };
+        sql!(
+            script,
+            "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
+             SELECT :driver, :name, :sequence, 0, :slot, :now + :for_us + :traced WHERE EXISTS (
+                 SELECT 1 FROM kept WHERE driver = :driver AND slot = :mark AND sequence >= :sequence)
+             ON CONFLICT (driver, slot) DO UPDATE SET body = excluded.body, expires_us = excluded.expires_us
+             WHERE excluded.expires_us > kept.expires_us",
+            "DELETE FROM kept WHERE driver = :driver AND slot IN (
+                 SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0 AND has_key = 0
+                 ORDER BY expires_us + 0 DESC, sequence DESC LIMIT 16 OFFSET :max_traces)",
+            driver = &fingerprint(&self.driver)[..],
+            name = wide(Trace::name(sender, self.id.sequence, &self.body)),
+            sequence = wide(self.id.sequence),
+            slot = &self.id.slot.to_be_bytes()[..],
+            mark = wide(!self.id.slot),
+            for_us = self.for_us,
+            traced = TRACED,
+            max_traces = MAX_TRACES,
+        );
     }
 }
 
@@ -100,7 +165,7 @@ fn raise_mark(script: &mut Script, driver: &str, id: KeptId, is_retired: bool) {
          SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
          WHERE (excluded.sequence, length(excluded.body)) > (kept.sequence, length(kept.body))",
         "DELETE FROM kept WHERE driver = :driver AND slot IN (
-             SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0
+             SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0 AND has_key = 1
              ORDER BY expires_us + 0 LIMIT 16 OFFSET :max_marks)",
         driver = &fingerprint(driver)[..],
         slot = wide(id.slot),
@@ -187,6 +252,7 @@ pub struct KeptPage {
     pub updates: Vec<(KeptId, Vec<u8>)>,
     /// Others may follow these.
     pub more: bool,
+    pub traces: Vec<Trace>,
 }
 
 impl Operation for Collect {
@@ -201,6 +267,9 @@ impl Operation for Collect {
                  SELECT *, sum(length(body)) OVER (ORDER BY sequence, slot) AS bytes FROM kept
                  WHERE driver = :driver AND expires_us > :now) AS waiting
              WHERE bytes - length(body) <= :page ORDER BY sequence, slot",
+            "SELECT body, expires_us - :now - :traced, sequence, slot FROM kept
+             WHERE driver = :driver AND has_key = 0 AND expires_us + 0 < 0 AND expires_us - :now > :traced ORDER BY sequence, slot",
+            traced = TRACED,
             driver = &fingerprint(&self.driver)[..],
             nobody = &[][..],
             page = PAGE_BYTES,
@@ -217,14 +286,23 @@ impl Operation for Collect {
             };
             (id, row.bytes())
         }));
+        let traces = results.rows().filter_map(|mut row| {
+            Some(Trace {
+                slot: u64::from_be_bytes(row.bytes().try_into().ok()?),
+                left_us: row.count(),
+                sequence: row.wide(),
+                name: row.wide(),
+            })
+        });
         KeptPage {
+            traces: traces.collect(),
             more: updates.iter().map(|it| it.1.len() as u64).sum::<u64>() > PAGE_BYTES,
             updates,
         }
     }
 }
 
-/// Deletes some of one part's expired updates, which no phone is sent.
+/// Deletes some of one part's expired updates and traces, which no backend is given.
 #[derive(Clone, Copy, Debug)]
 pub struct ClearExpired;
 
@@ -237,6 +315,10 @@ impl Operation for ClearExpired {
             "DELETE FROM kept WHERE expires_us <= :now AND (driver, slot) IN (
                  SELECT driver, slot FROM kept WHERE expires_us BETWEEN 0 AND (SELECT :now)
                  ORDER BY expires_us LIMIT 2000)",
+            "DELETE FROM kept WHERE expires_us - :now <= :traced AND (driver, slot) IN (
+                 SELECT driver, slot FROM kept WHERE expires_us <= (SELECT :now + :traced)
+                 ORDER BY expires_us LIMIT 2000)",
+            traced = TRACED,
         );
     }
 

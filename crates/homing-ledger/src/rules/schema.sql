@@ -114,8 +114,10 @@ CREATE TABLE revocations (
 );
 CREATE INDEX revocations_by_revision ON revocations (revision);
 
--- A row whose expires_us is negative is a key's mark. Its slot is the complement of the key's, its sequence is
+-- A row with has_key and a negative expires_us is a key's mark. Its slot is the complement of the key's, its sequence is
 -- the highest that was kept or read, its body is the sender, and expires_us is the complement of when it was set.
+-- Such a row without has_key is the trace of an update that had one. Its slot is a hash of the sender, sequence
+-- and body, its body is the key's slot, and expires_us is the update's expiry less 2^62.
 CREATE TABLE kept (
     driver BYTEA NOT NULL, -- as in drivers
     slot BIGINT NOT NULL, -- wide

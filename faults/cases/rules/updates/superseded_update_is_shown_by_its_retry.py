@@ -1,6 +1,7 @@
 from faults.kit.dispatch import App, start
 from rig.case import case, expect, need, until
 from rig.fleet import wait_ready
+from rig.postgres import Ledger
 
 
 @case()
@@ -15,7 +16,13 @@ def superseded_update_is_shown_after_a_restart(control: bool) -> None:
     retry(control, restarts=True)
 
 
-def retry(control: bool, restarts: bool) -> None:
+@case()
+def superseded_update_is_shown_after_many_routes(control: bool) -> None:
+    """The same, with 69 later routes, which is more than the ledger has traces of."""
+    retry(control, restarts=True, last=70)
+
+
+def retry(control: bool, restarts: bool, last: int = 2) -> None:
     fleet, dispatcher = start()
 
     def push(sequence: int, is_kept: bool = True) -> str:
@@ -23,10 +30,10 @@ def retry(control: bool, restarts: bool) -> None:
         body = f"route-{sequence}"
         return dispatcher.settle("update.ann", body, Sequence=sequence, **more)
 
-    need(push(1) == push(2) == "kept", "the routes are not kept")
+    need(all(push(it + 1) == "kept" for it in range(last)), "the routes are not kept")
     app = App(fleet)
     app.do("listen", "ping")
-    need(until(lambda: app.seen == ["route-2"], 20), f"the app shows {app.seen}")
+    need(until(lambda: app.seen == [f"route-{last}"], 20), f"the app shows {app.seen}")
     need(push(1) == "superseded", "route 1 is not replaced")
     if restarts:
         fleet.backends[0].kill()
@@ -35,6 +42,33 @@ def retry(control: bool, restarts: bool) -> None:
     result = push(1, is_kept=control)
     until(lambda: len(app.seen) > 1, 2)
     expect(
-        app.seen == ["route-2"],
+        app.seen == [f"route-{last}"],
         f"route 1 was answered `superseded`, its retry `{result}`, and the phone shows {app.seen}",
     )
+
+
+@case()
+def superseded_update_is_shown_on_arrival(control: bool) -> None:
+    """Route 1 is never kept, since route 2 has been read. The backend restarts, and the retry is repeated until Ann is back. In the control it has its headers."""
+    fleet, dispatcher = start(ledger=Ledger())
+    app, keyed = App(fleet), {"Keep": 3600, "Key": "route"}
+    app.do("listen", "ping")
+    for sequence, results in (2, ("read", "kept")), (1, ("superseded",)):
+        result = dispatcher.settle(
+            "update.ann", f"route-{sequence}", Sequence=sequence, **keyed
+        )
+        need(result in results, f"route {sequence} is {result}")
+        need(until(lambda: app.seen, 20), "the app shows nothing")
+    fleet.backends[0].kill()
+    fleet.backends[0].start()
+
+    def is_settled() -> bool:
+        answer = dispatcher.ask(
+            "update.ann", "route-1", 2, Sequence=1, **(keyed if control else {})
+        )
+        return answer["result"] in ("read", "superseded")
+
+    app.tell("ping")
+    need(until(is_settled, 60, 0.001), "Ann does not return")
+    until(lambda: len(app.seen) > 1, 2)
+    expect(app.seen == ["route-2"], f"the phone shows {app.seen}")
