@@ -34,7 +34,7 @@ def retry(control: bool, restarts: bool, last: int = 2) -> None:
     app = App(fleet)
     app.do("listen", "ping")
     need(until(lambda: app.seen == [f"route-{last}"], 20), f"the app shows {app.seen}")
-    need(push(1) == "superseded", "route 1 is not replaced")
+    need(all(push(it) == "superseded" for it in range(1, last)), "one is not replaced")
     if restarts:
         fleet.backends[0].kill()
         wait_ready(fleet.backends[0].start())
