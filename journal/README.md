@@ -51,6 +51,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [evening-out](evening-out.md) | Evening out the load |
 | [following-a-driver](following-a-driver.md) | Explaining one driver's bad afternoon |
 | [operating](operating.md) | The settings, commands and signals |
+| [loading-a-renewal](loading-a-renewal.md) | Loading a renewed certificate |
 | [doubts](doubts.md) | What a phone does with a balancer's doubt |
 | [quorum](quorum.md) | A stated quorum in place of a census |
 | [what-a-balancer-can-know](what-a-balancer-can-know.md) | What a balancer can know |
@@ -71,6 +72,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-worker-past-capacity](a-worker-past-capacity.md) | A real worker past its capacity |
 | [governor](governor.md) | Making photos wait, so that nobody else does |
 | [memory-budget](memory-budget.md) | A budget for what sessions hold |
+| [budgets](budgets.md) | Charging a peer for all that it makes a node hold or do |
 | [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |
 
 ## Libraries and applications
@@ -79,6 +81,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 |---|---|
 | [library](library.md) | The shape of the Rust library |
 | [way-to-the-fleet](way-to-the-fleet.md) | A client that resolves names and makes its own sockets |
+| [a-home-for-each-session](a-home-for-each-session.md) | Keeping a session to the addresses that lead to it |
 | [phone-bindings](phone-bindings.md) | The library for Kotlin and Swift |
 | [named-services](named-services.md) | Named services |
 | [phone-packages](phone-packages.md) | Packages for the phones, and sockets to named services |
@@ -94,6 +97,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-ping-stays-on-its-phone](a-ping-stays-on-its-phone.md) | A ping stays on its phone until its next owner has it |
 | [discovered-streams](discovered-streams.md) | The design that discovered JetStream's streams |
 | [events](events.md) | Events stay with their source until a named stream acknowledges them |
+| [judging-streams](judging-streams.md) | What a stream's answer is worth |
 | [following-the-system](following-the-system.md) | A client follows the system's choice of network |
 | [hung-backends](hung-backends.md) | A hung backend's share of requests |
 | [leases](leases.md) | Leases, and what `offline` and `revoked` rest on |
@@ -109,6 +113,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-identity-for-each-update](one-identity-for-each-update.md) | One identity for each update |
 | [one-order-for-items](one-order-for-items.md) | One order for items |
 | [who-may-be-served](who-may-be-served.md) | Who may be served |
+| [withdrawn-token-keys](withdrawn-token-keys.md) | Knowing that a token key was withdrawn |
 
 ## The photo store
 
@@ -126,6 +131,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [moving-a-ledger](moving-a-ledger.md) | A ledger moves whole, or not at all |
 | [proof-after-the-write](proof-after-the-write.md) | Proof after the write |
 | [reconciling-copies](reconciling-copies.md) | Unknown is neither equal nor different, and erased stays erased |
+| [time-in-a-key](time-in-a-key.md) | A photo's key says when it was written |
 
 ## Speed
 
@@ -159,6 +165,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-rig](one-rig.md) | One rig for real processes |
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
 | [checking-the-promises-of-0.3](checking-the-promises-of-0.3.md) | Checking the promises of 0.3 from outside |
+| [reading-the-loosened-checks](reading-the-loosened-checks.md) | Reading the loosened checks, and playing the outside ones in CI |
 | [failing-seeds](failing-seeds.md) | Why one random scenario in 2,500 broke a promise |
 | [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
 

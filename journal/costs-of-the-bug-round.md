@@ -1,7 +1,7 @@
 # Costs of the bug round
 
 After a895c637, independent tests of each part found bugs, which were grouped by the rule that they broke. Each group is a folder of [`faults/cases/rules`](../faults/cases/rules).
-Eleven groups were worked on. Apart from three cases, `addresses`, `budgets`, `damage`, `events`, `paths`, `relays`, `reloads` and `tokens` were not, and [stay open](../docs/known-issues.md).
+Each group was worked on, and [some bugs stay open](../docs/known-issues.md).
 
 ## Speed
 
@@ -17,7 +17,17 @@ Most costs below are counted from the code. The figures are from single runs of 
 | [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. | No |
 | [Silent sessions](liveness.md) | The second session pings every 0.9 s while the first is silent. Without doubts, a close under loss can be slower. | On the virtual clock, the slowest of 60 took 34.8 s at 15% loss. |
 | Bytes before an end | A worker keeps up to 4,096 closed sessions, without buffers and outside its memory count. A relay's reset is a round trip later, or 1 s if its receiver is stalled. | No |
-| [Members beyond a cut](members-beyond-a-cut.md) | A handshake that is passed to another balancer takes one more hop. Commands ask every balancer. | No |
+| [Members beyond a cut](members-beyond-a-cut.md) | A handshake that is passed to another balancer takes one more hop. Commands ask every balancer, and wait up to 2 s for a silent one. | No |
+| [Silence is no proof](proof-after-the-write.md#silence-is-no-proof) | A mark takes two commits, and follows small items too. | No |
+| A fault of the store stops only what needs it | Each photo takes one more read of the ledger, beside its claim. A request that the bucket refuses may be sent twice. `recover` reads an item's spare writes once more. A backend has one more thread. | No |
+| [Budgets](budgets.md) | A connection to a service brings about 200 KiB in a round trip. Past a service's first 128, or 256 busy ones, it brings about 24 KiB and takes more system calls, and an HTTP/3 request counts for 32 KiB more. | No |
+| [Bounded requests to the ledger](bugs/large-kept-updates-stop-the-ledger.md) | Updates of over 4 KiB are kept at 512 KiB in a round trip to each part. | No |
+| [A body that is itself a request](no-request-follows-a-body.md#a-body-that-is-itself-a-request) | With no key, a head waits up to 250 ms for a body of up to 4 KiB. With a key, bodies are read line by line too. | No |
+| Good tokens | A token with an unknown `kid` causes 24 fetches of the keys. Each courier event reads the monotonic clock once more, and each HTTP/3 request has one more wait. | No |
+| [Withdrawn token keys](withdrawn-token-keys.md) | A backend's first courier sessions wait up to 3 s for the other backends' answers. Until a fit balancer answers, it asks its seeds every 100 ms. | No |
+| [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more. | No |
+| [Arrivals after a gap](bugs/arrival-is-lost-with-a-route.md), and [uploads in a drain](bugs/still-photo-prolongs-a-short-drain.md) | A session has about 88 more bytes, and each run of a stream's data takes one more comparison. | No |
+| [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | After an outage of the stream, such a driver's pings are saved up to 6 s later. | No |
 
 The benchmarks that would show these are `bench/store`, `bench/gateway` with `--routes named-http,named-http2,http3`, `bench/dispatch`, `bench/uploads` and `scenarios/pelican-slice.toml`.
 
@@ -25,28 +35,47 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 
 - A backend takes up to 2 s to join its store, or 8 s if it is the first upgraded one or a dead backend's lease is still held.
 - A backend that is refused as a clone of a folder with its own ledger needs a restart. A standby that dies with `fsync` off must be unlisted, and a pooler in transaction mode is refused.
-- A backend with no `[dispatch]` that starts in an outage of the ledger admits nobody. One that is paused for over 10 s in such an outage needs a peer or the ledger before it serves again.
-- A cut-off backend holds its phones while no other is ready. In an outage of the ledger, [a balancer's pause](bugs/balancers-pause-stops-the-fleet-in-an-outage.md), [a backend's short pause](bugs/short-pause-holds-a-backend-for-a-whole-outage.md) or [its restart](bugs/holding-backend-takes-new-phones-in-an-outage.md) stops sessions that a895c637 served.
-- The fixes also brought five other open bugs. [A recovered store can be refused](bugs/recovered-store-is-called-a-copy.md), [`recover` takes an imported folder](bugs/recover-takes-an-imported-folder.md), and [a second import sets a photo aside](bugs/second-import-sets-a-migrated-photo-aside.md).
-  [An upgraded app can drop an update](bugs/upgraded-app-drops-a-keyed-update.md), and [a kept update supersedes one that was `offline`](bugs/kept-update-swallows-an-offline-one.md).
-- A clock that is wrongly stepped ahead now ends open sessions, and so does the withdrawal of a JWT key.
-- After a split, the first part's earlier events need the new part. That is the price of giving them their bodies.
+- A backend with no `[dispatch]` that starts in an outage of the ledger admits nobody.
+- A cut-off backend holds its phones while no other is ready. A fleet that loses its quorum, a backend's machine and the ledger together holds its sessions. So does one of two regions that loses both the ledger and NATS.
+- The withdrawal of a JWT key ends open sessions. So does a clock that is wrongly stepped ahead, unless the fleet's other clocks outvote it.
+- After a split by a895c637, the first part's earlier events need the new part. While any part is away, no backend saves pieces of slow uploads.
+- A store that has lost its newest photo is refused until that is put back, or `homing photos create` is run.
 - An item that the store refuses holds up the later items of its delivery. A delivery with rival photos and no receipt waits for the operator's choice.
 - For a service with no key, the search refuses more bodies than before, and in HTTP/2 that ends the whole connection.
 - A lone balancer that is cut from all its backends for 12 s resets their sessions, and P3 now says so. A cordoned backend serves while every other is impaired, and the operator's machine must reach every balancer.
 - An app of 0.2 no longer loses a kept update when it is killed, but can be shown that one after its replacement.
 - The manual has two new limits. Only an open stream keeps a stock client's session in a drain, and the bytes before a reset are lost after 1 s without room.
+- A hung backend keeps its shards for about 7 s, where it kept them for 3.5. On NATS 2.9, a replicated stream's events are only *sent*.
+- A driver may have 1,024 connections to services on a backend, which holds an eighth fewer under one limit on open files. Connections that have carried a body hold up to a quarter of its local ports for a minute.
+- On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
+- While a path loses over about 15% each way, doubts seldom close a dead session.
+- A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart.
+
+## Bugs that the fixes brought
+
+These are open, and a895c637 does not have them, or has them less.
+
+| Bug | What its fix mended |
+|---|---|
+| NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, where it took 5 s. | Filler broke routes, and lost pings. |
+| A busy gateway [can cut an upload at a proxy](bugs/left-connection-cuts-an-upload-at-a-proxy.md). [Some logs are refused](bugs/log-without-a-last-line-end-is-refused.md), and [an unusual answer drops a later request](bugs/sloppy-answer-drops-a-later-request.md). | Bodies passed for requests. |
+| A service that pauses [loses whole uploads](bugs/paused-service-loses-whole-uploads.md) past a session's 94th after 3 s, where it had 180. | A hung service blocked every item. |
+| A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
+| With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. | A cut-off backend served revoked drivers. |
+| One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
+| A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
+| A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |
 
 ## Formats
 
-The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, and after it. Mixed fleets served through an outage of 18 s, in a trial that is not in CI.
+The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, and after it. The cases `upgrade-under-load-loses-nothing` and `mixed-fleet-serves-through-an-outage` play mixed fleets.
 
 | Where | Change |
 |---|---|
-| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`. A forgotten photo leaves two rows. |
-| The store | There are new objects under `v2/marks/`. A move into PostgreSQL deletes the folder's SQLite files. |
+| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`. A forgotten photo leaves two rows. A split keeps one row for each moved receipt that has an event. |
+| The store | There are new objects under `v2/marks/`. A move into PostgreSQL deletes the folder's SQLite files. A folder with its own ledger gains `v1/commits` and `v2/ballast`. [A key holds its time](time-in-a-key.md), and has 32 bits to tell it from others of its sixteenth of a second, where it had 64 in all. |
 | The phone's folder | Its memory of updates has checksums. |
-| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Every heartbeat has one more, for who reads the ledger. A forwarded update has 4 more bytes. |
+| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Heartbeats are up to 26 bytes longer, for reads of the ledger and for clocks, and those over NATS about 9. A forwarded update has 4 more bytes. Each renewed JWT draws an answer of 14 bytes. |
 
 ## What was run
 
@@ -60,28 +89,47 @@ The transport's and the items' long runs came before the last fixes.
 | The courier's items | 100000–102910, 105000–107925, 110000–112951, 115000–117828, 120000–121499 and 125000–126499, and 1,789 of those again with outages | All 14,618 pass. The aim was 20,000. |
 | Dispatch | 0 to 1,999 | All pass. The model doubts no update with a key, since seed 24 then meets the open bug of apps of 0.2. |
 | `rig/run faults/kit/history.py SEED` | 1 to 32 and 101 to 132 on earlier commits, and 201 to 216 on the last | 21 and 22 failed, and were fixed. The aim was 2,000. On a895c637, seeds 22, 23, 25, 26 and 28 fail. |
+| The same, with the later fixes to the store | 104 from 10001 | 100 pass. In 10020, 10022, 10035 and 10039 a command's ledger gave no answer in 5 s, on an overloaded machine. They passed when replayed, and were not traced further. |
+| The simulator, [with fewer excuses](reading-the-loosened-checks.md) | Plain 0 to 1,499, and 6,000 plain and 6,000 dense from 530000000 | All pass. |
+| `waking-lost-in-a-fade.toml` | 1,000 | [465 breaks P3](bugs/forgiven-round-hides-a-waking.md). |
 | `fuzz/requests.rs`, without `cargo-fuzz` | 1.5 million seeded inputs | No failure was reported. |
 | Real HTTP servers | 600 rounds on each of 8 ways | None of 6,784 requests was forged. |
 
 The recorder's `pair-cut-off`, `short-drains` and `chaos` passed once each, the last two with a checker that dates a refusal by the backend's log.
 
 The audit's `faults --full` ran once, at c2d6c7b0, and failed 4 checks of 40. A ready balancer lost a packet, a drain took 10.6 s, and an old epoch's IDs came 10.7 s after a rotation, which were all known.
-The fourth counted 53 ended sessions against P3. Those that it printed were closed with "forwarding needs a client certificate". The story begins to demand certificates that no phone has, so that looks like the new rule that a reload closes the sessions that it shuts out, but was not traced.
+The fourth counted 53 ended sessions against P3. That check [did not know](reading-the-loosened-checks.md#checks-that-were-wrong) that a reload now closes the sessions that it shuts out. It and [the drain](bugs/still-photo-prolongs-a-short-drain.md) have since been mended.
 
 ## Tried and not fixed
 
-Each of these has an argument that no fix exists. Nobody but its author has checked the new arguments.
+Each of these has an argument that no fix exists. Some were judged by a reader who did not write them.
 
-| What remains | Argument |
+| What remains | Argument | The reader's verdict |
+|---|---|---|
+| A clone with the latest mark and the newest photo passes for the store while no backend answers, and some restores go unnoticed. | [Proof after the write](proof-after-the-write.md) | It holds. Beside a895c637, it holds only until another photo is stored. |
+| A standby that was never reached can have `fsync` off. | The same | That is a choice for availability, and could be fixed. |
+| A lone orphan gets a receipt from `recover`, which cannot bring back what lived only in the ledger. | [Reconciling copies](reconciling-copies.md) | It holds, though a stream of events may still have small items and headers. |
+| The key that keeps release 0.2 out spoils some listings, and some buckets do not take it. | [Moving a ledger](moving-a-ledger.md) | The first holds. The second shows only that no other fence was found. |
+| A stock client's upload crawls beside its unread ones on a full worker. | [Budgets](budgets.md#what-is-left) | It holds in general, but not for the case's one session. |
+| A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It holds only for a pause that outlasts the lease. |
+| A failure reads as an end on Swift's detached descriptor. A TCP connection in its place was tried, and undone. | [Its bug](bugs/detached-descriptor-hides-a-failure.md) | It is likely, but untried on Apple's systems. |
+| A region that is cut off with its own NATS serves a revoked driver. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | None |
+| nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) | It holds for a plain form. [A partly read body is worse](bugs/lenient-servers.md). |
+| A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) | None |
+| A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | None |
+| An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) | None |
+| With no coverage, a folder that never had a session takes a JWT with its driver's name in another claim. | [Its bug](bugs/other-drivers-jwt-passes-for-the-owners.md) | None |
+
+These have a likely fix, which was not built.
+
+| What remains | What it would take |
 |---|---|
-| A clone with the latest mark passes for the store while no backend answers, and some restores go unnoticed. | [Proof after the write](proof-after-the-write.md) |
-| A lone orphan gets a receipt from `recover`, which cannot bring back what lived only in the ledger. | [Reconciling copies](reconciling-copies.md) |
-| The key that keeps release 0.2 out spoils some listings, and some buckets do not take it. | [Moving a ledger](moving-a-ledger.md) |
-| nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) |
-| A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) |
-| A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) |
-| An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) |
-| With no coverage, a folder that never had a session takes a JWT with its driver's name in another claim. | [Its bug](bugs/other-drivers-jwt-passes-for-the-owners.md) |
+| [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
+| [A replaced route's plain retry is shown](bugs/kept-update-swallows-an-offline-one.md) once backends have forgotten its first try. | Asking the ledger about every plain update. A rule on the phone was tried, and lost plain updates. |
+| [A photo past its quota is sent at every try](bugs/photo-past-its-quota-is-sent-again-and-again.md). | A change in the phone, which may send 512 KiB before any refusal |
+| [A photo's event lacks its lease](bugs/photo-event-lacks-its-lease.md). | A new column in the ledger |
+| [HTTP/2 stays at a service's old address](bugs/unused-stream-stays-at-the-old-service.md). | A `GOAWAY` from the gateway |
 
+The lasting collapse of NATS in the run at scale [was not reproduced](bugs/overloaded-nats-stays-collapsed.md) on one machine.
 A last search still spends the IDs that are kept for moves, since [keeping some back only moves the failure](liveness.md#what-is-still-open). The timeouts of quinn's sessions and one wait of 43.7 s were not traced.
 In one control run of `retry-with-keep-is-shown-twice`, an app showed nothing in the 40 s after a pause of 10 s. Neither 24 reruns nor 1,440 rounds of the same steps showed it again.

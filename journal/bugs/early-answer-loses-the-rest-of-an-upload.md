@@ -8,4 +8,4 @@
 
 **Fix.** The service is no longer told to close. The gateway ends the connection itself, once the body is taken and the answer is whole. [The design](../no-request-follows-a-body.md) has the options and the cost.
 
-**Test.** The case of this name, `early-answer-loses-the-rest-of-an-http3-upload` and `next-request-cuts-an-unread-upload`.
+**Test.** The case of this name, `early-answer-loses-the-rest-of-an-http3-upload` and `next-request-cuts-an-unread-upload`. `early-answer-stops-a-stock-clients-upload` tries Node's client.

@@ -14,8 +14,10 @@ It showed in 5 of 5 runs. The control, which the case describes, was quiet in ea
 
 Cause: the old balancer hears no new backend, and counts draining ones as heard.
 
-Fix: c18dcb62 cannot change, so the steps must: take the last old balancer out of the router before step 6. The case then needs that step too.
+**Fix.** c18dcb62 cannot change, so the step did. It now stops the old backends with a second SIGTERM after one second, and restarts the last balancer as soon as they exit.
 
-**Open.** The case `last-old-balancer-turns-new-phones-away` shows it, as an expected failure.
+**Cost.** Their drain is cut short, and that balancer still takes no new session for that second.
+
+**Test.** The case of this name, which follows the changelog's step.
 
 **Checked by** the independent test of the fix for reloads. The final demand is unchanged, but it is now put to an upgraded balancer, so the case tests only that the new step works. The old balancer still turns phones away until it is restarted.

@@ -13,3 +13,5 @@ and the app makes the same calls. The photo was confirmed as saved, so it must b
 **Test.** `faults/run old-photos-go-to-the-first-driver` shows it, with a file in that release's format.
 
 **Later.** The app must now name the driver, who owns the folder from that first run. The manual states the rest, and the case checks that a second driver is refused.
+
+The expected failure `old-folder-is-first-opened-by-another-driver` shows the bug as it was found.

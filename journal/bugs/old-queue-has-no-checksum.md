@@ -12,3 +12,5 @@ Judging it as an image would refuse whole photos that are encrypted or of anothe
 **Test.** `faults/run old-queue-has-no-checksum` shows it, with a file in that release's format.
 
 **Later.** Such a file now gains a checksum when its folder is first opened, and the case checks that later damage is refused. The manual states the rest.
+
+The expected failure `old-photo-is-damaged-before-the-upgrade` shows the bug as it was found.

@@ -10,4 +10,4 @@ The independent test of dispatch found it. Route 2 was read, route 1 was retried
 
 **Cost.** An update with a key that is read at once takes a read and a commit of the ledger, where it took none. Each waits 1 s at most.
 
-**Test.** `faults/run replaced-update-is-kept-again`, and the ledger's `a_key_keeps_its_highest_sequence`.
+**Test.** `faults/run replaced-update-is-kept-again`, `faults/run connected-phone-gets-a-replaced-update`, and the ledger's `a_key_keeps_its_highest_sequence`.

@@ -13,3 +13,5 @@ Answering `unknown` for good would take a durable record of every update in the 
 **Test.** `faults/run restarted-app-shows-an-update-again` shows it.
 
 **Later.** The manual now counts an app without its folder as another phone, and the case checks an app that has one.
+
+The expected failure `app-with-no-folder-shows-an-update-again` shows the bug as it was found.

@@ -10,4 +10,4 @@ The independent test of dispatch found it. A suspended app got update 7 plain an
 
 **Cost.** 16 bytes on the wire and a second record on the phone, for each kept update. An app of an earlier release still shows both tries.
 
-**Test.** `faults/run retry-with-keep-is-shown-twice`, and `an_update_has_one_identity_whatever_its_headers` and `every_answer_is_true_however_tries_are_labelled_and_runs_end`.
+**Test.** `faults/run retry-with-keep-is-shown-twice`, `faults/run retry-with-other-headers-is-shown-twice`, and `an_update_has_one_identity_whatever_its_headers` and `every_answer_is_true_however_tries_are_labelled_and_runs_end`.

@@ -18,4 +18,4 @@ Elsewhere, untested: HTTP/3, and smaller answers on slower links.
 
 **Fix.** The service is no longer told to close. The gateway ends the connection itself, once the body is taken and the answer is whole. [The design](../no-request-follows-a-body.md) has the options and the cost.
 
-**Test.** The case of this name.
+**Test.** The case of this name, and `unread-body-cuts-off-a-large-http3-answer`.

@@ -14,8 +14,8 @@ It showed in 3 of 3 runs. The control, with a new balancer, showed it in 0 of 3.
 
 Cause: the nodes' messages have a new version (crates/homing-fleet/src/message.rs:17, 159). A worker stays `starting` until a balancer answers (worker/control.rs:178). The recorder's upgrade does not wait at this step (recorder/upgrade.py, `node_by_node`).
 
-Fix: say in step 4 that new backends stay `starting` until the first balancer is new. Better, restart one balancer before step 3, which also shortens the time without receipts. Log a warning while no balancer answers.
+**Fix.** Step 4 now says that new backends stay `starting` until a balancer is new, and not to wait for them. Restarting one balancer before step 3 would shorten the time without receipts, and was not tried.
 
-**Open.** The case `upgraded-backend-is-never-ready-in-its-step` shows it, as an expected failure.
+**Test.** The case of this name. The step must say so, and the backend must be ready once a balancer is new.
 
 **Checked by** the independent test of the fix for reloads. The changed case is stricter than it was.
