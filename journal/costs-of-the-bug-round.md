@@ -13,6 +13,8 @@ Most costs below are counted from the code. The figures are from single runs of 
 | [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | An upload of 1 MB to an `http://` service with no key took 7.2 ms of CPU, against 4.6. By `tcp://` it takes 2.2. |
 | [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. A lease's renewal takes each worker's lock once. | No |
 | [One identity for each update](one-identity-for-each-update.md) | An update with a key that is read at once takes a read and a commit of the ledger. `backed-up` takes a round trip to the phone. | No |
+| [Traces of replaced updates](bugs/superseded-update-is-shown-after-a-restart.md) | After an arrival, numbered plain updates wait for one reading of the ledger, for about a second at most. `superseded` takes a second commit. | No |
+| [No filler](hung-backends.md#nats-29-with-no-filler) | NATS 2.9 needs very short pings to drop a hung backend. | An idle server then takes 11 to 14% of a core. |
 | [One order for items](one-order-for-items.md) | A photo that follows another has a long heading, and the phone sets priorities more often. | No |
 | [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. | No |
 | [Silent sessions](liveness.md) | The second session pings every 0.9 s while the first is silent. Without doubts, a close under loss can be slower. | On the virtual clock, the slowest of 60 took 34.8 s at 15% loss. |
@@ -37,6 +39,7 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - A backend that is refused as a clone of a folder with its own ledger needs a restart. A standby that dies with `fsync` off must be unlisted, and a pooler in transaction mode is refused.
 - A backend with no `[dispatch]` that starts in an outage of the ledger admits nobody.
 - A cut-off backend holds its phones while no other is ready. A fleet that loses its quorum, a backend's machine and the ledger together holds its sessions. So does one of two regions that loses both the ledger and NATS.
+- While the ledger's answers take over 1.5 s, a `revoked` that would name lapsed backends is `unknown`.
 - The withdrawal of a JWT key ends open sessions. So does a clock that is wrongly stepped ahead, unless the fleet's other clocks outvote it.
 - After a split by a895c637, the first part's earlier events need the new part. While any part is away, no backend saves pieces of slow uploads.
 - A store that has lost its newest photo is refused until that is put back, or `homing photos create` is run.
@@ -49,6 +52,7 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - A driver may have 1,024 connections to services on a backend, which holds an eighth fewer under one limit on open files. Connections that have carried a body hold up to a quarter of its local ports for a minute.
 - On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
 - While a path loses over about 15% each way, doubts seldom close a dead session.
+- A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. With `--no-standby`, the other family's link is no help in a silence.
 - A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart.
 
 ## Bugs that the fixes brought
@@ -57,11 +61,12 @@ These are open, and a895c637 does not have them, or has them less.
 
 | Bug | What its fix mended |
 |---|---|
-| NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, where it took 5 s. | Filler broke routes, and lost pings. |
+| NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, or for up to 15 s with its own settings, where it took 5. | Filler broke routes, and lost pings. |
 | A busy gateway [can cut an upload at a proxy](bugs/left-connection-cuts-an-upload-at-a-proxy.md). [Some logs are refused](bugs/log-without-a-last-line-end-is-refused.md), and [an unusual answer drops a later request](bugs/sloppy-answer-drops-a-later-request.md). | Bodies passed for requests. |
 | A service that pauses [loses whole uploads](bugs/paused-service-loses-whole-uploads.md) past a session's 94th after 3 s, where it had 180. | A hung service blocked every item. |
 | A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
-| With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. | A cut-off backend served revoked drivers. |
+| With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
+| Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
 | A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
 | A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |
@@ -72,7 +77,7 @@ The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, an
 
 | Where | Change |
 |---|---|
-| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`. A forgotten photo leaves two rows. A split keeps one row for each moved receipt that has an event. |
+| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`, as are up to 64 traces for each driver. A forgotten photo leaves two rows. A split keeps one row for each moved receipt that has an event. |
 | The store | There are new objects under `v2/marks/`. A move into PostgreSQL deletes the folder's SQLite files. A folder with its own ledger gains `v1/commits` and `v2/ballast`. [A key holds its time](time-in-a-key.md), and has 32 bits to tell it from others of its sixteenth of a second, where it had 64 in all. |
 | The phone's folder | Its memory of updates has checksums. |
 | Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Heartbeats are up to 26 bytes longer, for reads of the ledger and for clocks, and those over NATS about 9. A forwarded update has 4 more bytes. Each renewed JWT draws an answer of 14 bytes. |
@@ -113,7 +118,8 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | A stock client's upload crawls beside its unread ones on a full worker. | [Budgets](budgets.md#what-is-left) | It holds in general, but not for the case's one session. |
 | A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It holds only for a pause that outlasts the lease. |
 | A failure reads as an end on Swift's detached descriptor. A TCP connection in its place was tried, and undone. | [Its bug](bugs/detached-descriptor-hides-a-failure.md) | It is likely, but untried on Apple's systems. |
-| A region that is cut off with its own NATS serves a revoked driver. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | None |
+| A region that is cut off with its own NATS serves a revoked driver, and an outage that looks like a cut holds sessions. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | It holds. It does not cover a split's hold, or a revocation just before an outage. |
+| A backend cannot tell its own wrong clock from everyone else's. | [Its bug](bugs/one-slow-clock-accepts-expired-tokens.md) | None |
 | nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) | It holds for a plain form. [A partly read body is worse](bugs/lenient-servers.md). |
 | A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) | None |
 | A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | None |
@@ -125,11 +131,15 @@ These have a likely fix, which was not built.
 | What remains | What it would take |
 |---|---|
 | [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
-| [A replaced route's plain retry is shown](bugs/kept-update-swallows-an-offline-one.md) once backends have forgotten its first try. | Asking the ledger about every plain update. A rule on the phone was tried, and lost plain updates. |
+| [A region with no `[dispatch]` serves a revoked driver](bugs/cut-off-region-without-dispatch-serves-on.md). | A roll that names each backend's fleet |
+| [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |
+| [A JWT is refused just after its key is published](bugs/just-published-key-is-called-invalid.md). | A record of each token that waits for a fetch |
+| [A split holds sessions](bugs/split-stops-the-backends-that-wait.md). | Letting the old setting renew in the first part |
 | [A photo past its quota is sent at every try](bugs/photo-past-its-quota-is-sent-again-and-again.md). | A change in the phone, which may send 512 KiB before any refusal |
 | [A photo's event lacks its lease](bugs/photo-event-lacks-its-lease.md). | A new column in the ledger |
 | [HTTP/2 stays at a service's old address](bugs/unused-stream-stays-at-the-old-service.md). | A `GOAWAY` from the gateway |
 
+A replaced route's plain retry [can still show](bugs/superseded-update-is-shown-after-a-restart.md) once its trace is gone. A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
 The lasting collapse of NATS in the run at scale [was not reproduced](bugs/overloaded-nats-stays-collapsed.md) on one machine.
 A last search still spends the IDs that are kept for moves, since [keeping some back only moves the failure](liveness.md#what-is-still-open). The timeouts of quinn's sessions and one wait of 43.7 s were not traced.
 In one control run of `retry-with-keep-is-shown-twice`, an app showed nothing in the 40 s after a pause of 10 s. Neither 24 reruns nor 1,440 rounds of the same steps showed it again.

@@ -5,26 +5,24 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
-- [A phone cannot reach a bridge whose front speaks TLS 1.2 under the fleet's own root](bridge-behind-tls-1-2-is-unreachable.md)
-- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
+- [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
+- [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [Some servers still take part of a body for a request](lenient-servers.md)
 - [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
-- [A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby](phone-returns-to-a-wifi-that-is-seconds-late.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
 - [A quiet phone on TCP tries UDP every 20 s, where the manual says 16](quiet-phone-retries-udp-late.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [When UDP fails in mid-session, a slow or unreachable proxy keeps the session off the bridge for up to two minutes](stale-proxy-keeps-a-session-off-the-bridge.md)
-- [Behind the manual's HAProxy recipe, two draining bridges shut out new phones although other bridges are ready](two-draining-bridges-shut-phones-out.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
+- [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
@@ -37,6 +35,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
+- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
 - [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
@@ -57,6 +56,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
 - [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
+- [A backend that knew its clock to be behind accepted expired tokens](one-slow-clock-accepts-expired-tokens.md)
 - [Another driver's JWT passes for the owner's](other-drivers-jwt-passes-for-the-owners.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [An overloaded NATS loses arrivals, and may not recover](overloaded-nats-stays-collapsed.md)
@@ -69,11 +69,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A restore by one mark goes unseen](restore-by-one-mark-goes-unseen.md)
 - [One driver adds headers to another's signed request and shortens its body, and the signature stays good](signed-request-carries-anothers-headers.md)
 - [After a sloppy answer, the request behind the next body is dropped](sloppy-answer-drops-a-later-request.md)
+- [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [With no NATS, the first restart of a ledger's split stops every other backend's sessions](split-stops-the-backends-that-wait.md)
 - [In an upgrade, a stale snapshot is still taken for the store if the latest events are all small items](stale-clone-passes-behind-small-items.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
-- [A superseded update is shown by its plain retry](superseded-update-is-shown-by-its-retry.md)
+- [A replaced route's plain retry is shown once the backends have forgotten its key](superseded-update-is-shown-after-a-restart.md)
 - [A repeat deleted a sound photo's key while the bucket throttled reads](throttled-repeat-deletes-an-announced-key.md)
 - [A stream's first request goes to a service that a reload has moved](unused-stream-stays-at-the-old-service.md)
 
@@ -133,6 +134,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Uploads that had sent only a header took about 1 kB each, and counted as a quarter of that](begun-uploads-escape-the-budget.md)
 - [After an HTTP/1.0 reply, the next upload of unknown length lost its body and got 200](body-dropped-after-http10-reply.md)
 - [Backends that are added to the smaller side of a cut give it a majority, and living sessions end](both-sides-grow.md)
+- [A phone cannot reach a bridge whose front speaks TLS 1.2 under the fleet's own root](bridge-behind-tls-1-2-is-unreachable.md)
 - [A full bridge whose admin port has idle connections runs out of descriptors, spins, and leaves new connections waiting](bridge-spins-without-descriptors.md)
 - [One refused listing made a backend forget its streams](brief-refusal-unguards-a-stream.md)
 - [A backend that dies in its first second with no lease is never `gone`](briefly-serving-backend-is-never-gone.md)
@@ -197,6 +199,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
+- [With no quorum and no ledger, one backend's crash held all the others](crash-holds-a-fleet-with-no-quorum.md)
 - [A crash while saving lost the JWT keys](crash-while-saving-loses-the-jwt-keys.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
@@ -519,6 +522,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
+- [A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby](phone-returns-to-a-wifi-that-is-seconds-late.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [A photo that fits the quota is refused again and again, because the pieces of its own interrupted upload are counted too](photo-within-quota-is-refused-for-its-own-pieces.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
@@ -607,8 +611,10 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A rolling restart carried a wrong NATS password through the whole fleet](restart-gate-passes-a-wrong-nats-password.md)
 - [A backend that restarted used the old secret, which a balancer without heartbeats had dropped](restart-goes-back-to-a-retired-secret.md)
 - [A restart of every balancer just after `homing forget-absent` undoes it](restart-just-after-forget-absent.md)
+- [Restarting one backend let another's fast clock log its drivers out](restart-lets-a-fast-clock-log-drivers-out.md)
 - [A balancer that was restarting during `homing forget-absent` never got a majority](restart-undoes-forget-absent.md)
 - [A backend without dispatch said ready and held its phones for 29 s](restarted-backend-draws-phones-and-holds-them.md)
+- [A cut-off zone served a revoked driver if its balancer restarted](restarted-balancer-speaks-for-a-cut-off-zone.md)
 - [Balancers stood aside for a restarted one that lacked the same route](restarted-balancer-takes-all-traffic.md)
 - [After the balancers restarted, `offline` and `revoked` left out a backend that was briefly cut off](restarted-balancers-false-offline.md)
 - [After a rollback and a restore, the next upgrade refuses the right store](restore-after-rollback-is-refused-at-upgrade.md)
@@ -709,6 +715,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
+- [When UDP fails in mid-session, a slow or unreachable proxy keeps the session off the bridge for up to two minutes](stale-proxy-keeps-a-session-off-the-bridge.md)
 - [After a secret is retired, a running backend accepts the first stage's file, goes back to the retired secret, and loses every session while it says `ready`](stale-secret-file-cuts-a-backend-off.md)
 - [A response that stalled after its head never ended](stalled-response-hangs.md)
 - [Requests to a service that has stopped reading pile up in the backend's sockets, far past its memory budget](stalled-service-fills-the-kernel.md)
@@ -740,6 +747,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An update was answered `superseded`, and the driver's newest phone then showed it](superseded-but-shown.md)
 - [An update is superseded by one that was never read](superseded-by-an-update-that-was-never-read.md)
 - [An update was `superseded`, and a backend that had been paused then sent it to an older phone](superseded-then-shown-after-a-pause.md)
+- [A superseded update is shown by its plain retry](superseded-update-is-shown-by-its-retry.md)
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
 - [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A suspended app with an unread update is never woken](suspended-app-with-an-unread-update-is-never-woken.md)
@@ -757,6 +765,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
+- [Behind the manual's HAProxy recipe, two draining bridges shut out new phones although other bridges are ready](two-draining-bridges-shut-phones-out.md)
 - [A phone with two networks could not connect for as long as a flood of handshakes lasted](two-networks-never-knock-twice.md)
 - [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
