@@ -1,5 +1,7 @@
 # A quiet phone on TCP tries UDP every 20 s, where the manual says 16
 
+Status: fixed
+
 **Found by** the independent test of the transport.
 
 **Kind:** broken promise. **It takes** plain use.
@@ -18,6 +20,10 @@
 
 **Elsewhere.** The trials of barred UDP have no deadline either.
 
-**Fix.** Add the retry to the deadline. If sparing the radio is the intent, correct the manual.
+**Fix.** While a session has a port on TCP, the dialer has a deadline 16 s after the last try of UDP. The earlier tries still go only when something else wakes it. Barred UDP needs none, since its trial waits for a transfer.
 
-**Open.** The case `quiet-phone-retries-udp-late` shows it, as an expected failure.
+**Cost.** A quiet phone on TCP wakes its radio every 16 s, as well as for its keep-alives.
+
+**What failed.** A deadline for the tries after 1, 2, 4 and 8 s too woke the radio more than the promise needs. It also changed the losses drawn in `scenarios/deterministic/drawn/server-stays-on-the-standby.toml`, which then broke P12 with 771 ms against 471. There the session moved to a TCP path whose every round trip had stalled, which is [an open bug](../one-clock-for-late-data.md) that this fix neither causes nor mends.
+
+**Test.** `faults/run quiet-phone-retries-udp-late`.

@@ -99,6 +99,12 @@ impl Firewalls {
         network.udp == Udp::Barred
     }
 
+    /// When even a quiet session on TCP must try UDP here. Barred UDP waits for a transfer.
+    pub(super) fn retry_at(&self, network: u32) -> Option<Time> {
+        let network = self.find(network).filter(|it| it.udp != Udp::Barred)?;
+        Some(network.retries.due + (RETRY_GAPS.1 - network.retries.gap))
+    }
+
     /// Whether a session on this TCP port should try UDP now.
     pub(super) fn take_retry(&mut self, now: Time, network: u32, port: u32) -> bool {
         let network = entry(&mut self.networks, network);

@@ -34,6 +34,8 @@ pub(crate) struct Ways {
     /// When a doubt or a handshake's answer last showed that the fleet is within reach.
     fleet_heard: Time,
     wary_until: Time,
+    /// The latest time for a session on TCP to try UDP again.
+    retry_at: Option<Time>,
     ports_named: u32,
 }
 
@@ -181,6 +183,9 @@ impl Ways {
     /// Keeps a TCP connection on each path where one of these needs it, and on no other. Returns
     /// whether UDP should have a last try first.
     pub fn tend_bridges(&mut self, now: Time, standings: &[Standing]) -> bool {
+        let on_tcp = standings.iter().filter(|it| Kind::of(it.port) == Kind::Tcp);
+        let retries = on_tcp.filter_map(|it| self.firewalls.retry_at(it.path.network));
+        self.retry_at = retries.filter(|&at| at > now).min();
         let mut asks_udp = false;
         for index in self.list.partition_point(|way| way.bridge.is_none())..self.list.len() {
             let path = self.list[index].path;
@@ -204,7 +209,7 @@ impl Ways {
 
     pub fn deadline(&self) -> Option<Time> {
         let due = (self.list.iter()).filter_map(|way| way.bridge.as_ref()?.due);
-        due.min()
+        due.chain(self.retry_at).min()
     }
 
     /// Names come round again, so one that `is_held` by a session is passed over.
