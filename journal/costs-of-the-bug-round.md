@@ -28,6 +28,7 @@ Most costs below are counted from the code. The figures are from single runs of 
 | Good tokens | A token with an unknown `kid` causes 24 fetches of the keys. Each courier event reads the monotonic clock once more, and each HTTP/3 request has one more wait. | No |
 | [Withdrawn token keys](withdrawn-token-keys.md) | A backend's first courier sessions wait up to 3 s for the other backends' answers. Until a fit balancer answers, it asks its seeds every 100 ms. | No |
 | [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more. | No |
+| [Tries of UDP](bugs/quiet-phone-retries-udp-late.md) | A quiet phone on TCP wakes its radio every 16 s, as well as for its keep-alives. | No |
 | [Arrivals after a gap](bugs/arrival-is-lost-with-a-route.md), and [uploads in a drain](bugs/still-photo-prolongs-a-short-drain.md) | A session has about 88 more bytes, and each run of a stream's data takes one more comparison. | No |
 | [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | After an outage of the stream, such a driver's pings are saved up to 6 s later. | No |
 

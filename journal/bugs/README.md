@@ -18,7 +18,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
-- [A quiet phone on TCP tries UDP every 20 s, where the manual says 16](quiet-phone-retries-udp-late.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
@@ -538,6 +537,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Presence gives a dead session while NATS is cut](presence-gives-a-dead-session-while-nats-is-cut.md)
 - [Presence is unknown beside a backend of the last release](presence-is-unknown-beside-a-released-backend.md)
 - [A client forged vouched headers by spelling them with a dot](punctuation-forges-vouched-headers.md)
+- [A quiet phone on TCP tries UDP every 20 s, where the manual says 16](quiet-phone-retries-udp-late.md)
 - [A quoted `nbf` was ignored](quoted-nbf-is-ignored.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [A backend whose subscriptions NATS refused for `max_subs` takes no updates after the limit is raised, while it says that it is ready and connected](raised-subscription-limit-leaves-a-backend-deaf.md)
