@@ -45,3 +45,8 @@ The simulator now also breaks P2 if a phone with a path and a silent session sen
 
 A last search spends the IDs that are kept for moves, so a hard move in its last two seconds ends the session, though the new network might have reached the backend.
 [Keeping some back](doubts.md) only moves that to a later move, and leaves fewer ports to get round a faulty balancer.
+
+## An independent reading
+
+The argument about the rebound NAT holds. The one about a hidden waking holds only where no doubts come, or where the waking falls between two of the phone's packets, since a
+balancer that hears the backend stops doubting, and the phone can see that. It is also a limit of today's doubt, which does not say how long the backend has been silent, and not of every protocol.

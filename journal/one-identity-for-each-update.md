@@ -38,3 +38,8 @@ If it gives no answer in 1 s the update goes on, since an outage must stop no up
 - **A backend that has lost the ledger** cannot tell an outage from a run in which a backend that it has never heard keeps updates for its drivers. That takes a new backend on the far side of a split of both NATS and the ledger, with every older one on this side.
 
 Two backends could pick the same microsecond for an update without a sequence, which gave a false `read`. Now 16 bits of a picked number are those of the backend's lease, and 34 count its picks.
+
+## An independent reading
+
+The arguments about two phones and about updates with no sequence hold, since an update must go on to the next session, and since only a dispatcher knows the order in which it sent.
+The one about an app with no folder shows only that nothing gives exactly once: a record in the ledger could give at most once, and could stop a retry being called `superseded` after another phone had the first try, so those two are choices of cost.
