@@ -12,7 +12,8 @@ The addresses at which an open session has been heard are its home (crates/homin
 - They have a turn on every path, whatever its lookup says. So do the other family's addresses that were listed with the first, where the lookup names no part of the home.
 - The session's first port on a path goes there, as does its first after an answer. Later ports take every address in turn, since the home may be dead or its family broken.
 - A standby keeps to the home while the session is answered elsewhere. If it has never been answered, it tries the other family too.
-- A TCP port gives the home 2 s, which outlasts one lost SYN. But a bridge that was reached and brought nothing comes last at the next try, since it may be cut off.
+- A TCP port gives the home 2 s, which outlasts one lost SYN, or 0.5 s in the brief attempts of a network where UDP has worked. An address that fails TLS is passed over.
+  Bridges that were reached and brought nothing come last at the next try, since they may be cut off.
 
 ## Options not taken
 
@@ -22,7 +23,7 @@ The addresses at which an open session has been heard are its home (crates/homin
 
 ## Costs
 
-If a network cannot reach the home and names another address of the same fleet, a move there waits one round, about 130 ms, in place of its lookup. A private home is left behind
+If a network cannot reach the home and names another address of the same fleet, a move there waits one round, about 130 ms, or [a whole timeout](bugs/move-waits-on-the-last-networks-address.md) if its lookup is slow and that address is public. A private home is left behind
 where the resolver gives only public addresses, which spares most split DNS that. A bridge behind a silent home is reached 2 s later.
 
 ## What is left

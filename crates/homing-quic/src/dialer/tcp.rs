@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::race::Goal;
 use super::{Dialer, Role};
-use crate::ways::{Standing, UDP_HEAD_START};
+use crate::ways::{Standing, UDP_HEAD_START, Udp};
 use crate::{Kind, Time};
 
 /// TCP on each further path waits this much longer.
@@ -31,6 +31,12 @@ impl Dialer {
         if let Some(bridge) = self.ways.bridge(local) {
             bridge.is_proxied = true;
         }
+    }
+
+    /// Whether an attempt with no proxy may be ended within a second, as it is on a
+    /// [network](crate::Path::network) where UDP has worked.
+    pub fn tcp_is_brief_on(&self, network: u32) -> bool {
+        self.ways.firewalls.udp(network) == Udp::Works
     }
 
     /// This TCP port takes datagrams from now on.

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use self::bridge::Bridge;
 use self::budget::Budget;
-use self::firewalls::{Firewalls, Udp};
+use self::firewalls::Firewalls;
+pub(crate) use self::firewalls::Udp;
 use self::flow::Reading;
 use crate::paths::Choice;
 use crate::{Kind, Path, Time, path_of};

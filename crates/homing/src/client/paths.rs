@@ -14,7 +14,7 @@ use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 use super::PathId;
 use super::addresses::{Addresses, look_up};
 use super::destination::{Destination, Host};
-use super::homes::Homes;
+use super::homes::{Homes, is_beyond};
 use super::memory::identify;
 use super::network::{Network, is_native, source_address};
 use super::socket::{PathSocket, Port};
@@ -327,10 +327,14 @@ impl PathSockets {
             }
         }
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
-        if bridges.is_proxied_on(&*network) {
+        let is_proxied = bridges.is_proxied_on(&*network);
+        if is_proxied {
             dialer.tcp_proxied(local);
         }
-        Some(TcpPort::open(local, bridges, network, addresses, home))
+        let is_brief = !is_proxied && dialer.tcp_is_brief_on(path.identity);
+        Some(TcpPort::open(
+            local, bridges, network, addresses, home, is_brief,
+        ))
     }
 
     pub fn tcp_opened(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
@@ -359,7 +363,7 @@ impl PathSockets {
     /// An authentic datagram has come to a port of either kind.
     fn heard(&mut self, dialer: &Dialer, local: u32) {
         (self.udp_error, *self.bridges.failure.lock()) = (None, None);
-        *self.bridges.unproven.lock() = None;
+        self.bridges.unproven.lock().clear();
         if let Some(index) = self.index_of_port(local) {
             let path = &mut self.paths[index];
             path.has_answered = path.has_answered || dialer.has_validated(path.name);
@@ -459,11 +463,14 @@ impl PathSockets {
                 let kept = path.keep(&self.homes);
                 // What the dialer has sent here went nowhere, or to another network's address, and it
                 // should not wait for a timeout.
+                let is_wrong = |it: SocketAddr| {
+                    // Only a move's second port follows promptly.
+                    let is_unlikely = path.unanswered > 1 && is_beyond(it, path.addresses.listed());
+                    !path.addresses.lists(it) && (is_unlikely || !kept.contains(&it))
+                };
                 let is_misled = path.has_ports
                     && path.heard_from.is_none()
-                    && path
-                        .sent_to
-                        .is_some_and(|it| !path.addresses.lists(it) && !kept.contains(&it));
+                    && path.sent_to.is_some_and(is_wrong);
                 let has_route = || path.routed_address(path.addresses.listed()).is_ok();
                 if (path.is_stranded || is_misled) && has_route() {
                     self.start_afresh(dialer, now, index);

@@ -38,8 +38,15 @@ def move(depots: str, control: bool) -> None:
     need(link.recv(9) == b"hello", "the stream is wrong")
     time.sleep(5)
     began = time.monotonic()
-    app.do(f"network {WIFI} 150 {depots}", f"use {WIFI}", f"path_lost {CELL}", "write moved")
+    app.do(
+        f"network {WIFI} 150 {depots}",
+        f"use {WIFI}",
+        f"path_lost {CELL}",
+        "write moved",
+    )
     need(link.recv(9) == b"moved", "the stream is wrong")
     took = time.monotonic() - began
     say(f"the data took {took:.2f} s")
-    expect(took < RTT + 0.2, f"after a move, data took {took:.2f} s, where P8 allows 0.8")
+    expect(
+        took < RTT + 0.2, f"after a move, data took {took:.2f} s, where P8 allows 0.8"
+    )

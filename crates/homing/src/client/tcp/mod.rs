@@ -57,10 +57,11 @@ impl TcpPort {
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
         home: Option<SocketAddr>,
+        is_brief: bool,
     ) -> Self {
         Self {
             local,
-            stage: Stage::Opening(Box::pin(bridges.open(network, addresses, home))),
+            stage: Stage::Opening(Box::pin(bridges.open(network, addresses, home, is_brief))),
             queued: 0,
             failure: None,
         }

@@ -41,8 +41,8 @@ pub(in crate::client) struct Bridges {
     is_inspected: AtomicBool,
     /// Datagrams wait for the answer to the upgrade, since some proxies refuse them earlier.
     pub(super) awaits_upgrade: AtomicBool,
-    /// The bridge that was last reached, until the fleet is heard. It may be cut off, so it comes last.
-    pub unproven: Mutex<Option<SocketAddr>>,
+    /// The bridges reached since the fleet was heard. They may be cut off, so they come last, in this order.
+    pub unproven: Mutex<Vec<SocketAddr>>,
     /// Why the last connection failed. A proxy's refusal is noted at once, since a direct attempt may then hang.
     pub failure: Mutex<Option<io::Error>>,
 }
@@ -56,6 +56,9 @@ pub(super) struct Opened {
     pub has_carried: bool,
 }
 
+/// An address that took a connection, and what came of TLS there.
+type Accepted = (SocketAddr, io::Result<TlsStream>);
+
 /// One network's way to a bridge.
 #[derive(Clone)]
 struct Approach {
@@ -65,6 +68,8 @@ struct Approach {
     /// The proxy's, or else the bridges'. With none, they are looked up.
     addresses: Vec<SocketAddr>,
     home: Option<SocketAddr>,
+    /// The dialer will end it within a second, so no address may wait long for another.
+    is_brief: bool,
 }
 
 impl Bridges {
@@ -95,10 +100,12 @@ impl Bridges {
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
         home: Option<SocketAddr>,
+        is_brief: bool,
     ) -> io::Result<Opened> {
         let proxy = self.proxy_on(&*network);
         let approach = |proxy: Option<Hop>, addresses| Approach {
             home: home.filter(|_| proxy.is_none()),
+            is_brief,
             bridges: self.clone(),
             network: network.clone(),
             proxy,
@@ -158,22 +165,20 @@ impl Approach {
         }
         self.addresses.retain(|it| Some(*it) != self.home);
         self.addresses.splice(..0, self.home);
-        let unproven = *self.bridges.unproven.lock();
-        self.addresses.sort_by_key(|it| Some(*it) == unproven);
+        let unproven = self.bridges.unproven.lock().clone();
+        (self.addresses).sort_by_key(|address| unproven.iter().position(|it| it == address));
         let Bridges { name, port, .. } = &*self.bridges;
-        let is_inspected = self.bridges.is_inspected.load(Relaxed);
-        let stream = match self.secure(is_inspected).await {
-            Err(error) if is_inspected || error.kind() == io::ErrorKind::InvalidData => {
-                self.secure(!is_inspected).await.or(Err(error))?
-            }
-            outcome => outcome?,
-        };
+        let stream = self.clone().secure_any().await?;
         let authority = match name {
             ServerName::DnsName(name) => format!("{}:{port}", name.as_ref()),
             _ => self.bridges.host.authority(*port),
         };
         let address = (stream.tcp.peer_addr().ok().map(canonical)).filter(|_| self.proxy.is_none());
-        *self.bridges.unproven.lock() = address;
+        if let Some(address) = address {
+            let mut unproven = self.bridges.unproven.lock();
+            unproven.retain(|it| *it != address && self.addresses.contains(it));
+            unproven.push(address);
+        }
         let mut datagrams = Datagrams::new(stream, &authority)?;
         if self.bridges.awaits_upgrade.load(Relaxed) {
             datagrams.flush()?;
@@ -200,7 +205,32 @@ impl Approach {
         }
     }
 
-    async fn secure(&self, is_inspected: bool) -> io::Result<TlsStream> {
+    /// Passes over each address that accepts and then fails, as a front does whose bridges are dead.
+    async fn secure_any(mut self) -> io::Result<TlsStream> {
+        let (is_inspected, mut failure) = (self.bridges.is_inspected.load(Relaxed), None);
+        loop {
+            let (failed, error) = match self.secure(is_inspected).await {
+                Ok((_, Ok(stream))) => return Ok(stream),
+                Ok((address, Err(error))) => (address, error),
+                Err(error) => return Err(failure.unwrap_or(error)),
+            };
+            if (is_inspected || error.kind() == io::ErrorKind::InvalidData)
+                && let Ok((_, Ok(stream))) = self.secure(!is_inspected).await
+            {
+                return Ok(stream);
+            }
+            self.addresses.retain(|it| *it != failed);
+            if self.proxy.is_some() || self.addresses.is_empty() {
+                return Err(failure.unwrap_or(error));
+            }
+            // The other addresses may hang.
+            let noted = io::Error::new(error.kind(), format!("no bridge at {failed}: {error}"));
+            *self.bridges.failure.lock() = Some(noted);
+            failure = failure.or(Some(error));
+        }
+    }
+
+    async fn secure(&self, is_inspected: bool) -> io::Result<Accepted> {
         let bridges = &self.bridges;
         let tls = match is_inspected {
             true => bridges.clone().trusting_system().await?,
@@ -208,9 +238,11 @@ impl Approach {
         };
         let lead = Arc::default();
         let attempt = |&address| (self.clone()).secure_at(address, tls.clone(), Arc::clone(&lead));
-        let stream = first_of(self.addresses.iter().map(attempt).collect(), NEXT_ADDRESS).await??;
-        bridges.is_inspected.store(is_inspected, Relaxed);
-        Ok(stream)
+        let first = first_of(self.addresses.iter().map(attempt).collect(), NEXT_ADDRESS).await?;
+        if first.1.is_ok() {
+            bridges.is_inspected.store(is_inspected, Relaxed);
+        }
+        Ok(first)
     }
 
     /// The outer error is TCP's, and leaves the race to the other addresses. They wait for one that
@@ -220,8 +252,12 @@ impl Approach {
         address: SocketAddr,
         tls: Arc<ClientConfig>,
         lead: Arc<tokio::sync::Mutex<()>>,
-    ) -> io::Result<io::Result<TlsStream>> {
-        let turn = timeout(LIKELY_ADDRESS, lead.lock()).await.ok();
+    ) -> io::Result<Accepted> {
+        let wait = match self.is_brief {
+            true => NEXT_ADDRESS,
+            false => LIKELY_ADDRESS,
+        };
+        let turn = timeout(wait, lead.lock()).await.ok();
         let turn = turn.filter(|_| self.home == Some(address));
         // A proxy on the device itself, as Android runs for a PAC file, is on no network.
         let network = match self.proxy.is_some() && address.ip().is_loopback() {
@@ -240,7 +276,7 @@ impl Approach {
             let tls = ClientConnection::new(tls, name.clone()).map_err(io::Error::other)?;
             TlsStream::connect(tcp, tls).await
         };
-        Ok(secured.await)
+        Ok((address, secured.await))
     }
 }
 

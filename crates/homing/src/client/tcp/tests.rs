@@ -36,7 +36,7 @@ async fn a_closing_port_delivers_its_last_datagrams_though_more_arrive() {
         socket.send(vec![1].into()).unwrap();
         std::iter::from_fn(|| socket.read().ok()).count()
     });
-    let mut port = TcpPort::open(0, bridges, Arc::new(DefaultRoute), Vec::new(), None);
+    let mut port = TcpPort::open(0, bridges, Arc::new(DefaultRoute), Vec::new(), None, false);
     assert!(poll_fn(|cx| port.poll_news(cx)).await.is_ok());
     let mut sent = 0;
     let has_room = async |port: &mut TcpPort| {
@@ -71,7 +71,14 @@ async fn after_a_strict_server_the_next_connection_resumes_and_awaits_the_upgrad
     });
 
     let echo = async || {
-        let mut port = TcpPort::open(0, bridges.clone(), Arc::new(DefaultRoute), Vec::new(), None);
+        let mut port = TcpPort::open(
+            0,
+            bridges.clone(),
+            Arc::new(DefaultRoute),
+            Vec::new(),
+            None,
+            false,
+        );
         assert!(matches!(
             poll_fn(|cx| port.poll_news(cx)).await,
             Ok(News::Opened)
@@ -113,7 +120,7 @@ async fn no_part_of_a_segment_is_held_back_where_that_could_fill_the_socket() {
     let server = std::thread::spawn(accept);
     bridges.awaits_upgrade.store(true, Relaxed);
     let opened = bridges
-        .open(Arc::new(DefaultRoute), Vec::new(), None)
+        .open(Arc::new(DefaultRoute), Vec::new(), None, false)
         .await
         .unwrap();
     let stream = opened.datagrams.stream();
