@@ -27,7 +27,7 @@ Most costs below are counted from the code. The figures are from single runs of 
 | [A body that is itself a request](no-request-follows-a-body.md#a-body-that-is-itself-a-request) | With no key, a head waits up to 250 ms for a body of up to 4 KiB. With a key, bodies are read line by line too. | No |
 | Good tokens | A token with an unknown `kid` causes 24 fetches of the keys. Each courier event reads the monotonic clock once more, and each HTTP/3 request has one more wait. | No |
 | [Withdrawn token keys](withdrawn-token-keys.md) | A backend's first courier sessions wait up to 3 s for the other backends' answers. Until a fit balancer answers, it asks its seeds every 100 ms. | No |
-| [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more. | No |
+| [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached up to 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more. | No |
 | [Tries of UDP](bugs/quiet-phone-retries-udp-late.md) | A quiet phone on TCP wakes its radio every 16 s, as well as for its keep-alives. | No |
 | [Arrivals after a gap](bugs/arrival-is-lost-with-a-route.md), and [uploads in a drain](bugs/still-photo-prolongs-a-short-drain.md) | A session has about 88 more bytes, and each run of a stream's data takes one more comparison. | No |
 | [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | After an outage of the stream, such a driver's pings are saved up to 6 s later. | No |
@@ -68,6 +68,7 @@ These are open, and a895c637 does not have them, or has them less.
 | A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
 | With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
+| A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
 | A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
 | A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |
@@ -123,8 +124,8 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | A backend cannot tell its own wrong clock from everyone else's. | [Its bug](bugs/one-slow-clock-accepts-expired-tokens.md) | None |
 | nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) | It holds for a plain form. [A partly read body is worse](bugs/lenient-servers.md). |
 | A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) | None |
-| A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | None |
-| An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) | None |
+| A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | The second holds. The first holds only in part, and only for today's doubts. |
+| An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) | The first holds. The second is a choice of cost, since a record in the ledger could give at most once. |
 | With no coverage, a folder that never had a session takes a JWT with its driver's name in another claim. | [Its bug](bugs/other-drivers-jwt-passes-for-the-owners.md) | None |
 
 These have a likely fix, which was not built.
@@ -136,6 +137,7 @@ These have a likely fix, which was not built.
 | [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |
 | [A JWT is refused just after its key is published](bugs/just-published-key-is-called-invalid.md). | A record of each token that waits for a fetch |
 | [A split holds sessions](bugs/split-stops-the-backends-that-wait.md). | Letting the old setting renew in the first part |
+| [A colleague's JWT passes with no coverage](bugs/colleagues-jwt-passes-with-no-coverage.md) in a folder that has had a session. | A backend that tells the phone which claim it reads |
 | [A photo past its quota is sent at every try](bugs/photo-past-its-quota-is-sent-again-and-again.md). | A change in the phone, which may send 512 KiB before any refusal |
 | [A photo's event lacks its lease](bugs/photo-event-lacks-its-lease.md). | A new column in the ledger |
 | [HTTP/2 stays at a service's old address](bugs/unused-stream-stays-at-the-old-service.md). | A `GOAWAY` from the gateway |

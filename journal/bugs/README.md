@@ -5,6 +5,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
@@ -52,6 +53,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
+- [A move waits on the last network's address, though its lookup has named another](move-waits-on-the-last-networks-address.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
 - [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
@@ -282,6 +284,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [While the key set cannot be fetched, a client that starts with an expired JWT under a retired key never asks for a fresh one, and gets no session](expired-jwt-waits-out-a-key-outage.md)
 - [A refused `create` stopped the fleet's receipts](failed-create-stops-the-fleets-receipts.md)
 - [After a directory's sync failed, the retry got a receipt for a name that was not on the disk](failed-directory-sync-is-forgotten.md)
+- [A front whose bridge has died hides every other bridge](failed-front-hides-the-other-bridges.md)
 - [A folder's link that failed was missing until `verify` ran](failed-link-is-never-made.md)
 - [A failed store hides a cut from the ledger](failed-store-hides-a-cut-from-the-ledger.md)
 - [A move is late if rebindings drive a phone back to a network that then goes away](fallback-dies-during-rebinds.md)
@@ -684,6 +687,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer whose packets reach no worker stays ready on their signs of life](signs-of-life-hide-a-one-way-cut.md)
 - [If a ledger's host name has several addresses and the first falls silent, backends never try the others](silent-address-hides-the-new-primary.md)
 - [A client that never sends STREAMS_BLOCKED waits below the limit on streams](silent-client-gets-no-stream.md)
+- [A silent home outlasts each try for a bridge](silent-home-outlasts-each-try-for-a-bridge.md)
 - [While the resolver is silent about one service's name, drivers cannot reach other services that have names](silent-name-blocks-other-services.md)
 - [Silent phones delay an update's answer](silent-phones-delay-an-answer.md)
 - [After a SIGHUP during an outage of DNS, a node ignores SIGTERM for 10 s for each name in `fleet.balancers`](silent-resolver-holds-up-a-stop.md)
@@ -764,6 +768,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
 - [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
 - [A slow second `photos create` relabelled a live bucket, and photos were overwritten](two-creates-give-two-receipts.md)
+- [Two bridges that are cut from their balancers hide a third](two-cut-off-bridges-hide-a-third.md)
 - [Two backends that died while claiming different photos blocked the delivery for good](two-dead-claimants.md)
 - [Behind the manual's HAProxy recipe, two draining bridges shut out new phones although other bridges are ready](two-draining-bridges-shut-phones-out.md)
 - [A phone with two networks could not connect for as long as a flood of handshakes lasted](two-networks-never-knock-twice.md)
