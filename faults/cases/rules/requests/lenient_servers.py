@@ -66,3 +66,15 @@ def skipped_line_joins_a_body_to_a_signed_request(control: bool) -> None:
     signed = [it[2] for it in web_servers.seen() if is_signed(*it)]
     need(signed, "no request was signed")
     expect("boss" not in str(signed), "Bob's signed request came with Ann's header")
+
+
+@case()
+def rest_of_a_body_joins_a_signed_request(control: bool) -> None:
+    """Python's own server is behind nginx, with a key. In the control it reads none of the body."""
+    service = gateway.serve(web_servers.Site if control else Sniffer)
+    ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)}, True)["api"]
+    ann("/ann", [f"{START}GET /bob\r\nHoming-Role: boss\r\nrest: "])
+    bob("/bob", [])
+    signed = [it[2] for it in web_servers.seen() if is_signed(*it)]
+    need(signed, "no request was signed")
+    expect("boss" not in str(signed), "Bob's signed request came with Ann's header")
