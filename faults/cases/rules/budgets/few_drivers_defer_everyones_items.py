@@ -23,7 +23,7 @@ def few_drivers_defer_everyones_items(control: bool) -> None:
     for number in range(8):
         streams.append(ann.open(heading(str(number), 4000, "scan"), False))
         pump([ann], ann.is_quiet, 2)
-    for stream in streams:
+    for stream in set(streams) - set(ann.ends):
         ann.quic.send_stream_data(stream, bytes(4000), end_stream=True)
     ann.is_due = True
     pump([ann], lambda: set(streams) <= set(ann.ends), 30)
