@@ -56,7 +56,7 @@ pub(super) struct Holdings {
     application_bytes: u32,
     lasting_bytes: u32,
     upload_kib: u16,
-    /// What the worker's sessions hold for uploads takes half of its budget.
+    /// What the worker's sessions hold for uploads leaves no room for this one's.
     are_uploads_crowded: bool,
     is_evicted: bool,
     pub intake: Intake,
@@ -88,7 +88,7 @@ impl Connection {
         self.holdings.upload_kib = (bytes >> 10).try_into().unwrap_or(u16::MAX);
     }
 
-    /// Server: whether a new upload should be put off, since such bytes take half of the worker's budget
+    /// Server: whether a new upload should be put off, since such bytes take their part of the worker's budget
     /// and this session has some. No event tells of a change.
     pub fn has_its_share_of_uploads(&self) -> bool {
         self.holdings.are_uploads_crowded && self.holdings.upload_kib >= LEAST_UPLOAD_KIB

@@ -229,6 +229,13 @@ impl Ledger {
         self.is_past(WAITING_SIXTEENTHS[0], budget)
     }
 
+    /// Modest accounts' uploads are put off last, so that a few others cannot slow them all.
+    fn defers(&self, account: Account, budget: usize) -> bool {
+        let uploads = self.upload_kib << 10;
+        uploads > budget / 8 * 3
+            && (uploads > budget / 2 || self.held(account) > budget / MODEST_PART)
+    }
+
     fn held_with_remains(&self, account: Account) -> usize {
         self.held(account) + self.accounts_remains.held(account)
     }
@@ -474,7 +481,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.ledger.replace(old, charge, self.config.memory);
         }
         let (ledger, budget) = (&self.ledger, self.config.memory);
-        (slot.session).set_uploads_crowded(ledger.upload_kib << 10 > budget / 2);
+        (slot.session).set_uploads_crowded(ledger.defers(charge.account, budget));
         if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
             let is_in_spell = !is_gateway && ledger.last_tight.is_some();
             (slot.session.streams).set_tight(is_in_spell || ledger.is_nearly_full(budget));
