@@ -32,7 +32,7 @@ async fn read_extras(ledger: &impl Parts, event: &mut Event) -> Result<(), Error
         .run_on(home(ledger, event), &Get { driver, item })
         .await?;
     event.extras = row
-        .filter(|it| it.at_us == event.at_us)
+        .filter(|it| it.at_us == event.at_us || (it.key == event.key && it.digest == event.digest))
         .and_then(|it| it.extras);
     Ok(())
 }

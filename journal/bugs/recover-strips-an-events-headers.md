@@ -1,0 +1,11 @@
+# `recover` took the headers off an item's event
+
+**Found by** the independent test of the fix for restores. [That fix](resent-photo-is-cleared-beside-its-first-write.md) brought it.
+
+It breaks E2. A backend died in a repeat of an item, and left a spare write. The ledger was restored. After `recover`, the item's only event had no headers. a895c637 keeps them.
+
+**Cause.** An event finds its headers by its receipt's time, which `recover` now moves to that of the last write.
+
+**Fix.** An event also takes the headers of a receipt that has its key and its digest. A backend of a895c637 still gives such an event without them.
+
+**Test.** The case of this name.
