@@ -18,3 +18,6 @@ Cause: `has_moved` keeps `is_clone` from being set (`hold_device` in crates/homi
 **Cost.** If the others stop before they have followed it to a new device, the first to move needs a restart.
 
 **Test.** The case of this name.
+
+**Checked by** the independent test of the later fixes to the store. With the first backend made to give the receipt, the case is as strict as before, and fails if a refusal ends when the others stop.
+The other order, which it used to meet by luck, is now `remounted-clone-takes-over-from-its-own-receipt`.

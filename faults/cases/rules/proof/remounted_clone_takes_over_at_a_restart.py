@@ -10,8 +10,7 @@ from rig.process import HOMING, sh
 READY = "homing_photo_store_ready"
 
 
-@case()
-def remounted_clone_takes_over_at_a_restart(control: bool) -> None:
+def remount(control: bool, second_gives_it: bool) -> None:
     """In the control the second backend has the clone from its start."""
     sh("mkdir disk; mount -t tmpfs none disk; cd disk; mkdir store changes work copy")
     fleet = Fleet(folder=Path("disk/store").absolute())
@@ -28,15 +27,21 @@ def remounted_clone_takes_over_at_a_restart(control: bool) -> None:
         backend.pause()
     sh("""cd disk; cp -a store frozen; ln -f store/v1/label frozen/v1/label
         mount -t overlay -o lowerdir=frozen,upperdir=changes,workdir=work none copy""")
-    # If the second gave this receipt, it would refuse the clone for lacking its own commit.
-    first.resume()
+    giver = running.pop(-1 if second_gives_it else 0)
+    giver.resume()
     need(send(fleet.ca, fleet.token(), "parcel", b"porch") == "receipt", "no receipt")
-    if not control:
-        second.resume()
+    for backend in running:
+        backend.resume()
     sh("ln -s disk/copy next; mv -T next way")
     if control:
         second.start()
-    need(until(lambda: "is a copy" in second.process.log(), 30), "it is not refused")
+    if giver is second:
+        # It refuses the clone for lacking its own commit.
+        need(until(lambda: not second.metric(READY), 30), "it is not refused")
+    else:
+        need(
+            until(lambda: "is a copy" in second.process.log(), 30), "it is not refused"
+        )
     first.stop()
     until(lambda: second.metric(READY), 5)
     first.start()
@@ -48,3 +53,13 @@ def remounted_clone_takes_over_at_a_restart(control: bool) -> None:
         is_served and not other,
         f"a second photo has the delivery's receipt: {other}; the real store is accepted: {is_served}",
     )
+
+
+@case()
+def remounted_clone_takes_over_at_a_restart(control: bool) -> None:
+    remount(control, second_gives_it=False)
+
+
+@case()
+def remounted_clone_takes_over_from_its_own_receipt(control: bool) -> None:
+    remount(control, second_gives_it=True)
