@@ -51,6 +51,7 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - The manual has two new limits. Only an open stream keeps a stock client's session in a drain, and the bytes before a reset are lost after 1 s without room.
 - A hung backend keeps its shards for about 7 s, where it kept them for 3.5. On NATS 2.9, a replicated stream's events are only *sent*.
 - A driver may have 1,024 connections to services on a backend, which holds an eighth fewer under one limit on open files. Connections that have carried a body hold up to a quarter of its local ports for a minute.
+- Items are deferred once waiting ones take half of a worker's memory, or three eighths if their driver holds over a 256th.
 - On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
 - While a path loses over about 15% each way, doubts seldom close a dead session.
 - A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. With `--no-standby`, the other family's link is no help in a silence.
@@ -69,6 +70,7 @@ These are open, and a895c637 does not have them, or has them less.
 | With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
+| About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
 | A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
 | A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |
@@ -132,6 +134,7 @@ These have a likely fix, which was not built.
 
 | What remains | What it would take |
 |---|---|
+| [A second `recover` loses a resent photo](bugs/redated-receipts.md). | A ledger that records how far it went back |
 | [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
 | [A region with no `[dispatch]` serves a revoked driver](bugs/cut-off-region-without-dispatch-serves-on.md). | A roll that names each backend's fleet |
 | [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |

@@ -19,6 +19,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
+- [A resent photo can still be lost, or lose its key, in a restore](redated-receipts.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
@@ -42,6 +43,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's](denied-drivers-items-stop-all-photo-events.md)
 - [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
+- [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A round that the phone forgave hid its backend's waking](forgiven-round-hides-a-waking.md)
@@ -558,6 +560,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`recover` preferred a damaged copy](recover-prefers-a-damaged-copy.md)
 - [`recover` refused a backup from before the last release's move](recover-refuses-a-backup-from-before-an-old-move.md)
 - [`recover` refused a backup from before a move](recover-refuses-a-backup-from-before-the-move.md)
+- [`recover` took the headers off an item's event](recover-strips-an-events-headers.md)
 - [`recover` took an empty mount point for the store](recover-takes-an-empty-mount-point.md)
 - [`recover` joins a fleet's ledger to another store's folder, if the fleet once imported that folder](recover-takes-an-imported-folder.md)
 - [After `recover` from a store's backup, backends call the recovered store a copy, and give no receipts](recovered-store-is-called-a-copy.md)
