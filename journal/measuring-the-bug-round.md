@@ -1,0 +1,39 @@
+# Measuring the bug round
+
+These figures set 0a676cbc beside the release, a895c637. The two took turns, three times each, on a quiet machine of 32 cores, in release builds without LTO.
+Each cell has all three runs. They show the round's fixes together, and no fix was measured alone.
+
+## Gateways
+
+`bench/run gateway --routes named-tcp,named-http,named-http2,http3 --sessions 16 --seconds 2` gives requests a second.
+
+| Job | Route | a895c637 | 0a676cbc | Ratio of medians |
+|---|---|---|---|---|
+| Small | TCP | 17,445, 17,942, 18,777 | 17,774, 17,765, 17,623 | 0.99 |
+| Small | HTTP/1 | 18,394, 17,961, 16,062 | 14,538, 16,805, 16,415 | 0.91 |
+| Small | HTTP/2 | 16,179, 15,281, 14,140 | 15,532, 15,084, 15,628 | 1.02 |
+| Small | HTTP/3 | 14,845, 15,118, 14,522 | 14,152, 13,602, 14,685 | 0.95 |
+| Download | TCP | 353, 323, 253 | 313, 232, 317 | 0.97 |
+| Download | HTTP/1 | 335, 335, 305 | 340, 321, 315 | 0.96 |
+| Download | HTTP/2 | 342, 303, 281 | 327, 299, 316 | 1.04 |
+| Download | HTTP/3 | 332, 340, 315 | 363, 346, 338 | 1.04 |
+| Upload | TCP | 480, 506, 484 | 451, 377, 436 | 0.90 |
+| Upload | HTTP/1 | 323, 321, 285 | 96, 88, 100 | **0.30** |
+| Upload | HTTP/2 | 426, 415, 383 | 88, 93, 99 | **0.22** |
+| Upload | HTTP/3 | 324, 291, 311 | 99, 88, 108 | **0.32** |
+
+An upload of about 1 MB by any version of HTTP now takes 9 to 11 ms of the gateway's CPU, where it took 2.3 to 3.5.
+The likely cause is the search of bodies for forged requests, since those three routes share it and TCP has none. That was not profiled.
+
+## Photos
+
+`rig/run bench/store/run.py minio folder --phones 64 --seconds 3 --repeats 1` gives one backend's figures.
+
+| Store | Figure | a895c637 | 0a676cbc |
+|---|---|---|---|
+| MinIO | Photos a second | 1,197, 974, 933 | 1,071, 878, 1,042 |
+| MinIO | CPU, ms a photo | 2.42, 2.47, 2.39 | 2.61, 2.87, 2.71 |
+| Folder | Photos a second | 2,117, 2,006, 972 | 1,771, 2,395, 2,355 |
+| Folder | CPU, ms a photo | 3.23, 2.94, 2.78 | 2.47, 2.80, 2.78 |
+
+The rates differ by less than their spread. A photo in a bucket takes 12% more CPU. The time that one receipt takes was not measured, nor were events, updates, the balancer or handovers.
