@@ -184,3 +184,4 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [figures-before-the-proof](figures-before-the-proof.md) | The figures of 0.2.0 and c18dcb62, and the first ones of 0.3 |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | Costs of the bug round |
+| [measuring-the-bug-round](measuring-the-bug-round.md) | The gateways and the store, before and after those fixes |

@@ -5,7 +5,9 @@ Each group was worked on, and [some bugs stay open](../docs/known-issues.md).
 
 ## Speed
 
-Most costs below are counted from the code. The figures are from single runs of debug builds on a busy, shared machine, so they show only the direction.
+[The gateways and the store were measured](measuring-the-bug-round.md) beside a895c637. Uploads by HTTP lost the most.
+
+Most costs below are counted from the code. Their figures are from single runs of debug builds on a busy, shared machine, so they show only the direction.
 
 | Fix | Cost | Measured |
 |---|---|---|
