@@ -41,3 +41,7 @@ Excusing lateness was the other option, but a run with too many excuses is void,
 ## What is left
 
 Full runs of `faults` still show an old epoch's ID 10.7 s after a rotation, and a burst of four lost packets. The simulator has no checker for P11.
+
+**The independent reader's verdict on "Checks that were wrong",** from the diff alone. All five match the code, and the reload's excuse, T8's condition and the new plant are sound.
+Two are looser than they read. `draining` takes 16 KiB in the whole drain for an upload, where the manual asks for that in every 10 s, and no plant makes a drain too long.
+`overload` now counts photos' waits from before and after the overload, which raises the bounds of both `photos_wait_first` and `sessions_pass_photos`, and their plants would be caught however high those were.

@@ -1,0 +1,36 @@
+"""A backend that knows its token key to be withdrawn must not come to serve with it."""
+
+import secrets
+import time
+
+from faults.kit.token_keys import load_keys, stays_out
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING, Probe
+
+
+@case(tries=3)
+def two_stale_backends_let_each_other_in(control: bool) -> None:
+    """Two missed a replacement. One is back and stays out. The one that withdrew the key is paused for 4 s as the second starts, but not in the control."""
+    fleet = Fleet().start(1, 3, PUBLIC, HOMING)
+    witness, first, second = fleet.backends
+    time.sleep(3)
+    first.kill()
+    second.kill()
+    load_keys(witness, secrets.token_hex(32))
+    need(stays_out(first.start(), 20), "the old key is accepted")
+    if not control:
+        witness.pause()
+        time.sleep(1)
+    second.start()
+    time.sleep(3)
+    witness.resume()
+
+    def is_admitted() -> bool:
+        return Probe("bare-courier", PUBLIC, fleet.ca, fleet.token()).does("ping", 3)
+
+    time.sleep(15)
+    expect(
+        not until(is_admitted, 15, 1),
+        f"a withdrawn token is admitted, and the two are {first.grade()} and {second.grade()}",
+    )
