@@ -70,7 +70,7 @@ These are open, and a895c637 does not have them, or has them less.
 | A service that pauses [loses whole uploads](bugs/paused-service-loses-whole-uploads.md) past a session's 94th after 3 s, where it had 180. | A hung service blocked every item. |
 | A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
 | With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
-| Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
+| Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). [A balancer's wrong clock](bugs/few-wrong-clocks-outvote-a-sound-one.md) can be enough. | One wrong clock refused good tokens, or accepted expired ones. |
 | A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
@@ -138,6 +138,8 @@ These have a likely fix, which was not built.
 |---|---|
 | [A second `recover` loses a resent photo](bugs/redated-receipts.md). | A ledger that records how far it went back |
 | [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
+| [Two stale backends let each other in](bugs/two-stale-backends-let-each-other-in.md). | An answer that names a backend's own stale keys |
+| [A few wrong clocks outvote a sound one](bugs/few-wrong-clocks-outvote-a-sound-one.md). | Following only most balancers, and no median of under three clocks |
 | [A region with no `[dispatch]` serves a revoked driver](bugs/cut-off-region-without-dispatch-serves-on.md). | A roll that names each backend's fleet |
 | [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |
 | [A JWT is refused just after its key is published](bugs/just-published-key-is-called-invalid.md). | A record of each token that waits for a fetch |
@@ -147,7 +149,7 @@ These have a likely fix, which was not built.
 | [A photo's event lacks its lease](bugs/photo-event-lacks-its-lease.md). | A new column in the ledger |
 | [HTTP/2 stays at a service's old address](bugs/unused-stream-stays-at-the-old-service.md). | A `GOAWAY` from the gateway |
 
-A replaced route's plain retry [can still show](bugs/superseded-update-is-shown-after-a-restart.md) once its trace is gone. A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
+A replaced route's plain retry [can still show](bugs/superseded-update-is-shown-after-a-restart.md) once its trace is gone, and so can [four other kinds of retry](bugs/replaced-routes-retry-has-no-trace.md). A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
 The lasting collapse of NATS in the run at scale [was not reproduced](bugs/overloaded-nats-stays-collapsed.md) on one machine.
 A last search still spends the IDs that are kept for moves, since [keeping some back only moves the failure](liveness.md#what-is-still-open). The timeouts of quinn's sessions and one wait of 43.7 s were not traced.
 In one control run of `retry-with-keep-is-shown-twice`, an app showed nothing in the 40 s after a pause of 10 s. Neither 24 reruns nor 1,440 rounds of the same steps showed it again.

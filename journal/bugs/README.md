@@ -8,6 +8,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
+- [One machine's wrong clock makes a sound backend refuse good tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
@@ -20,8 +21,10 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
 - [A resent photo can still be lost, or lose its key, in a restore](redated-receipts.md)
+- [Four kinds of retry still show a replaced route after its replacement](replaced-routes-retry-has-no-trace.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [A backend that stays out for a withdrawn token key is let in by another stale one](two-stale-backends-let-each-other-in.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 - [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
