@@ -1,10 +1,10 @@
-# One machine's wrong clock makes a sound backend refuse good tokens
+# One machine's wrong clock makes a sound backend misjudge tokens
 
 **Found by** the independent test of the fix for tokens.
 
-**Kind:** two regressions, since a895c637 passes both cases. **It takes** a balancer with a wrong clock, which the fault model allows.
+**Kind:** two regressions, since a895c637 passes every case. **It takes** a balancer with a wrong clock, which the fault model allows.
 
-**A lone backend takes its balancer's time.** The balancer is two hours ahead as the only backend starts. That backend, whose clock is right, says that a token with an hour left has expired.
+**A lone backend takes its balancer's time.** The balancer is two hours ahead as the only backend starts. That backend, whose clock is right, says that a token with an hour left has expired, even a minute later. If the balancer is behind, an expired token gets a receipt.
 By the code, its first heartbeats carry no time, so the first median is the balancer's clock alone. It takes that for a majority's verdict, and [a tie does not overturn one](restart-lets-a-fast-clock-log-drivers-out.md).
 A median of fewer than three clocks should be no verdict.
 
@@ -12,4 +12,4 @@ A median of fewer than three clocks should be no verdict.
 Each balancer's median is of the backends and itself, and a backend believes whichever answered last. So its time jumps back and forth every second or two.
 It should follow only what most of its balancers say.
 
-**Open.** The expected failures `lone-backend-takes-its-balancers-fast-clock` and `one-fast-machine-logs-anothers-drivers-out` show them.
+**Open.** The expected failures `lone-backend-takes-its-balancers-fast-clock`, `lone-backend-takes-its-balancers-slow-clock` and `one-fast-machine-logs-anothers-drivers-out` show them.

@@ -45,3 +45,16 @@ def lone_backend_takes_its_balancers_fast_clock(control: bool) -> None:
     wait_ready(*(it.start() for it in fleet.nodes))
     time.sleep(3)
     expect_receipt(app_with_an_hour(fleet))
+
+
+@case(tries=3)
+def lone_backend_takes_its_balancers_slow_clock(control: bool) -> None:
+    """The same, two hours behind."""
+    fleet = Fleet()
+    Clock(fleet.balancer(listen=PUBLIC), 0 if control else -7200)
+    fleet.backend(program=HOMING)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    token = fleet.homing("token", "ann", "--valid", "2s").stdout.strip()
+    time.sleep(12)
+    app = Probe("bare-courier", PUBLIC, fleet.ca, token)
+    expect(not app.does("upload parcel", 20), "an expired token gets a receipt")
