@@ -21,3 +21,5 @@ Status: fixed
 **Cost.** A network whose first answer after an outage is slow gets the session back a little later.
 
 **Test.** `faults/run phone-returns-to-a-wifi-that-is-seconds-late`.
+
+**Independent reading.** The change to the case in 1d269b51 only closes a way round its delay, so it is as strict as before.
