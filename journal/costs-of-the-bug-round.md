@@ -73,6 +73,7 @@ These are open, and a895c637 does not have them, or has them less.
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). [A balancer's wrong clock](bugs/few-wrong-clocks-outvote-a-sound-one.md) can be enough. | One wrong clock refused good tokens, or accepted expired ones. |
 | A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
+| `homing connect --no-standby` can bar [a proxy](bugs/no-standby-bars-a-proxy-on-the-first-link.md) or [its only working link](bugs/no-standby-bars-the-only-link-with-an-address.md). | It moved to a costly link, and stayed. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
 | A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
 | A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |

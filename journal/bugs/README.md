@@ -17,6 +17,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
+- [`homing connect --no-standby` cannot reach a proxy on its first link](no-standby-bars-a-proxy-on-the-first-link.md)
+- [`homing connect --no-standby` bars a sound Wi-Fi for a link that has only a link-local address](no-standby-bars-the-only-link-with-an-address.md)
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
