@@ -24,3 +24,5 @@
 **Cost.** While a path loses over about 15% each way, doubts seldom close a dead session. A reset still does, and the phone has dialled a second session long before.
 
 **What is left.** A path that loses only the backend's answers still [hides a waking](../liveness.md#what-no-rule-can-do). Seed 465 still ends a session, was not traced, and is the expected failure `no_lossy_path_hides_a_waking`.
+
+**Independent reading.** adc6c57d turned a test's losses from the session's own port to the others, and the first form now ends a living session. It is back as the expected failure `a_path_that_has_lost_doubts_is_forgiven_no_round`.

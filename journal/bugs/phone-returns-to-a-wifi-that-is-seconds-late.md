@@ -22,4 +22,4 @@ Status: fixed
 
 **Test.** `faults/run phone-returns-to-a-wifi-that-is-seconds-late`.
 
-**Independent reading.** The change to the case in 1d269b51 only closes a way round its delay, so it is as strict as before.
+**Independent reading.** The change to the case in 1d269b51 only closes a way round its delay, so it is as strict as before. A Wi-Fi that came back with a round trip of 200 ms in place of 20 still had no session 50 s later, and nor had it at a895c637.

@@ -226,6 +226,16 @@ fn a_lossy_path_that_hides_a_backends_waking_does_not_end_its_session() {
 
 #[test]
 fn a_round_in_which_most_checks_are_lost_is_no_evidence() {
+    hide_a_waking_after_losses(false);
+}
+
+#[test]
+#[should_panic = "P3"]
+fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
+    hide_a_waking_after_losses(true);
+}
+
+fn hide_a_waking_after_losses(on_own_port: bool) {
     for waking in 60..69 {
         let mut fleet = doubting();
         let (_, own) = fleet.first().active_port().unwrap();
@@ -234,13 +244,13 @@ fn a_round_in_which_most_checks_are_lost_is_no_evidence() {
         for tenth in 0..145 {
             let is_awake = (waking..waking + 10).contains(&tenth);
             let is_lossy = (30..50).contains(&tenth);
-            fleet.loses_up = Box::new(move |port, _| is_lossy && port != own);
+            fleet.loses_up = Box::new(move |port, _| is_lossy && (port == own) == on_own_port);
             fleet.loses_down = Box::new(move |_, _| is_awake);
             fleet.cut_off = [!is_awake, true];
             fleet.run(100);
         }
         fleet.cut_off[0] = false;
-        assert!(fleet.await_event(3000, finished).is_some(), "{waking}");
+        assert!(fleet.await_event(3000, finished).is_some(), "P3: {waking}");
     }
 }
 
