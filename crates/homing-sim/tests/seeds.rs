@@ -234,3 +234,29 @@ fn new_sessions_spread_evenly_and_heartbeats_grow_with_the_pairs_of_nodes() {
     // Five heartbeats, and their answers.
     assert!((5.0..12.5).contains(&a_pair_a_second), "{a_pair_a_second}");
 }
+
+fn play_a_seed(seed: u64, dense: bool) {
+    let settings = Settings {
+        dense,
+        ..Settings::default()
+    };
+    assert_eq!(sweep(seed..seed + 1, 1, &settings, |_, _| {}).failures, []);
+}
+
+#[test]
+#[should_panic = "P8 at"]
+fn a_hard_move_on_a_slow_path_is_in_time_at_a_plain_seed() {
+    play_a_seed(2_300_054_286, false);
+}
+
+#[test]
+#[should_panic = "P8 at"]
+fn a_hard_move_on_a_slow_path_is_in_time_at_a_dense_seed() {
+    play_a_seed(2_200_158_541, true);
+}
+
+#[test]
+#[should_panic = "P12 at"]
+fn an_update_is_in_time_after_a_few_slow_round_trips() {
+    play_a_seed(1_100_007_144, false);
+}
