@@ -316,8 +316,10 @@ impl Members {
             }
         }
         let serving = self.processes.values().filter(|it| it.takers.workers > 0);
-        totals.wall_clocks =
-            WallClock::middle(serving.filter_map(|it| it.wall_clock).chain(own_clock));
+        let mut clocks = serving.filter_map(|it| it.wall_clock).peekable();
+        // A balancer's clock alone is no majority.
+        let own_clock = own_clock.filter(|_| clocks.peek().is_some());
+        totals.wall_clocks = WallClock::middle(clocks.chain(own_clock));
         totals
     }
 

@@ -42,7 +42,6 @@ pub(super) struct Heartbeat {
     pub reads: super::reads::Reads,
     pub is_holding: bool,
     pub wall_clock: Option<WallClock>,
-    pub fleet_clocks: Option<[WallClock; 2]>,
     pub packing: super::packing::Packing,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
@@ -73,6 +72,8 @@ pub(super) struct Known {
     contact: Contact,
     /// Its state by its last answer, and whether it can route this backend's IDs.
     answer: Option<(State, bool)>,
+    /// The middle two of its own and the backends' clocks.
+    fleet_clocks: Option<[WallClock; 2]>,
     /// The new secret that it held then.
     new_secret: Option<Fingerprint>,
     /// How many balancers it heard then, if they were a quorum.
@@ -125,7 +126,6 @@ impl Heartbeat {
             reads: Default::default(),
             is_holding: false,
             wall_clock: None,
-            fleet_clocks: None,
             zone: None,
         };
         remembered.iter().for_each(|it| heartbeat.hear_of(now, *it));
@@ -178,6 +178,17 @@ impl Heartbeat {
     /// False while every balancer answers, and none has a quorum.
     pub fn may_be_judged(&self, now: Time) -> bool {
         (self.balancers.values()).any(|it| it.is_quiet(now) || it.quorum_heard.is_some())
+    }
+
+    /// The earliest and the latest that the fleet's time can be, by the word of most balancers.
+    pub fn fleet_clocks(&self, now: Time) -> Option<[WallClock; 2]> {
+        let heard = (self.balancers.values()).filter(|it| !it.is_quiet(now) && !it.is_hearsay);
+        let words = heard.clone().filter_map(|it| it.fleet_clocks);
+        if 2 * words.clone().count() <= heard.count() {
+            return None;
+        }
+        let bound = |end: usize| Some(WallClock::middle(words.clone().map(|it| it[end]))?[end]);
+        Some([bound(0)?, bound(1)?])
     }
 
     pub fn worker_count(&self) -> u16 {
@@ -349,9 +360,9 @@ impl Heartbeat {
         };
         if state.is_fit() && self.counted.as_ref().is_none_or(gives_way) {
             self.counted = Some((now, answer.clone()));
-            self.fleet_clocks =
-                (beat.fleet_unix_s).map(|both| both.map(|it| WallClock::new(asked, it)));
         }
+        let unix_s = beat.fleet_unix_s.filter(|_| state.is_fit());
+        known.fleet_clocks = unix_s.map(|both| both.map(|it| WallClock::new(asked, it)));
     }
 
     /// Stops replying through quiet balancers, and forgets long-silent ones if others are heard.

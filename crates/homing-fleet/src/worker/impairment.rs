@@ -84,7 +84,7 @@ impl Worker {
     pub fn compare_clocks(&self, now: Time, unix_s: u32) -> Option<[u32; 2]> {
         let mut heartbeat = self.heartbeat();
         heartbeat.wall_clock = Some(WallClock::new(now, unix_s));
-        Some(heartbeat.fleet_clocks?.map(|it| it.unix_s(now)))
+        Some(heartbeat.fleet_clocks(now)?.map(|it| it.unix_s(now)))
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {
