@@ -70,7 +70,7 @@ These are open, and a895c637 does not have them, or has them less.
 | A service that pauses [loses whole uploads](bugs/paused-service-loses-whole-uploads.md) past a session's 94th after 3 s, where it had 180. | A hung service blocked every item. |
 | A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
 | With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
-| Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). [A balancer's wrong clock](bugs/few-wrong-clocks-outvote-a-sound-one.md) can be enough. | One wrong clock refused good tokens, or accepted expired ones. |
+| Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
 | `homing connect --no-standby` can bar [a proxy](bugs/no-standby-bars-a-proxy-on-the-first-link.md) or [its only working link](bugs/no-standby-bars-the-only-link-with-an-address.md). | It moved to a costly link, and stayed. |
@@ -140,7 +140,6 @@ These have a likely fix, which was not built.
 | [A second `recover` loses a resent photo](bugs/redated-receipts.md). | A ledger that records how far it went back |
 | [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
 | [Two stale backends let each other in](bugs/two-stale-backends-let-each-other-in.md). | An answer that names a backend's own stale keys |
-| [A few wrong clocks outvote a sound one](bugs/few-wrong-clocks-outvote-a-sound-one.md). | Following only most balancers, and no median of under three clocks |
 | [A region with no `[dispatch]` serves a revoked driver](bugs/cut-off-region-without-dispatch-serves-on.md). | A roll that names each backend's fleet |
 | [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |
 | [A JWT is refused just after its key is published](bugs/just-published-key-is-called-invalid.md). | A record of each token that waits for a fetch |

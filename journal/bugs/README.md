@@ -8,7 +8,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
-- [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
+- [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
@@ -99,6 +99,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
+- [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
