@@ -5,6 +5,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
@@ -95,7 +96,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
-- [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 
 ## Fixed
 

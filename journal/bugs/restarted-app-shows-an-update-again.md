@@ -1,6 +1,6 @@
 # A retried update shows twice if an app with no folder has restarted
 
-Status: proven impossible
+Status: open
 
 It was found by reading what a phone remembers. An app shows an update and is killed before its answer leaves. The retry goes to its next run, which shows the update again.
 
