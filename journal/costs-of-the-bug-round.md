@@ -56,7 +56,7 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - Items are deferred once waiting ones take half of a worker's memory, or three eighths if their driver holds over a 256th.
 - On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
 - While a path loses over about 15% each way, doubts seldom close a dead session.
-- A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. With `--no-standby`, the other family's link is no help in a silence.
+- A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. The fix for [`--no-standby`](bugs/connect-stays-on-the-costly-link.md) was undone, since it could leave a user with no session.
 - A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart.
 
 ## Bugs that the fixes brought
@@ -73,7 +73,6 @@ These are open, and a895c637 does not have them, or has them less.
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
-| `homing connect --no-standby` can bar [a proxy](bugs/no-standby-bars-a-proxy-on-the-first-link.md) or [its only working link](bugs/no-standby-bars-the-only-link-with-an-address.md). | It moved to a costly link, and stayed. |
 | One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
 | A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
 | A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |

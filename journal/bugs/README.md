@@ -5,6 +5,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
@@ -18,8 +19,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
-- [`homing connect --no-standby` cannot reach a proxy on its first link](no-standby-bars-a-proxy-on-the-first-link.md)
-- [`homing connect --no-standby` bars a sound Wi-Fi for a link that has only a link-local address](no-standby-bars-the-only-link-with-an-address.md)
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
@@ -42,7 +41,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
-- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
 - [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
@@ -99,6 +97,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
+- [`homing connect --no-standby` cannot reach a proxy on its first link](no-standby-bars-a-proxy-on-the-first-link.md)
+- [`homing connect --no-standby` bars a sound Wi-Fi for a link that has only a link-local address](no-standby-bars-the-only-link-with-an-address.md)
 - [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)

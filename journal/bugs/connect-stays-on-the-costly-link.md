@@ -16,8 +16,8 @@ Status: fixed
 
 **Limits and variations.** Without the option it stayed on cellular too, 8 s after Wi-Fi came back up. With `--no-standby` off and a silent Wi-Fi the move itself is right.
 
-**Fix.** With `--no-standby`, where the two families reach the fleet by the default routes of different links, the one with the higher metric gets no socket. The other must be Wi-Fi, a cable or a link of the same kind. A tunnel is never barred, nor is any route while a rule or a narrower prefix leads to the fleet, nor the only route.
+**Tried and undone.** With `--no-standby`, where the two families reach the fleet by the default routes of different links, the one with the higher metric gets no socket. The other must be Wi-Fi, a cable or a link of the same kind. A tunnel is never barred, nor is any route while a rule or a narrower prefix leads to the fleet, nor the only route.
 
-**Cost.** With that option, the second link does not help while the first is silent. Without it, the two links are still one path, so a session that has moved to the second stays there until that fails or the routes change. Making it the standby would mend that, and was not tried.
+That barred [a proxy](no-standby-bars-a-proxy-on-the-first-link.md) and [a sound link](no-standby-bars-the-only-link-with-an-address.md), and no session is worse than a costly one. The two links are still one path, so a session that has moved to the second stays there until that fails or the routes change. Making it the standby would mend that, and was not tried.
 
-**Test.** `faults/run connect-stays-on-the-costly-link`.
+**Open.** The case `connect-stays-on-the-costly-link` is an expected failure.

@@ -18,4 +18,6 @@
 
 **Fix.** Refuse only an address that the system routes by the barred interface.
 
-**Open.** The case `no-standby-bars-a-proxy-on-the-first-link` shows it, as an expected failure.
+**Fix.** [The change that caused it](connect-stays-on-the-costly-link.md) was undone, so that milder bug is open again.
+
+**Test.** The case `no-standby-bars-a-proxy-on-the-first-link`.

@@ -40,10 +40,10 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
     for check in (0..CHECKS_FOR_A_SPARE).cycle() {
         let (servers, mut is_spare_due) = (client.server_addresses(), check == 0);
         // A failed check says nothing of the routes, and the next one follows shortly.
-        if let Ok(uplink) = Uplink::present(&servers, uses_spare)
+        if let Ok(uplink) = Uplink::to(&servers, HostRoute::to)
             && current.as_ref().is_none_or(|(known, _)| *known != uplink)
         {
-            let sources: Vec<_> = uplink.routes.iter().map(|route| route.source).collect();
+            let sources: Vec<_> = uplink.0.iter().map(|route| route.source).collect();
             tracing::info!(?sources, "using the system's current route to the server");
             announced.send_replace(uplink.clone());
             let promoted = spare.take_if(|(known, _)| *known == uplink);
@@ -61,8 +61,8 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
             if let Some((_, path)) = spare.take_if(|(known, _)| *known != uplink) {
                 client.path_lost(path);
             }
-            client.set_standby_warm(uplink.routes.is_empty() || has_mains_power());
-            if spare.is_none() && !uplink.routes.is_empty() {
+            client.set_standby_warm(uplink.0.is_empty() || has_mains_power());
+            if spare.is_none() && !uplink.0.is_empty() {
                 spare = Some((uplink.clone(), add(&uplink)));
             }
         }

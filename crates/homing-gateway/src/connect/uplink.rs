@@ -12,11 +12,7 @@ use super::route::HostRoute;
 
 /// The routes as they were at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Uplink {
-    pub routes: BTreeSet<HostRoute>,
-    /// The one of those that must not be used.
-    barred: Option<HostRoute>,
-}
+pub(super) struct Uplink(pub BTreeSet<HostRoute>);
 
 pub(super) struct UplinkNetwork {
     pub uplink: Uplink,
@@ -31,28 +27,7 @@ impl Uplink {
     ) -> io::Result<Self> {
         let routes = servers.iter().map(|server| find(*server));
         let routes: io::Result<_> = routes.filter_map(Result::transpose).collect();
-        Ok(Self {
-            routes: routes?,
-            barred: None,
-        })
-    }
-
-    /// Each family has its own default route, so these may include the system's second link.
-    pub fn present(servers: &[SocketAddr], uses_spare: bool) -> io::Result<Self> {
-        let mut uplink = Self::to(servers, HostRoute::to)?;
-        if !uses_spare && uplink.routes.len() > 1 {
-            uplink.barred = HostRoute::second_among(servers)?;
-        }
-        Ok(uplink)
-    }
-
-    fn open_route_for(&self, server: SocketAddr) -> io::Result<Option<HostRoute>> {
-        match self.route_for(server) {
-            route @ Some(_) if route == self.barred => {
-                Err(io::ErrorKind::NetworkUnreachable.into())
-            }
-            route => Ok(route),
-        }
+        routes.map(Self)
     }
 
     pub fn is_usable(&self, servers: &[SocketAddr]) -> bool {
@@ -68,18 +43,16 @@ impl Uplink {
 
     fn route_for(&self, server: SocketAddr) -> Option<HostRoute> {
         let newest = HostRoute::to(server).ok().flatten();
-        let mut routes = self.routes.iter().copied();
+        let mut routes = self.0.iter().copied();
         let of_family = routes.find(|route| route.source.is_ipv6() == server.is_ipv6());
-        newest
-            .filter(|route| self.routes.contains(route))
-            .or(of_family)
+        newest.filter(|route| self.0.contains(route)).or(of_family)
     }
 }
 
 impl Network for UplinkNetwork {
     /// An address of a family that had no route is one that a lookup has found since.
     fn socket(&self, server: SocketAddr) -> io::Result<UdpSocket> {
-        match self.uplink.open_route_for(server)? {
+        match self.uplink.route_for(server) {
             Some(route) => route.socket(server),
             None => DefaultRoute.socket(server),
         }
@@ -88,7 +61,7 @@ impl Network for UplinkNetwork {
     /// The system may route TCP, or a proxy, in another way than the fleet's UDP.
     fn tcp_socket(&self, server: SocketAddr) -> io::Result<TcpSocket> {
         let is_current = *self.current.borrow() == self.uplink;
-        match self.uplink.open_route_for(server)?.filter(|_| !is_current) {
+        match self.uplink.route_for(server).filter(|_| !is_current) {
             Some(route) => route.tcp_socket(server),
             None => DefaultRoute.tcp_socket(server),
         }
