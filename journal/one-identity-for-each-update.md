@@ -23,7 +23,7 @@ A key's *mark* holds its sender and its highest sequence. A keyless slot needs n
 |---|---|
 | A new table | Every running ledger would need a migration, by a role that may change the schema, before its first new backend starts. |
 | Empty the update's own row | The sender has no column while the update waits. Released backends take any `has_key` but 1 for no key, so it cannot go there. |
-| **A second row of `kept`, which has always expired** | Chosen. Released backends never send it. They do delete it, so marks last only once the fleet is upgraded. |
+| **A second row of `kept`, which has always expired** | Chosen. Released backends never send it. They did delete it, so it [later moved under a suffixed driver](bugs/replaced-routes-retry-has-no-trace.md), beside each update's trace. |
 
 My first plan only made `Keep` obey the mark. But an update goes to a connected phone first, and a new phone would show the old route and call it `read`.
 Reading the marks with each mailbox misses a replacement that the driver's other phone reads afterwards, unless each such update has a roll call. So the ledger is asked first.

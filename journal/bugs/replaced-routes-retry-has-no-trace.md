@@ -1,4 +1,4 @@
-# Four kinds of retry still show a replaced route after its replacement
+# Four kinds of retry show a replaced route after its replacement
 
 **Found by** the independent test of the fix for updates.
 
@@ -8,7 +8,7 @@ The promise, in [Keep an update](../../docs/away.md#keep-an-update): a retry may
 
 **Steps and result.** Route 2 replaces route 1, and is shown. Each of these retries of route 1 is then shown too, and answered `read`.
 
-| The retry | Cause | Expected failure |
+| The retry | Cause | Case |
 |---|---|---|
 | Drops `Homing-Key` alone | `Keys::restore` and `Agent::trace` look only at plain updates | `replaced-route-is-shown-without-its-key` |
 | Changes `Homing-Key` | The same | `replaced-route-is-shown-under-another-key` |
@@ -17,4 +17,22 @@ The promise, in [Keep an update](../../docs/away.md#keep-an-update): a retry may
 
 In the first two, route 1 had already been answered `superseded`.
 
-**Open.** A retry with the first try's headers is safe, so the manual could ask for those.
+**Cause.** The record of an update's key was a cache that each arrival loaded whole, so it had to be small, brief and used only by plain updates.
+
+**Fix.** One rule: an update is replaced once any key that any try had has a higher mark, and the ledger decides that.
+Every try with a key that is kept, refused or read leaves a trace, which lasts a week past its expiry. `Keep` and `IsReplaced` look it up by the update's sender, sequence and body.
+A mailbox's reading now gives only the range of each sender's traces. An update above that range, as nearly every plain one is, never waits for the ledger. Those that do are asked about at once, and go on in their order.
+
+Marks and traces now lie under a suffixed driver with a true expiry. So no reading of a mailbox passes over them, and backends of 0.3.0 no longer delete them.
+
+**What was weighed.** With no record for each update, a backend could only refuse every plain update below a keyed one, which [was tried](kept-update-swallows-an-offline-one.md).
+The backends' own memory of keys looked redundant, but only it covers an outage of the ledger, so it stays.
+
+**Cost.** A row for each update with a key, for a week. A plain update at or below its sender's highest keyed sequence costs a read. While the ledger is away, one among those sequences is `unknown`, unless a backend remembers its key.
+
+**What is left.** If the first try was lost before any record of it was made, the retry has the same bytes as a new plain update, so no node can tell.
+The rest is a choice. A retry that drops its key is still shown if it comes over a week after the expiry, if only backends of 0.3.0 handled the first try,
+or if no backend remembers that try and the ledger missed it or has not answered since the driver arrived. Refusing the last would stop all updates to such drivers in an outage.
+One that changes its key is shown if the ledger has yet to learn that this phone has the replacement.
+
+**Tests.** The four cases above, `superseded-update-is-shown-after-many-routes`, `plain-updates-below-a-key-keep-their-order`, and the ledger's `a_key_keeps_its_highest_sequence`.

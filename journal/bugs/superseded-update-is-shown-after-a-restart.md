@@ -12,6 +12,6 @@
 
 **Cost.** After an arrival, numbered plain updates wait in order for the mailbox's first reading, for about a second at most, and not at all once the ledger is known to be away. A driver has up to 64 more rows, and `superseded` takes a second commit.
 
-**Still open** if no backend remembers the first try and its trace is missing too. That is so while the ledger is away or takes over a second, past a driver's 64 traces that expire last, and beside backends of a895c637, which delete them.
+**Later.** That held only for a driver's 64 traces that expire last. [The ledger is now asked](replaced-routes-retry-has-no-trace.md), and there is no such limit.
 
-**Tests.** `faults/run superseded-update-is-shown-after-a-restart superseded-update-is-shown-on-arrival`. The expected failure `superseded-update-is-shown-after-many-routes` shows what is open.
+**Tests.** `faults/run superseded-update-is-shown-after-a-restart superseded-update-is-shown-on-arrival superseded-update-is-shown-after-many-routes`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use homing_courier::{UpdateId, UpdateLabel, UpdateOutcome};
-use homing_ledger::{Keep, KeptId, Revocation};
+use homing_ledger::{Keep, KeptId, Retire, Revocation, Trace};
 use serde::{Deserialize, Serialize};
 
 /// The sequences that backends pick. JavaScript holds them exactly, and Unix time in microseconds
@@ -170,6 +170,9 @@ pub struct Push {
     /// The only session here that it may go on.
     #[serde(skip)]
     pub session: Option<Since>,
+    /// Its place among the plain updates that wait here for the ledger's word.
+    #[serde(skip)]
+    pub turn: u64,
     #[serde(skip)]
     pub journey: Journey,
 }
@@ -184,6 +187,8 @@ pub struct Journey {
     /// The session that was heard last, of those that a request for presence has met.
     pub sighting: Option<Box<Sighting>>,
     pub search: Search,
+    /// The slot of the key that an earlier try had. It stands in if this try has none.
+    pub former_slot: Option<u64>,
 }
 
 /// How the backends were found that a request for presence passes through.
@@ -250,21 +255,34 @@ impl Push {
 
     /// What to ask of the ledger, if it is to be kept.
     pub fn to_keep(&self) -> Option<Keep> {
-        let Purpose::KeptUpdate { seconds, .. } = self.purpose else {
-            return None;
-        };
         Some(Keep {
+            for_us: self.keep_us()?,
             driver: self.driver.clone(),
             id: self.kept_id()?,
+            trace: self.trace()?,
             body: self.body.to_vec(),
-            for_us: u64::from(seconds) * 1_000_000,
         })
     }
 
-    /// Makes it an update that is kept under the key which has this slot.
-    pub fn restore_key(&mut self, slot: u64, seconds: u32) {
-        let key = Some(unmix(slot) ^ mix(!self.sender));
-        self.purpose = Purpose::KeptUpdate { seconds, key };
+    /// What to tell the ledger once a phone has read it, if it has a key.
+    pub fn to_retire(&self) -> Option<Retire> {
+        Some(Retire {
+            id: self.keyed_id()?,
+            driver: self.driver.clone(),
+            trace: self.trace()?,
+            for_us: self.keep_us().unwrap_or(0),
+        })
+    }
+
+    fn keep_us(&self) -> Option<u64> {
+        match self.purpose {
+            Purpose::KeptUpdate { seconds, .. } => Some(u64::from(seconds) * 1_000_000),
+            Purpose::Update | Purpose::Presence => None,
+        }
+    }
+
+    pub fn trace(&self) -> Option<Trace> {
+        Some(Trace::new(self.sender, self.sequence?, &self.body))
     }
 
     /// What the ledger knows it by, if it has a key.
@@ -273,15 +291,17 @@ impl Push {
     }
 
     fn kept_id(&self) -> Option<KeptId> {
-        let (Purpose::KeptUpdate { key, .. }, Some(sequence)) = (self.purpose, self.sequence)
-        else {
-            return None;
+        let (sequence, slot_of) = (self.sequence?, |key: u64| mix(mix(!self.sender) ^ key));
+        let keyed = match self.purpose {
+            Purpose::KeptUpdate { key, .. } => key.map(slot_of).or(self.journey.former_slot),
+            Purpose::Update => Some(self.journey.former_slot?),
+            Purpose::Presence => return None,
         };
         Some(KeptId {
             sequence,
-            slot: mix(mix(!self.sender) ^ key.unwrap_or(sequence)),
-            has_key: key.is_some(),
-            sender: key.map(|_| self.sender),
+            slot: keyed.unwrap_or(slot_of(sequence)),
+            has_key: keyed.is_some(),
+            sender: keyed.map(|_| self.sender),
         })
     }
 

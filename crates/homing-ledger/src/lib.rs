@@ -61,7 +61,8 @@ pub use rules::events::{
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
 pub use rules::kept::{
-    ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire, Trace,
+    ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Replacement, Retire, Span,
+    Trace,
 };
 pub use rules::keys::{key_ending, key_times_us};
 pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};

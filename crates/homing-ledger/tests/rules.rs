@@ -796,7 +796,7 @@ async fn renewals_tell_what_the_others_have(mut ledger: Subject) {
 }
 
 async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
-    let keep = |slot, sequence| Keep {
+    let keep = |slot: u64, sequence| Keep {
         driver: "ann".into(),
         id: KeptId {
             sequence,
@@ -804,6 +804,7 @@ async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
             has_key: true,
             sender: Some(1),
         },
+        trace: Trace::new(1, sequence, &slot.to_be_bytes()),
         body: vec![0; 65_536],
         for_us: 3_600_000_000,
     };
@@ -846,9 +847,11 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
         has_key: true,
         sender: Some(u64::MAX),
     };
+    let trace = |id: KeptId| Trace::new(u64::MAX, id.sequence, &id.slot.to_be_bytes());
     let keep = |id, for_us| Keep {
         driver: driver(),
         id,
+        trace: trace(id),
         body: vec![1],
         for_us,
     };
@@ -868,6 +871,8 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
         .run(Retire {
             driver: driver(),
             id: id(2, 2),
+            trace: trace(id(2, 2)),
+            for_us: 0,
         })
         .await;
     assert_eq!(ledger.run(collect(vec![id(0, 2)])).await.updates, []);
@@ -875,23 +880,50 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
     for slot in 0..3 {
         let asked = [1, 2].map(|it| IsReplaced {
             driver: driver(),
-            id: id(slot, it),
+            trace: trace(id(slot, it)),
+            slot: Some(slot),
         });
-        assert_eq!(ledger.run(Vec::from(asked)).await, [true, false]);
+        let found = ledger.run(Vec::from(asked)).await;
+        assert!(found.iter().map(|it| it.is_replaced).eq([true, false]));
         let tries = Vec::from([1, 3].map(|it| keep(id(slot, it), hour)));
         assert_eq!(ledger.run(tries).await, [Kept::Superseded, Kept::Yes]);
     }
     let page = ledger.run(collect(Vec::new())).await;
     assert_eq!(page.updates, [0, 1, 2].map(|it| (id(it, 3), vec![1])));
 
-    // A replaced update leaves its trace, until later ones crowd it out.
-    let is_first = |it: &Trace| it.is_of(u64::MAX, 1, &[1]) && !it.is_of(u64::MAX, 1, &[2]);
-    assert!(page.traces.iter().any(is_first));
+    // Each stays replaced whatever key its retry has, however many follow it.
     ledger
         .run(Vec::from_iter((4..80).map(|it| keep(id(0, it), 2 * hour))))
         .await;
-    let traces = ledger.run(collect(Vec::new())).await.traces;
-    assert!(traces.len() == 64 && !traces.iter().any(is_first));
+    ledger.run(ClearExpired).await;
+    for first in (0..3).flat_map(|slot| [id(slot, 1), id(slot, 2)]) {
+        for slot in [None, Some(9)] {
+            let (driver, trace) = (driver(), trace(first));
+            let found = ledger
+                .run(IsReplaced {
+                    driver,
+                    trace,
+                    slot,
+                })
+                .await;
+            assert_eq!((found.is_replaced, found.slot), (true, Some(first.slot)));
+            let other = KeptId {
+                has_key: slot.is_some(),
+                ..id(9, first.sequence)
+            };
+            assert_eq!(
+                ledger
+                    .run(Keep {
+                        trace,
+                        ..keep(other, hour)
+                    })
+                    .await,
+                Kept::Superseded
+            );
+        }
+    }
+    let spans = ledger.run(collect(Vec::new())).await.spans;
+    assert!(spans.iter().map(|it| (it.lowest, it.highest)).eq([(1, 79)]));
 
     // One that found no room replaces nothing.
     let large = Keep {

@@ -1,12 +1,9 @@
-//! The keys of recent updates that no phone is known to have read.
-//!
-//! A retry may drop its headers. A phone that never saw the first try cannot tell that it is a replaced
-//! route, so the retry gets its key back here.
+//! The keys of recent updates. A retry that has dropped its key gets it back here, which holds even
+//! while the ledger and its traces are away.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Duration;
 
-use crate::message::{Purpose, Push, hash};
+use crate::message::{Push, hash};
 
 const REMEMBERED: usize = 65_536;
 
@@ -21,9 +18,8 @@ pub struct Keys {
 }
 
 struct Keyed {
-    key: u64,
+    slot: u64,
     digest: u64,
-    expires: Duration,
 }
 
 fn identity(push: &Push) -> Identity {
@@ -31,42 +27,22 @@ fn identity(push: &Push) -> Identity {
 }
 
 impl Keys {
-    pub fn remember(&mut self, now: Duration, push: &Push) {
-        let Purpose::KeptUpdate {
-            seconds,
-            key: Some(key),
-        } = push.purpose
-        else {
-            return;
-        };
-        let (digest, expires) = (hash(&push.body), now + Duration::from_secs(seconds.into()));
-        if self
-            .tries
-            .insert(
-                identity(push),
-                Keyed {
-                    key,
-                    digest,
-                    expires,
-                },
-            )
-            .is_none()
-        {
-            self.order.push_back(identity(push));
-        }
-        if let Some(oldest) = self.order.pop_front_if(|_| self.tries.len() > REMEMBERED) {
-            self.tries.remove(&oldest);
-        }
-    }
-
-    pub fn restore(&self, now: Duration, push: &mut Push) {
-        if push.purpose == Purpose::Update
-            && let Some(first) = self.tries.get(&identity(push))
-            && let seconds @ 1.. = first.expires.saturating_sub(now).as_secs() as u32
+    /// Gives a retry the key of its first try, or remembers a first try's.
+    pub fn recall(&mut self, push: &mut Push) {
+        if let Some(first) = self.tries.get(&identity(push))
             && first.digest == hash(&push.body)
         {
-            let key = Some(first.key);
-            push.purpose = Purpose::KeptUpdate { seconds, key };
+            push.journey.former_slot = Some(first.slot);
+            return;
+        }
+        let Some(id) = push.keyed_id() else {
+            return;
+        };
+        let (slot, digest) = (id.slot, hash(&push.body));
+        let before = self.tries.insert(identity(push), Keyed { slot, digest });
+        self.order.extend(before.is_none().then(|| identity(push)));
+        if let Some(oldest) = self.order.pop_front_if(|_| self.tries.len() > REMEMBERED) {
+            self.tries.remove(&oldest);
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use homing_ledger::{Collect, KeptId, KeptPage, Part, Trace};
+use homing_ledger::{Collect, KeptId, KeptPage, Part, Span};
 
 use super::Host;
 use crate::message::{KeptTry, Push, Since};
@@ -20,8 +20,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const DOUBT_PAUSE: Duration = Duration::from_millis(10);
 /// The most updates of one driver that wait to be retired, which is twice what a mailbox holds.
 const MAX_ANSWERED: usize = 2000;
-/// After its arrival, a session's plain updates wait for its traces for at most this long.
-const TRACE_PATIENCE: Duration = Duration::from_secs(1);
+/// After its arrival, a session's plain updates wait for its spans for at most this long.
+const SPAN_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Mailboxes {
     drivers: BTreeMap<String, Mailbox>,
@@ -54,10 +54,9 @@ struct Mailbox {
     /// How often each has been doubted on `session`.
     doubts: BTreeMap<KeptId, u32>,
     due_at: Option<Duration>,
-    /// They are as of `read_at`.
-    traces: Vec<Trace>,
-    read_at: Duration,
-    awaits_traces_until: Duration,
+    /// They cover the ledger's, and every update with a key that has come here since.
+    spans: Vec<Span>,
+    awaits_spans_until: Duration,
 }
 
 impl Mailboxes {
@@ -73,7 +72,7 @@ impl Mailboxes {
         if self.drivers.get(driver).and_then(|it| it.session) != session {
             let mailbox = self.drivers.entry(driver.into()).or_default();
             if mailbox.session.is_none() {
-                mailbox.awaits_traces_until = now + TRACE_PATIENCE;
+                mailbox.awaits_spans_until = now + SPAN_PATIENCE;
             }
             (mailbox.session, mailbox.awaited) = (session, Vec::new());
             mailbox.doubts.clear();
@@ -97,19 +96,25 @@ impl Mailboxes {
         self.drivers.get(driver).is_some_and(|it| it.is_sent)
     }
 
-    pub fn awaits_traces(&self, now: Duration, driver: &str) -> bool {
-        (self.drivers.get(driver)).is_some_and(|it| now < it.awaits_traces_until)
+    pub fn awaits_spans(&self, now: Duration, driver: &str) -> bool {
+        (self.drivers.get(driver)).is_some_and(|it| now < it.awaits_spans_until)
     }
 
-    /// Gives a plain retry the key that the ledger says it had.
-    pub fn restore_key(&self, now: Duration, push: &mut Push) {
-        if let (Some(mailbox), Some(sequence)) = (self.drivers.get(&push.driver), push.sequence)
-            && let Some(trace) =
-                (mailbox.traces.iter()).find(|it| it.is_of(push.sender, sequence, &push.body))
-            && let expires = mailbox.read_at + Duration::from_micros(trace.left_us)
-            && let seconds @ 1.. = expires.saturating_sub(now).as_secs() as u32
+    /// The sequences of those of its sender's updates that had keys.
+    pub fn span(&self, push: &Push) -> Option<Span> {
+        let mut spans = self.drivers.get(&push.driver)?.spans.iter().copied();
+        spans.find(|it| it.group == Span::group_of(push.sender))
+    }
+
+    /// Takes an update with a key, before it goes to the phone.
+    pub fn cover(&mut self, push: &Push) {
+        if let (Some(mailbox), Some(sequence)) = (self.drivers.get_mut(&push.driver), push.sequence)
         {
-            push.restore_key(trace.slot, seconds);
+            mailbox.cover(Span {
+                group: Span::group_of(push.sender),
+                lowest: sequence,
+                highest: sequence,
+            });
         }
     }
 
@@ -165,8 +170,8 @@ impl Mailboxes {
                 continue;
             };
             let is_whole = mailbox.send(host, (&driver, session), &page);
-            (mailbox.traces, mailbox.read_at, mailbox.awaits_traces_until) =
-                (page.traces, now, now);
+            page.spans.iter().for_each(|&it| mailbox.cover(it));
+            mailbox.awaits_spans_until = now;
             mailbox.is_sent = is_whole && !mailbox.has_news;
             let wait = if mailbox.is_stuck { RETRY } else { FIRST_RETRY };
             mailbox.is_stuck = !is_whole && mailbox.awaited.is_empty();
@@ -247,6 +252,16 @@ impl Mailbox {
             }
         }
         !page.more
+    }
+
+    fn cover(&mut self, span: Span) {
+        match self.spans.iter_mut().find(|it| it.group == span.group) {
+            Some(own) => {
+                own.lowest = own.lowest.min(span.lowest);
+                own.highest = own.highest.max(span.highest);
+            }
+            None => self.spans.push(span),
+        }
     }
 
     fn has_retired(&self, id: KeptId) -> bool {

@@ -70,7 +70,7 @@ impl<H: Host> Agent<H> {
                 news.iter().for_each(|it| self.host.enforce(it));
             }
             Outcome::Kept(kept, push) => self.kept(now, kept, push),
-            Outcome::Checked(is_replaced, push) => self.checked(now, is_replaced, push),
+            Outcome::Checked(found, push) => self.checked(now, found, push),
             Outcome::Retired(retired, push) => self.retired(now, retired, push),
             Outcome::Collected(part, pages) => self.collected(now, part, pages),
             Outcome::Revoked(revoked, reply) => self.committed(now, revoked, reply),

@@ -24,7 +24,7 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
-        self.keeping.keys.restore(now, &mut push);
+        self.keeping.keys.recall(&mut push);
         let places = self.hints.places(&push.driver);
         push.others = places.filter(|&id| self.roster.may_reach(id)).collect();
         if let Some(newest) = push.others.pop() {
@@ -45,7 +45,7 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update for a driver who may be here.
     pub fn deliver(&mut self, now: Duration, mut push: Push) {
-        self.keeping.keys.restore(now, &mut push);
+        self.keeping.keys.recall(&mut push);
         if push.direct && self.outranked.contains_key(&push.driver) {
             push.direct = false;
             return self.push(now, push);
@@ -53,9 +53,13 @@ impl<H: Host> Agent<H> {
         let fresh = self
             .unless_stale(now, push)
             .and_then(|it| self.trace(now, it));
-        let Some(mut push) = fresh.and_then(|it| self.check(now, it)) else {
-            return;
-        };
+        if let Some(push) = fresh.and_then(|it| self.check(now, it)) {
+            self.hand_over(now, push);
+        }
+    }
+
+    /// Takes an update that has no more to wait for.
+    pub(super) fn hand_over(&mut self, now: Duration, mut push: Push) {
         let purpose = push.purpose;
         match purpose {
             Purpose::Presence => return self.sight(now, push),

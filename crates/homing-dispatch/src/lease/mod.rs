@@ -13,8 +13,8 @@ mod word;
 use std::time::Duration;
 
 use homing_ledger::{
-    Announced, Collect, IsReplaced, Keep, Kept, KeptPage, Quiet, Renew, Renewed, Retire,
-    Revocation, Revoke, Revoked, Roll, State,
+    Announced, Collect, IsReplaced, Keep, Kept, KeptPage, Quiet, Renew, Renewed, Replacement,
+    Retire, Revocation, Revoke, Revoked, Roll, State,
 };
 
 use self::ends::Ends;
@@ -95,7 +95,7 @@ pub enum Outcome {
     Mended(Option<Revoked>),
     Revoked(Option<Revoked>, Option<String>),
     Kept(Option<Kept>, Push),
-    Checked(Option<bool>, Push),
+    Checked(Option<Replacement>, Push),
     Retired(Option<()>, Push),
     Collected(usize, Option<Vec<KeptPage>>),
 }

@@ -1,22 +1,24 @@
 //! Updates that are kept for a driver until they are read, replaced or expired.
 //!
 //! Each key also has a *mark*, which outlasts its updates. It holds the key's sender, and its highest
-//! sequence that has been kept or read. Each update with a key leaves a [`Trace`] too.
-//! `schema.sql` says how both are stored.
+//! sequence that has been kept or read. Each update with a key leaves a [`Trace`] too, and widens its
+//! sender's [`Span`]. `schema.sql` says how those are stored.
 
 use aws_lc_rs::digest::{Context, SHA256};
 
-use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
+use crate::script::{Operation, Results, Script, Value, fingerprint, sql, wide};
 
 /// The most that one driver may have kept.
 const MAX_UPDATES: u64 = 1000;
 const MAX_BYTES: u64 = 4 << 20;
 /// A driver has marks for as many keys as a phone remembers.
 const MAX_MARKS: u64 = 4096;
-/// Every reading of a mailbox gives all of these.
-const MAX_TRACES: u64 = 64;
-/// It is added to a trace's expiry, which puts that below every mark's.
-const TRACED: i64 = i64::MIN / 2;
+/// A trace outlasts its update by a week.
+const TRACED_US: u64 = 7 * 24 * 3_600_000_000;
+/// It is added to the time of a mark, which then never expires.
+const MARKED: i64 = 1 << 62;
+const MARKS: &[u8] = b"marks";
+const SPANS: &[u8] = b"spans";
 /// A page ends with the update that takes it past this.
 const PAGE_BYTES: u64 = 192 << 10;
 
@@ -32,33 +34,47 @@ pub struct KeptId {
     pub sender: Option<u64>,
 }
 
-/// What an update with a key leaves until it expires, even if it is replaced. It knows a retry that has dropped the key.
+/// What every try of one update has in common. Under it, the ledger records each key that a try had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trace {
-    pub slot: u64,
-    pub left_us: u64,
+    sender: u64,
     sequence: u64,
-    name: u64,
+    name: [u8; 8],
 }
 
 impl Trace {
-    pub fn is_of(&self, sender: u64, sequence: u64, body: &[u8]) -> bool {
-        self.sequence == sequence && self.name == Self::name(sender, sequence, body)
-    }
-
-    fn name(sender: u64, sequence: u64, body: &[u8]) -> u64 {
+    pub fn new(sender: u64, sequence: u64, body: &[u8]) -> Self {
         let mut hash = Context::new(&SHA256);
         for part in [&sender.to_be_bytes(), &sequence.to_be_bytes(), body] {
             hash.update(part);
         }
-        u64::from_be_bytes(
-            *hash
-                .finish()
-                .as_ref()
-                .first_chunk()
-                .expect("SHA-256 is longer"),
-        )
+        let name = *(hash.finish().as_ref().first_chunk()).expect("SHA-256 is longer");
+        Self {
+            sender,
+            sequence,
+            name,
+        }
     }
+}
+
+/// The sequences within which a driver's traces lie, for one group of senders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub group: u8,
+    pub lowest: u64,
+    pub highest: u64,
+}
+
+impl Span {
+    /// Senders share 256 groups, which bounds a driver's spans.
+    pub fn group_of(sender: u64) -> u8 {
+        sender as u8
+    }
+}
+
+/// What stands for the driver in rows that are not updates.
+fn shelf(driver: &str, name: &[u8]) -> Value {
+    Value::Bytes([&fingerprint(driver), name].concat())
 }
 
 /// Keeps an update, in place of a lower one in its slot. Of a repeat's expiries, the latest stands.
@@ -66,6 +82,7 @@ impl Trace {
 pub struct Keep {
     pub driver: String,
     pub id: KeptId,
+    pub trace: Trace,
     pub body: Vec<u8>,
     /// By the ledger's clock.
     pub for_us: u64,
@@ -74,7 +91,7 @@ pub struct Keep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kept {
     Yes,
-    /// Its slot has a higher sequence.
+    /// A key that it has or had has a higher sequence.
     Superseded,
     /// The driver has too many.
     Full,
@@ -92,15 +109,19 @@ impl Operation for Keep {
                  SELECT count(*) AS updates, coalesce(sum(length(body)), 0) AS bytes FROM kept
                  WHERE driver = :driver AND slot <> :slot AND expires_us > :now) AS others
              WHERE updates < :max_updates AND bytes <= :room AND NOT EXISTS (
-                 SELECT 1 FROM kept WHERE driver = :driver AND slot = :mark AND sequence > :sequence)
+                 SELECT 1 FROM kept WHERE driver = :marks AND sequence > :sequence
+                 AND slot IN (SELECT slot FROM kept WHERE driver = :trace UNION ALL SELECT :slot))
              ON CONFLICT (driver, slot) DO UPDATE
              SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
              WHERE excluded.sequence > kept.sequence OR kept.expires_us <= :now
                  OR excluded.sequence = kept.sequence AND excluded.body = kept.body AND excluded.expires_us > kept.expires_us",
-            "SELECT sequence FROM kept WHERE driver = :driver AND slot IN (:slot, :mark)
-             AND (expires_us > :now OR slot = :mark AND sequence > :sequence) ORDER BY sequence DESC",
+            "SELECT sequence FROM kept WHERE driver = :marks AND sequence > :sequence
+                 AND slot IN (SELECT slot FROM kept WHERE driver = :trace UNION ALL SELECT :slot)
+             UNION ALL SELECT sequence FROM kept WHERE driver = :driver AND slot = :slot AND expires_us > :now
+             ORDER BY sequence DESC",
             driver = driver,
-            mark = wide(!self.id.slot),
+            marks = shelf(&self.driver, MARKS),
+            trace = shelf(&self.driver, &self.trace.name),
             slot = wide(self.id.slot),
             sequence = wide(self.id.sequence),
             has_key = self.id.has_key,
@@ -110,7 +131,7 @@ impl Operation for Keep {
             room = MAX_BYTES.saturating_sub(self.body.len() as u64),
         );
         raise_mark(script, &self.driver, self.id, false);
-        self.leave_trace(script);
+        leave_trace(script, &self.driver, self.id, self.trace, self.for_us);
     }
 
     fn read(&self, results: &mut Results) -> Kept {
@@ -122,32 +143,31 @@ impl Operation for Keep {
     }
 }
 
-impl Keep {
-    /// One that found no room leaves none.
-    fn leave_trace(&self, script: &mut Script) {
-        let Some(sender) = self.id.sender else {
-            return;
-        };
-        sql!(
-            script,
-            "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
-             SELECT :driver, :name, :sequence, 0, :slot, :now + :for_us + :traced WHERE EXISTS (
-                 SELECT 1 FROM kept WHERE driver = :driver AND slot = :mark AND sequence >= :sequence)
-             ON CONFLICT (driver, slot) DO UPDATE SET body = excluded.body, expires_us = excluded.expires_us
-             WHERE excluded.expires_us > kept.expires_us",
-            "DELETE FROM kept WHERE driver = :driver AND slot IN (
-                 SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0 AND has_key = 0
-                 ORDER BY expires_us + 0 DESC, sequence DESC LIMIT 16 OFFSET :max_traces)",
-            driver = &fingerprint(&self.driver)[..],
-            name = wide(Trace::name(sender, self.id.sequence, &self.body)),
-            sequence = wide(self.id.sequence),
-            slot = &self.id.slot.to_be_bytes()[..],
-            mark = wide(!self.id.slot),
-            for_us = self.for_us,
-            traced = TRACED,
-            max_traces = MAX_TRACES,
-        );
+/// Records the update's key, if it has one.
+fn leave_trace(script: &mut Script, driver: &str, id: KeptId, trace: Trace, kept_us: u64) {
+    if !id.has_key {
+        return;
     }
+    sql!(
+        script,
+        "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
+         VALUES (:trace, :slot, :sequence, 0, :nothing, :now + :for_us)
+         ON CONFLICT (driver, slot) DO UPDATE SET expires_us = excluded.expires_us
+         WHERE excluded.expires_us > kept.expires_us",
+        "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
+         VALUES (:spans, :group, :sequence, :sequence, :nothing, :now + :for_us)
+         ON CONFLICT (driver, slot) DO UPDATE SET
+             has_key = CASE WHEN kept.has_key < :sequence THEN kept.has_key ELSE :sequence END,
+             sequence = CASE WHEN kept.sequence > :sequence THEN kept.sequence ELSE :sequence END,
+             expires_us = CASE WHEN kept.expires_us > excluded.expires_us THEN kept.expires_us ELSE excluded.expires_us END",
+        trace = shelf(driver, &trace.name),
+        spans = shelf(driver, SPANS),
+        group = u64::from(Span::group_of(trace.sender)),
+        slot = wide(id.slot),
+        sequence = wide(id.sequence),
+        nothing = &[][..],
+        for_us = kept_us + TRACED_US,
+    );
 }
 
 /// Raises the mark of the update's key, if it has one. Unless it `is_retired`, the update must be kept.
@@ -159,17 +179,17 @@ fn raise_mark(script: &mut Script, driver: &str, id: KeptId, is_retired: bool) {
     sql!(
         script,
         "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
-         SELECT :driver, :mark, :sequence, 1, :sender, -1 - :now WHERE :is_retired = 1 OR EXISTS (
+         SELECT :marks, :slot, :sequence, 1, :sender, :now + :marked WHERE :is_retired = 1 OR EXISTS (
              SELECT 1 FROM kept WHERE driver = :driver AND slot = :slot AND sequence = :sequence)
          ON CONFLICT (driver, slot) DO UPDATE
          SET sequence = excluded.sequence, body = excluded.body, expires_us = excluded.expires_us
          WHERE (excluded.sequence, length(excluded.body)) > (kept.sequence, length(kept.body))",
-        "DELETE FROM kept WHERE driver = :driver AND slot IN (
-             SELECT slot FROM kept WHERE driver = :driver AND expires_us + 0 < 0 AND has_key = 1
-             ORDER BY expires_us + 0 LIMIT 16 OFFSET :max_marks)",
+        "DELETE FROM kept WHERE driver = :marks AND slot IN (
+             SELECT slot FROM kept WHERE driver = :marks ORDER BY expires_us + 0 DESC LIMIT 16 OFFSET :max_marks)",
         driver = &fingerprint(driver)[..],
         slot = wide(id.slot),
-        mark = wide(!id.slot),
+        marks = shelf(driver, MARKS),
+        marked = MARKED,
         sequence = wide(id.sequence),
         sender = &sender[..],
         is_retired = is_retired,
@@ -177,31 +197,47 @@ fn raise_mark(script: &mut Script, driver: &str, id: KeptId, is_retired: bool) {
     );
 }
 
-/// Asks whether a higher sequence of an update's key has been kept or read.
+/// Asks whether a higher sequence has been kept or read, under any key that an update has or had.
 #[derive(Clone, Debug)]
 pub struct IsReplaced {
     pub driver: String,
-    pub id: KeptId,
+    pub trace: Trace,
+    /// That of this try's key.
+    pub slot: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    pub is_replaced: bool,
+    /// That of a key which an earlier try had.
+    pub slot: Option<u64>,
 }
 
 impl Operation for IsReplaced {
-    type Output = bool;
+    type Output = Replacement;
 
     fn write(&self, script: &mut Script) {
         let driver = fingerprint(&self.driver);
         script.drivers.push(driver);
         sql!(
             script,
-            "SELECT sequence FROM kept WHERE driver = :driver AND slot IN (:slot, :mark) AND sequence > :sequence",
+            "SELECT sequence FROM kept WHERE driver IN (:driver, :marks) AND sequence > :sequence
+             AND slot IN (SELECT slot FROM kept WHERE driver = :trace UNION ALL SELECT :slot WHERE :has_key = 1)",
+            "SELECT slot FROM kept WHERE driver = :trace ORDER BY slot",
             driver = &driver[..],
-            slot = wide(self.id.slot),
-            mark = wide(!self.id.slot),
-            sequence = wide(self.id.sequence),
+            marks = shelf(&self.driver, MARKS),
+            trace = shelf(&self.driver, &self.trace.name),
+            slot = wide(self.slot.unwrap_or(0)),
+            has_key = self.slot.is_some(),
+            sequence = wide(self.trace.sequence),
         );
     }
 
-    fn read(&self, results: &mut Results) -> bool {
-        results.optional().is_some()
+    fn read(&self, results: &mut Results) -> Replacement {
+        Replacement {
+            is_replaced: results.optional().is_some(),
+            slot: results.optional().map(|mut row| row.wide()),
+        }
     }
 }
 
@@ -211,6 +247,9 @@ impl Operation for IsReplaced {
 pub struct Retire {
     pub driver: String,
     pub id: KeptId,
+    pub trace: Trace,
+    /// How long it would have been kept.
+    pub for_us: u64,
 }
 
 impl Operation for Retire {
@@ -218,6 +257,7 @@ impl Operation for Retire {
 
     fn write(&self, script: &mut Script) {
         retire(script, &self.driver, &[self.id]);
+        leave_trace(script, &self.driver, self.id, self.trace, self.for_us);
     }
 
     fn read(&self, _: &mut Results) {}
@@ -252,7 +292,7 @@ pub struct KeptPage {
     pub updates: Vec<(KeptId, Vec<u8>)>,
     /// Others may follow these.
     pub more: bool,
-    pub traces: Vec<Trace>,
+    pub spans: Vec<Span>,
 }
 
 impl Operation for Collect {
@@ -263,13 +303,13 @@ impl Operation for Collect {
         sql!(
             script,
             "SELECT sequence, slot, has_key, coalesce((
-                 SELECT body FROM kept WHERE driver = :driver AND slot = -1 - waiting.slot), :nobody), body FROM (
+                 SELECT body FROM kept WHERE driver = :marks AND slot = waiting.slot), :nobody), body FROM (
                  SELECT *, sum(length(body)) OVER (ORDER BY sequence, slot) AS bytes FROM kept
                  WHERE driver = :driver AND expires_us > :now) AS waiting
              WHERE bytes - length(body) <= :page ORDER BY sequence, slot",
-            "SELECT body, expires_us - :now - :traced, sequence, slot FROM kept
-             WHERE driver = :driver AND has_key = 0 AND expires_us + 0 < 0 AND expires_us - :now > :traced ORDER BY sequence, slot",
-            traced = TRACED,
+            "SELECT slot, has_key, sequence FROM kept WHERE driver = :spans ORDER BY slot",
+            marks = shelf(&self.driver, MARKS),
+            spans = shelf(&self.driver, SPANS),
             driver = &fingerprint(&self.driver)[..],
             nobody = &[][..],
             page = PAGE_BYTES,
@@ -286,23 +326,20 @@ impl Operation for Collect {
             };
             (id, row.bytes())
         }));
-        let traces = results.rows().filter_map(|mut row| {
-            Some(Trace {
-                slot: u64::from_be_bytes(row.bytes().try_into().ok()?),
-                left_us: row.count(),
-                sequence: row.wide(),
-                name: row.wide(),
-            })
+        let spans = results.rows().map(|mut row| Span {
+            group: row.count() as u8,
+            lowest: row.wide(),
+            highest: row.wide(),
         });
         KeptPage {
-            traces: traces.collect(),
+            spans: spans.collect(),
             more: updates.iter().map(|it| it.1.len() as u64).sum::<u64>() > PAGE_BYTES,
             updates,
         }
     }
 }
 
-/// Deletes some of one part's expired updates and traces, which no backend is given.
+/// Deletes some of one part's expired updates, traces and spans.
 #[derive(Clone, Copy, Debug)]
 pub struct ClearExpired;
 
@@ -313,12 +350,7 @@ impl Operation for ClearExpired {
         sql!(
             script,
             "DELETE FROM kept WHERE expires_us <= :now AND (driver, slot) IN (
-                 SELECT driver, slot FROM kept WHERE expires_us BETWEEN 0 AND (SELECT :now)
-                 ORDER BY expires_us LIMIT 2000)",
-            "DELETE FROM kept WHERE expires_us - :now <= :traced AND (driver, slot) IN (
-                 SELECT driver, slot FROM kept WHERE expires_us <= (SELECT :now + :traced)
-                 ORDER BY expires_us LIMIT 2000)",
-            traced = TRACED,
+                 SELECT driver, slot FROM kept WHERE expires_us <= (SELECT :now) ORDER BY expires_us LIMIT 2000)",
         );
     }
 

@@ -114,10 +114,10 @@ CREATE TABLE revocations (
 );
 CREATE INDEX revocations_by_revision ON revocations (revision);
 
--- A row with has_key and a negative expires_us is a key's mark. Its slot is the complement of the key's, its sequence is
--- the highest that was kept or read, its body is the sender, and expires_us is the complement of when it was set.
--- Such a row without has_key is the trace of an update that had one. Its slot is a hash of the sender, sequence
--- and body, its body is the key's slot, and expires_us is the update's expiry less 2^62.
+-- A row is an update unless its driver has a suffix. Backends of 0.3.0 never read those that do.
+--   "marks": a key's highest sequence that was kept or read. The body is its sender, and expires_us is its time plus 2^62.
+--   "spans": the slot is a group of senders, and their traces' sequences lie from has_key (wide) to sequence.
+--   A hash of a sender, sequence and body: a trace, whose slot is that of a key which this update had.
 CREATE TABLE kept (
     driver BYTEA NOT NULL, -- as in drivers
     slot BIGINT NOT NULL, -- wide

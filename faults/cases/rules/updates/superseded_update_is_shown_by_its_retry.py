@@ -18,7 +18,7 @@ def superseded_update_is_shown_after_a_restart(control: bool) -> None:
 
 @case()
 def superseded_update_is_shown_after_many_routes(control: bool) -> None:
-    """The same, with 69 later routes, which is more than the ledger has traces of."""
+    """The same, with 69 later routes."""
     retry(control, restarts=True, last=70)
 
 
@@ -72,3 +72,24 @@ def superseded_update_is_shown_on_arrival(control: bool) -> None:
     need(until(is_settled, 60, 0.001), "Ann does not return")
     until(lambda: len(app.seen) > 1, 2)
     expect(app.seen == ["route-2"], f"the phone shows {app.seen}")
+
+
+@case()
+def plain_updates_below_a_key_keep_their_order(control: bool) -> None:
+    """200 plain updates are sent at once, and the ledger is asked about the first half. In the control no update had a key."""
+    fleet, dispatcher = start(ledger=Ledger())
+    app, keyed = App(fleet), {} if control else {"Key": "route"}
+    app.do("listen", "ping")
+    dispatcher.settle("update.ann", "route", Sequence=201, Keep=3600, **keyed)
+    need(until(lambda: app.seen, 20), "the app shows nothing")
+    numbers = [str(it) for it in range(2, 402, 2)]
+
+    async def send() -> None:
+        for it in numbers:
+            headers = {"Homing-Sequence": it}
+            await dispatcher.client.publish(
+                "homing.update.ann", it.encode(), headers=headers
+            )
+
+    dispatcher.call(send())
+    expect(until(lambda: app.seen[1:] == numbers, 20), f"the app shows {app.seen}")
