@@ -10,11 +10,11 @@ a backend that gets heartbeats and requests. It drops one only when a write to i
 | A second queue group | Doubles the cost of every request, and with two copies neither can say that nothing was sent. Not built |
 | Ask the server to drop the client | It needs NATS 2.10 and the system account. Not built |
 | Fill the socket | Used until 0.3.0. Requests were swallowed for 5.0 s, with `deploy/nats.conf`. But [it broke routes](bugs/filler-breaks-a-nats-route-and-loses-sent-pings.md) |
-| Fill only from the same server | A busy server is where heartbeats are late, so it would still feed a collapse. Not built |
+| **Fill only from the same server** | First rejected, since a busy server is where heartbeats are late. Now used on 2.9, on the ledger's evidence. See below |
 | Move the others to a new queue group | The hung one then holds a copy of every request, and acts on them when it wakes. Not built |
 | **Leave it to the server's pings** | Chosen. 2.15.1 pings a client that it is sending to. On 2.9.10, half of two backends' requests were still swallowed after 15 s, and a dispatcher must retry them |
 
-A late heartbeat also used to move a backend's shards and void its drivers' hints, so lateness drew lists of drivers and roll calls. Now a backend keeps its place for up to 30 s, until its lease lapses or NATS says that nobody listens.
+A late heartbeat also used to move a backend's shards and void its drivers' hints, so lateness drew lists of drivers and roll calls. Now a backend keeps its place for up to 8 s from its last heartbeat, until its lease lapses or NATS says that nobody listens.
 NATS says so only to one who writes. Without that, three stories lost an update to a dead keeper, so a late keeper gets one empty message with each heartbeat.
 
 ## NATS 2.9 with no filler
@@ -29,9 +29,19 @@ These are single runs of the seconds until 2.9.10 dropped a paused backend on lo
 | **5 ms, in `deploy/nats-2.9.conf`** | 5 | 7 | 10 | 13 | 13* | 6* |
 
 An idle server of a cluster of three then took 11 to 14% of a core, and each client adds to that. So it is a file of its own. Larger socket buffers would lengthen the starred times.
-`old-nats-drops-a-hung-backend-with-its-own-settings` tests it. With unchanged settings, `old-nats-keeps-a-hung-backend` still fails.
+`old-nats-drops-a-hung-backend-with-its-own-settings` tests it.
 
-## How the filling worked
+## NATS 2.9 with unchanged settings
+
+Having no filler was a regression there. It is back, under conditions that each remove one of its harms:
+
+- **The hung backend has stopped renewing its lease.** A slow NATS does not cause that, so it draws no filler.
+- **The sender is on the same server,** which heartbeats name, and that is of 2.9 or older.
+- **The server has just said that nobody listens** on a subject of the same form that is no backend's. Otherwise a wildcard subscriber elsewhere would draw the filler over a route. Each piece waits for such a word, so a busy server gets fewer.
+
+`old-nats-keeps-a-hung-backend` now passes. Where a condition fails, 2.9 still keeps the backend, as `old-nats-keeps-a-lone-hung-backend` shows. That costs retries, where filler across a route lost confirmed pings.
+
+## How the filling worked in 0.3.0
 
 When a backend has missed two heartbeats, or its lease lapses, one other backend sends it 480 KiB every 100 ms. That stops when NATS says that nobody listens, when the backend is heard again, or after 15 MiB.
 A backend that was killed costs one such message. One that was only slow reads the filler and drops it, so a wrong guess costs bytes and nothing else.

@@ -99,12 +99,13 @@ class Nats(Server):
                 return int(name[1:])
 
 
-def join(*servers: Nats) -> list[Nats]:
-    """Starts these servers as one cluster."""
+def join(*servers: Nats, advertise: bool = False) -> list[Nats]:
+    """Starts these servers as one cluster, which may tell its clients of them."""
     routes = ", ".join(f'"nats://{it.host}:{it.route_port}"' for it in servers)
     for it in servers:
-        own = f'name: c, listen: "{it.host}:{it.route_port}", no_advertise: true'
+        own = f'name: c, listen: "{it.host}:{it.route_port}", no_advertise: {not advertise}'
         it.routes = f"cluster {{ {own}, routes: [{routes}] }}"
+        it.routes += f'\nclient_advertise: "{it.host}:{it.port}"' * advertise
         it.configure(it.more)
         it.start()
     return [*servers]

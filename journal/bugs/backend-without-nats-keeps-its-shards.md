@@ -10,6 +10,7 @@
 
 **Fix.** It also loses them once its lease says that it has no connection, which takes about 7 s. Mere lateness still moves nothing.
 
-**Not mended.** By the code, a backend whose server is cut from its cluster still keeps them for 33 s beside such a watcher, and a dead one until its lease lapses.
+**Elsewhere.** A backend whose server was cut from its cluster still kept them for 33 s, since it had a connection. NATS gives up a slow route after about 6 s, so a longer silence is no longer lateness.
+Any backend now loses its shards 8 s after its last heartbeat. 0.3.0 took 3.5 s, and so moved them whenever NATS was slow.
 
-**Test.** `faults/run backend-without-nats-keeps-its-shards`.
+**Tests.** `faults/run backend-without-nats-keeps-its-shards backend-beyond-a-cut-keeps-its-shards`.

@@ -16,8 +16,8 @@
 
 **Elsewhere.** The load grows with the number of silent backends, so two regions should meet it on far faster links. journal/depot-at-scale.md has the untraced collapse of NATS, in which filler may have had a part.
 
-**Fix.** There is no filler. NATS's own pings drop a hung backend, and one that is only late keeps its shards. [The design](../hung-backends.md) has the options.
+**Fix.** No filler crosses a route. NATS's own pings drop a hung backend, and one that is only late keeps its shards. [The design](../hung-backends.md) has the options.
 
-**Cost.** NATS 2.9 never pings a busy client, so it gives a hung backend its share of requests until the socket fills. The expected failure `old-nats-keeps-a-hung-backend` shows that.
+**Cost.** NATS 2.9 never pings a busy client, so it gives a hung backend its share of requests until the socket fills. Another backend on the same server fills it. Where there is none, the expected failure `old-nats-keeps-a-lone-hung-backend` shows the cost.
 
 **Test.** `faults/run filler-breaks-a-nats-route-and-loses-sent-pings`.

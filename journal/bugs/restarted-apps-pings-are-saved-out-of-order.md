@@ -16,12 +16,20 @@
 
 **Elsewhere.** A backend that is paused or cut from NATS while the app restarts should do the same with a healthy stream. That was not run.
 
-**Fix.** With each heartbeat, a backend names the drivers who have moved on while their pings wait with it. The keeper tells their other backends, which show later runs' pings to subscribers and save them only afterwards. Dropping the dead run's pings would have been simpler, but an app of 0.2 has been told that they arrived.
+**The first fix** had each backend name, with each heartbeat, the drivers who had left pings with it. Their new backends waited for as long as it said so.
+That word came too late if the stream had just returned, and it stopped when the first backend was paused. An independent reader found the first of those.
 
-**Still open** if the first backend is paused or cut from NATS, or if the stream returns within a heartbeat of the new session. For the first, the second backend cannot tell a pause from a death, and must not wait for the dead. The expected failure `paused-backends-pings-are-saved-out-of-order` shows it.
+**Fix.** The pings move, so that nobody waits for another's stream. A backend that takes a run's first ping holds that run, and asks every backend for copies of the driver's unsaved pings.
+It queues those that came before the run, and then the run's own. Both backends publish the earlier ones in order and under the same IDs, so the stream keeps one of each.
+A roll call follows the question, so a backend of 0.3.0 answers too, though with no pings. A backend is waited for until NATS drops it or it has been silent for 8 s.
+A run that has had another session waits only 400 ms, since a phone sends its first ping again after a crash of its backend.
 
-**Cost.** Such a driver's pings are saved up to 6 s later. In an outage, a backend sends up to 2,000 names with each heartbeat.
+Having the phone keep its pings in its folder would have covered every pause. But a run of the next day would send old positions again, after the stream had forgotten their IDs.
 
-**Test.** `faults/run restarted-apps-pings-are-saved-out-of-order`.
+**Still open** if the first backend is already silent when the app restarts, and stays so until it is given up, or if it is of 0.3.0. The second backend has heard the same as if the first had died, and must then go on.
+The first could keep the order when it wakes only by dropping its pings, which no phone has any more. `app-restarts-during-a-long-pause` shows it.
 
-**The independent reader's verdict.** The argument holds for a pause that outlasts the lease, and is no proof for a shorter one. The disorder also comes if the app starts up to 3 s *after* the stream returns, which the expected failure `app-restarts-as-its-stream-returns` shows, as it does on a895c637.
+**Cost.** With a stream of pings, each run's first is published up to 100 ms later, or 5 ms for each backend. It is saved up to 8 s later beside a backend that has just fallen silent, and subscribers then get a copy after 600 ms.
+Each backend hears at most 200 such questions a second.
+
+**Tests.** `restarted-apps-pings-are-saved-out-of-order`, `paused-backends-pings-are-saved-out-of-order`, `app-restarts-as-its-stream-returns`, `app-restarts-during-a-short-pause` and `app-restarts-while-nats-is-away`.

@@ -11,7 +11,8 @@ use crate::agent::Host;
 use crate::deliveries::{Deliveries, since};
 use crate::lease::Query;
 use crate::message::{
-    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Stranded, Verdict,
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Run, Sighting, Since, Stranded, Verdict,
+    hash,
 };
 use crate::outbox::Letter;
 use crate::queries::{Queries, enforce};
@@ -84,6 +85,15 @@ impl Host for Link {
         self.shared.client.is_connected()
     }
 
+    fn old_server(&self) -> Option<u64> {
+        let server = self.shared.client.server();
+        (self.is_connected() && server.is_old()).then(|| hash(server.server_id.as_bytes()))
+    }
+
+    fn advertised(&self) -> usize {
+        self.shared.client.server().connect_urls.len()
+    }
+
     fn ledger_unread_for(&self) -> Option<std::time::Duration> {
         self.courier.ledger_unread_for()
     }
@@ -153,12 +163,20 @@ impl Host for Link {
         self.shared.events.repeat_arrivals(&self.courier, within);
     }
 
-    fn late_pings(&self) -> Vec<Stranded> {
-        self.shared.events.late_pings()
+    fn take_new_runs(&mut self, most: usize) -> Vec<Run> {
+        self.shared.events.take_new_runs(most)
     }
 
-    fn hold_pings(&mut self, behind: Stranded, time: Duration) {
-        self.shared.events.hold_pings(&behind, time);
+    fn stranded_pings(&self, runs: &[Run]) -> Vec<Stranded> {
+        self.shared.events.stranded_pings(runs)
+    }
+
+    fn adopt_ping(&mut self, ping: Stranded) {
+        self.shared.events.adopt_ping(ping);
+    }
+
+    fn release_pings(&mut self, run: &Run) {
+        self.shared.events.release_pings(run);
     }
 
     fn announce_end(&mut self, lease: &Lease) {

@@ -58,12 +58,11 @@ pub enum Message {
     Former(Vec<BackendId>),
     /// From a keeper, with each heartbeat: these drivers have newer sessions on other backends.
     Outranked(Vec<String>),
-    /// Backends of a895c637 send padding under this number.
-    Unused,
-    /// To a keeper, with each heartbeat: the sender has yet to save pings of drivers who have moved on.
-    Stranded(Vec<Stranded>),
-    /// The same, from the keeper to those drivers' other backends.
-    Earlier(Vec<Stranded>),
+    /// Padding, for a hung backend's socket.
+    Filler(Bytes),
+    /// These runs have begun, so send the unsaved pings of their drivers' other runs.
+    WantPings(Vec<Run>),
+    Pings(Vec<Stranded>),
 }
 
 impl Message {
@@ -73,9 +72,14 @@ impl Message {
             Self::Route(push) | Self::Deliver(push) => {
                 postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
             }
-            Self::Heartbeat(beat) => {
-                postcard::to_allocvec(&(FORMAT, from, self, &beat.fleet, beat.previous))
-            }
+            Self::Heartbeat(beat) => postcard::to_allocvec(&(
+                FORMAT,
+                from,
+                self,
+                &beat.fleet,
+                beat.previous,
+                beat.old_server,
+            )),
             _ => postcard::to_allocvec(&(FORMAT, from, self)),
         };
         encoded.expect("a Vec takes any write")
@@ -87,7 +91,8 @@ impl Message {
         if let Self::Route(push) | Self::Deliver(push) = &mut message {
             push.journey = postcard::from_bytes(rest).unwrap_or_default();
         } else if let Self::Heartbeat(beat) = &mut message {
-            (beat.fleet, beat.previous) = postcard::from_bytes(rest).unwrap_or_default();
+            (beat.fleet, beat.previous, beat.old_server) =
+                postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
@@ -112,6 +117,9 @@ pub struct Heartbeat {
     /// The `sent_at` of the last one that went to everyone. Released backends give none.
     #[serde(skip)]
     pub previous: Option<Duration>,
+    /// Names the sender's NATS server, if that is of 2.9 or older.
+    #[serde(skip)]
+    pub old_server: Option<u64>,
 }
 
 /// The fingerprints of a fleet's one or two secrets. Released backends give none.
@@ -124,13 +132,22 @@ impl FleetName {
     }
 }
 
-/// Pings that one run of a driver's app has left with a backend, whose stream is away.
+/// One run of a driver's app.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub driver: String,
+    pub instance: u64,
+}
+
+/// A copy of a ping that a backend has yet to save.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stranded {
     pub driver: String,
-    pub run: u64,
-    /// How long the first has waited.
+    pub instance: u64,
+    pub sequence: u64,
+    pub time_ms: u64,
     pub age: Duration,
+    pub body: Bytes,
 }
 
 /// What a [`Push`] asks for.

@@ -1,4 +1,5 @@
-//! Notices that NATS has lost messages, by the heartbeats that never came. A late one is no gap.
+//! Notices that NATS has lost messages, by the heartbeats that never came, and by the servers
+//! that leave its cluster and return. A late heartbeat is no gap.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +19,9 @@ pub struct Gaps {
     heard: BTreeMap<BackendId, (Duration, Range<Duration>)>,
     /// The start of the earliest gap that is yet to be reported, and when it was noticed.
     unreported: Option<(Duration, Duration)>,
+    advertised: usize,
+    /// How many addresses the cluster has lost, and since when it has lacked any.
+    missing: Option<(usize, Duration)>,
 }
 
 impl Gaps {
@@ -28,9 +32,24 @@ impl Gaps {
         if let Some((heard_at, last)) = self.heard.insert(from, (now, heartbeat.sent_at..next_by))
             && (heartbeat.previous).map_or(heartbeat.sent_at > last.end, |it| it > last.start)
         {
-            let (start, _) = self.unreported.get_or_insert((heard_at, now));
-            *start = heard_at.min(*start);
+            self.note(now, heard_at);
         }
+    }
+
+    /// Takes the number of the cluster's addresses, which alone shows the cut of a server that has no backend.
+    pub fn see_advertised(&mut self, now: Duration, addresses: usize) {
+        let before = std::mem::replace(&mut self.advertised, addresses);
+        let (missing, since) = self.missing.unwrap_or((0, now));
+        if addresses > before && missing > 0 {
+            self.note(now, since);
+        }
+        let missing = (missing + before).saturating_sub(addresses);
+        self.missing = (missing > 0).then_some((missing, since));
+    }
+
+    fn note(&mut self, now: Duration, began_at: Duration) {
+        let (start, _) = self.unreported.get_or_insert((began_at, now));
+        *start = began_at.min(*start);
     }
 
     /// A new connection is a gap, however short. The backend's own next heartbeat ends it.
@@ -74,6 +93,7 @@ mod tests {
                 caught_up: true,
                 has_roll: true,
                 previous: previous.map(seconds),
+                old_server: None,
                 fleet: Default::default(),
             };
             gaps.hear(seconds(heard), BackendId(1), &heartbeat);

@@ -5,6 +5,7 @@
 //! where to look first.
 
 mod calls;
+mod filler;
 mod former;
 mod gaps;
 mod hints;
@@ -36,11 +37,12 @@ use self::ranks::Outranked;
 use self::regions::Regions;
 use self::revoking::Revoking;
 use self::roster::{Roster, SHARDS, shard};
+use self::stranded::Inquiries;
 pub use self::updates::MAX_MISSES;
 use crate::lease::{Lease, Query, Reach, couriers, listeners, listens};
 use crate::message::{
-    Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Sighting, Since, Stranded,
-    Verdict,
+    Answer, BackendId, FleetName, Heartbeat, KeptTry, Message, Push, Run, Sighting, Since,
+    Stranded, Verdict,
 };
 
 /// The most drivers in one message, which keeps it far under NATS's limit of 1 MiB.
@@ -65,6 +67,10 @@ pub trait Host {
     fn ledger_parts(&self) -> usize;
     fn unix_micros(&self) -> u64;
     fn is_connected(&self) -> bool;
+    /// Names this backend's NATS server, if that is of 2.9 or older.
+    fn old_server(&self) -> Option<u64>;
+    /// How many addresses that server advertises for its cluster.
+    fn advertised(&self) -> usize;
     /// For how long no backend of this fleet has read the ledger, if the balancers can say.
     fn ledger_unread_for(&self) -> Option<Duration>;
     fn fleet(&self) -> FleetName;
@@ -84,10 +90,13 @@ pub trait Host {
     fn announce_again(&mut self, lease: u64);
     /// Publishes `arrived` for every session whose latest was only sent, and within this time.
     fn repeat_arrivals(&mut self, within: Duration);
-    /// The drivers whose pings have waited for their stream.
-    fn late_pings(&self) -> Vec<Stranded>;
-    /// For this time, saves no later ping of another run of that driver's.
-    fn hold_pings(&mut self, behind: Stranded, time: Duration);
+    /// At most so many runs whose pings are held until [`Host::release_pings`]. Each is given once.
+    fn take_new_runs(&mut self, most: usize) -> Vec<Run>;
+    /// The unsaved pings of those drivers' other runs.
+    fn stranded_pings(&self, runs: &[Run]) -> Vec<Stranded>;
+    /// Saves the ping before those of any later run that is held.
+    fn adopt_ping(&mut self, ping: Stranded);
+    fn release_pings(&mut self, run: &Run);
     /// Publishes `gone`, and calls [`Agent::announced`] once its next owner has it.
     fn announce_end(&mut self, lease: &homing_ledger::Lease);
 }
@@ -102,6 +111,7 @@ pub struct Agent<H> {
     gaps: Gaps,
     hints: Hints,
     calls: Calls,
+    inquiries: Inquiries,
     revoking: Revoking,
     keeping: Keeping,
     former: Former,
@@ -113,6 +123,7 @@ pub struct Agent<H> {
     /// backend's subscriptions, and whatever it brings next is no older.
     echo_at: Option<Duration>,
     leaving: bool,
+    may_fill: bool,
     /// The keeper of each shard that was last told of all our drivers in it.
     told: [Option<BackendId>; SHARDS],
     /// Messages to itself, which need no NATS.
@@ -156,12 +167,14 @@ impl<H: Host> Agent<H> {
             gaps: Gaps::default(),
             hints: Hints::default(),
             calls: Calls::default(),
+            inquiries: Inquiries::default(),
             revoking: Revoking::default(),
             former: Former::default(),
             outranked: Outranked::default(),
             pauses: Pauses::default(),
             echo_at: None,
             leaving: false,
+            may_fill: false,
             told: [None; SHARDS],
             own_mail: VecDeque::new(),
             heartbeat_at: Duration::ZERO,
@@ -221,6 +234,9 @@ impl<H: Host> Agent<H> {
 
     /// NATS has said that nobody listens for this backend. `reply` is that of the update which was lost.
     pub fn unreachable(&mut self, backend: BackendId, reply: Option<&str>, sequence: Option<u64>) {
+        if backend == filler::NOBODY {
+            self.fill_hung();
+        }
         self.roster.remove(backend);
         if reply.is_some() {
             self.host
@@ -272,17 +288,12 @@ impl<H: Host> Agent<H> {
 
     fn receive(&mut self, now: Duration, from: BackendId, message: Message) {
         match message {
-            Message::Heartbeat(_) | Message::Unused => {}
+            Message::Heartbeat(_) | Message::Filler(_) => {}
             Message::Route(push) => self.route(now, push),
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
-            Message::Stranded(pings) => self.pass_on_stranded(from, pings),
-            Message::Earlier(pings) => {
-                let time = 3 * self.heartbeat_interval();
-                pings
-                    .into_iter()
-                    .for_each(|it| self.host.hold_pings(it, time));
-            }
+            Message::WantPings(runs) => self.send_stranded(from, &runs),
+            Message::Pings(pings) => pings.into_iter().for_each(|it| self.host.adopt_ping(it)),
             Message::Former(gone) => self.former.learn(&gone),
             Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
             Message::Here(drivers) => self.found(now, from, drivers),
@@ -305,6 +316,8 @@ impl<H: Host> Agent<H> {
                 self.found(now, from, drivers);
                 self.calls.answer(number, from);
                 self.conclude_calls(now);
+                self.inquiries.answer(number, from);
+                self.conclude_inquiries(now);
             }
             Message::WantRevocations => {
                 for page in self.lease.revocations.all().chunks(PAGE) {
@@ -386,6 +399,7 @@ impl<H: Host> Agent<H> {
             let gone = self.gone();
             self.send(from, Message::Former(gone));
         }
+        self.inquire_again(now, from);
         if heartbeat.leaving {
             // A keeper that has heard of only a driver's dead session would send updates there.
             self.tell_new_keepers();
@@ -420,6 +434,7 @@ impl<H: Host> Agent<H> {
             has_roll: self.lease.recent_roll(now).is_some() && now < self.in_touch_until(),
             fleet: self.regions.own.clone(),
             previous: self.beaten_at,
+            old_server: self.host.old_server(),
         }
     }
 
@@ -432,7 +447,6 @@ impl<H: Host> Agent<H> {
         self.host.send(None, &Message::Heartbeat(heartbeat));
         self.tell_new_keepers();
         self.review_ranks(now);
-        self.report_stranded();
         // NATS says that it has dropped a backend only to one who writes to it.
         for late in self.roster.late_keepers() {
             self.send(late, Message::Here(Vec::new()));
@@ -455,12 +469,19 @@ impl<H: Host> Agent<H> {
         (self.roster).expire(now, |id| roll.is_some_and(|it| listens(it, id)));
         self.review_news(now);
         self.deliver_traced(now);
+        self.review_inquiries(now);
+        self.review_hung();
         if let Some(within) = self.gaps.take(now) {
             self.host.repeat_arrivals(within);
         }
         self.tell_new_keepers();
         let is_connected = self.host.is_connected();
         (self.lease).set_heard(now, usize::from(is_connected) * self.roster.count());
+        self.lease
+            .review_parting(now, |id| self.roster.may_reach(id));
+        if is_connected {
+            self.gaps.see_advertised(now, self.host.advertised());
+        }
     }
 
     fn review_word(&mut self, now: Duration) {

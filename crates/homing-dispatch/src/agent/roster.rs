@@ -1,14 +1,15 @@
 //! The backends that are heard over NATS, and which of them keeps each shard of the directory.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::message::{BackendId, Heartbeat, hash, mix};
 
 /// This bounds how many backends call the roll, and so what the calls cost the fleet.
 pub const SHARDS: usize = 64;
-/// A silent backend keeps its place for at most this long, in case NATS never notices a cut.
-const SILENCE: Duration = Duration::from_secs(30);
+/// A silent backend keeps its place for this long. By then NATS has given up a route that was only slow.
+const SILENCE: Duration = Duration::from_millis(4500);
 /// A backend is silent once two of its heartbeats are this late.
 const LATENESS: Duration = Duration::from_millis(1500);
 
@@ -29,6 +30,9 @@ struct Member {
     expires: Duration,
     leaving: bool,
     has_roll: bool,
+    old_server: Option<u64>,
+    /// From its first heartbeat to its latest.
+    heard: Range<Duration>,
 }
 
 impl Roster {
@@ -47,6 +51,8 @@ impl Roster {
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
             has_roll: heartbeat.has_roll,
+            old_server: heartbeat.old_server,
+            heard: self.members.get(&id).map_or(now, |it| it.heard.start)..now,
         };
         let before = self.members.insert(id, member).or(self.late.remove(&id));
         let before = before.map(|old| old.leaving);
@@ -122,9 +128,25 @@ impl Roster {
         )
     }
 
+    /// The late backends on this old server, of whose hearers there this backend is the first.
+    pub fn late_beside(&self, server: u64) -> impl Iterator<Item = BackendId> {
+        let is_there = move |it: &(&BackendId, &Member)| it.1.old_server == Some(server);
+        let is_own = move |late: &Member| {
+            let mut before = self.members.range(..self.own).filter(is_there);
+            before.all(|it| it.1.heard.start >= late.heard.end)
+        };
+        let late = self.late.iter().filter(is_there);
+        late.filter_map(move |(&id, it)| is_own(it).then_some(id))
+    }
+
     /// Whether a message to the backend may arrive, however late.
     pub fn may_reach(&self, id: BackendId) -> bool {
         self.contains(id) || self.late.contains_key(&id)
+    }
+
+    /// Each of those, with this one.
+    pub fn reachable(&self) -> impl Iterator<Item = BackendId> {
+        self.members.keys().chain(self.late.keys()).copied()
     }
 
     /// The other backends that are not leaving.

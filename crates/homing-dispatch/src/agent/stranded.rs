@@ -1,45 +1,151 @@
 //! Keeps a driver's pings in order across runs of its app.
 //!
 //! Within a run, a phone sends its unsettled pings again on each session. A new run cannot, so its
-//! backend waits for the one that has them, for as long as that one says so.
+//! backend asks the others for copies of those that they have yet to save, and saves those first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{Agent, Host, PAGE};
-use crate::message::{BackendId, Message, Stranded};
+use crate::lease::{TERM, couriers};
+use crate::message::{BackendId, Message, Run};
+
+/// Inquiries are this far apart for each backend, so that each hears no more of them than of heartbeats.
+const GAP_PER_BACKEND: Duration = Duration::from_millis(5);
+/// An answer is taken for lost if a heartbeat comes without it, this long after the question.
+const LOST: Duration = Duration::from_millis(500);
+/// How long a run waits that has had another session, whose backend may be the one that is silent.
+const MOVED_PATIENCE: Duration = Duration::from_millis(400);
+/// So many of the largest pings fit in a message.
+const PINGS_PER_MESSAGE: usize = 8;
+
+#[derive(Default)]
+pub struct Inquiries {
+    /// They are numbered down from the top, and roll calls up from 0.
+    open: BTreeMap<u64, Inquiry>,
+    made: u64,
+    next_at: Duration,
+    /// When this backend was last without the NATS that it once had.
+    unconnected_at: Option<Duration>,
+}
+
+struct Inquiry {
+    runs: Vec<Run>,
+    made_at: Duration,
+    asked_again_at: BTreeMap<BackendId, Duration>,
+    answered: BTreeSet<BackendId>,
+    has_probed: bool,
+}
+
+impl Inquiry {
+    /// The answer to the call follows the pings, and comes from a backend of 0.3.0 too.
+    fn questions(&self, number: u64) -> [Message; 2] {
+        let call = Message::Call {
+            number,
+            drivers: Vec::new(),
+            revocations: Vec::new(),
+            mailboxes: Vec::new(),
+        };
+        [Message::WantPings(self.runs.clone()), call]
+    }
+}
+
+impl Inquiries {
+    pub fn answer(&mut self, number: u64, from: BackendId) {
+        if let Some(inquiry) = self.open.get_mut(&number) {
+            inquiry.answered.insert(from);
+        }
+    }
+}
 
 impl<H: Host> Agent<H> {
-    pub(super) fn report_stranded(&mut self) {
-        let mut news = BTreeMap::<_, Vec<_>>::new();
-        let has_moved_on = |it: &Stranded| {
-            let origin = self.host.session(&it.driver).and_then(|it| it.origin);
-            origin.is_none_or(|(run, _)| run != it.run) || self.outranked.contains_key(&it.driver)
-        };
-        for pings in self
-            .host
-            .late_pings()
-            .into_iter()
-            .filter(has_moved_on)
-            .take(PAGE)
-        {
-            news.entry(self.roster.keeper(&pings.driver))
-                .or_default()
-                .push(pings);
+    pub(super) fn review_inquiries(&mut self, now: Duration) {
+        let is_connected = self.host.is_connected();
+        if !is_connected && self.echo_at.is_some() {
+            self.inquiries.unconnected_at = Some(now);
         }
-        for (keeper, pings) in news {
-            self.send(keeper, Message::Stranded(pings));
+        // NATS says that it has dropped a backend only to one who writes to it.
+        for it in self.inquiries.open.values_mut().filter(|it| !it.has_probed) {
+            it.has_probed = true;
+            for silent in self
+                .roster
+                .reachable()
+                .filter(|id| !it.answered.contains(id))
+            {
+                self.host.send(Some(silent), &Message::Here(Vec::new()));
+            }
+        }
+        self.conclude_inquiries(now);
+        let may_ask = is_connected && now >= self.inquiries.next_at;
+        let runs = self.host.take_new_runs(if may_ask { PAGE } else { 0 });
+        if runs.is_empty() {
+            return;
+        }
+        let number = !self.inquiries.made;
+        self.inquiries.made += 1;
+        self.inquiries.next_at = now + GAP_PER_BACKEND * self.roster.count() as u32;
+        let inquiry = Inquiry {
+            runs,
+            made_at: now,
+            asked_again_at: BTreeMap::new(),
+            answered: BTreeSet::new(),
+            has_probed: false,
+        };
+        for question in inquiry.questions(number) {
+            self.host.send(None, &question);
+            self.own_mail.push_back(question);
+        }
+        self.inquiries.open.insert(number, inquiry);
+    }
+
+    /// Takes a backend's heartbeat. A slow NATS delays that too, so lateness repeats few questions.
+    pub(super) fn inquire_again(&mut self, now: Duration, backend: BackendId) {
+        let open = self.inquiries.open.iter_mut();
+        for (&number, inquiry) in open.filter(|it| !it.1.answered.contains(&backend)) {
+            let asked_at = inquiry
+                .asked_again_at
+                .entry(backend)
+                .or_insert(inquiry.made_at);
+            if now >= *asked_at + LOST {
+                *asked_at = now;
+                for question in inquiry.questions(number) {
+                    self.host.send(Some(backend), &question);
+                }
+            }
         }
     }
 
-    pub(super) fn pass_on_stranded(&mut self, from: BackendId, stranded: Vec<Stranded>) {
-        let mut news = BTreeMap::<_, Vec<_>>::new();
-        for pings in stranded {
-            for place in self.hints.places(&pings.driver).filter(|&it| it != from) {
-                news.entry(place).or_default().push(pings.clone());
-            }
+    pub(super) fn send_stranded(&mut self, to: BackendId, runs: &[Run]) {
+        for page in self.host.stranded_pings(runs).chunks(PINGS_PER_MESSAGE) {
+            self.send(to, Message::Pings(page.to_vec()));
         }
-        for (place, pings) in news {
-            self.send(place, Message::Earlier(pings));
-        }
+    }
+
+    /// After an outage of NATS, the backends that have yet to return to it are waited for too.
+    pub(super) fn conclude_inquiries(&mut self, now: Duration) {
+        let outage = self.inquiries.unconnected_at.filter(|&it| now < it + TERM);
+        self.inquiries.open.retain(|_, inquiry| {
+            let returning = couriers(self.lease.last_roll()).filter(|_| outage.is_some());
+            let mut awaited = self.roster.reachable().chain(returning);
+            let is_whole = awaited.all(|it| inquiry.answered.contains(&it));
+            let waited = now
+                - inquiry
+                    .made_at
+                    .max(self.inquiries.unconnected_at.unwrap_or_default());
+            inquiry.runs.retain(|run| {
+                let has_moved = || {
+                    let origin = self.host.session(&run.driver).and_then(|it| it.origin);
+                    origin.is_some_and(|it| it.0 == run.instance && it.1 > 0)
+                };
+                let is_over = is_whole
+                    || waited >= TERM
+                    || outage.is_none() && waited >= MOVED_PATIENCE && has_moved();
+                if is_over {
+                    self.host.release_pings(run);
+                }
+                !is_over
+            });
+            !inquiry.runs.is_empty()
+        });
     }
 }

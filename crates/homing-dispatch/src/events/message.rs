@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use homing_courier::Name;
+use homing_courier::{Mark, Name};
 
 use crate::nats::Headers;
 use crate::subject::{Prefix, escape};
@@ -32,14 +32,15 @@ pub enum Class {
     Silences,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Message {
     pub kind: Kind,
     pub driver: Name,
     pub headers: Headers,
     pub body: Arc<[u8]>,
-    /// The run of the app that sent it, if it is a ping with a mark.
-    pub run: Option<u64>,
+    /// A ping's mark, if it has one, and the Unix time at which a backend got it.
+    pub mark: Option<Mark>,
+    pub time_ms: u64,
 }
 
 impl Kind {
@@ -103,7 +104,29 @@ impl Message {
             driver,
             headers,
             body,
-            run: None,
+            mark: None,
+            time_ms: 0,
+        }
+    }
+
+    /// A ping is named by its mark, or else by the ID that its backend gave it.
+    pub fn ping(driver: Name, name: Result<Mark, String>, time_ms: u64, body: Arc<[u8]>) -> Self {
+        let mark = name.as_ref().ok().copied();
+        let marked = |it: Mark| {
+            format!(
+                "{}.{:x}.{}",
+                escape(driver.as_str()),
+                it.instance,
+                it.sequence
+            )
+        };
+        let id = name.map_or_else(|given| given, marked);
+        let mut ping = Self::new(Kind::Ping, driver, id, body);
+        ping.headers.add("Homing-Time-Ms", time_ms);
+        Self {
+            mark,
+            time_ms,
+            ..ping
         }
     }
 

@@ -31,6 +31,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub use self::check::StreamReport;
+use self::holds::Holds;
 use self::message::{Class, Kind, Message};
 use self::photos::Standstill;
 use self::queue::{Fate, Queue};
@@ -38,7 +39,7 @@ pub use self::streams::Streams;
 use self::survey::Survey;
 use crate::message::BackendId;
 use crate::nats::Client;
-use crate::subject::{Prefix, escape};
+use crate::subject::Prefix;
 
 pub struct Events {
     pub backend: BackendId,
@@ -58,6 +59,7 @@ pub struct Events {
 
 struct State {
     queue: Queue<Source>,
+    holds: Holds,
     survey: Survey,
     /// The last number that this backend gave to each kind.
     numbers: [u64; Kind::ALL.len()],
@@ -78,6 +80,8 @@ struct State {
 /// Who is told of an event's fate.
 enum Source {
     Phone(PingTicket),
+    /// It is a copy of a ping that another backend has too.
+    Backend,
     Session(Kind, Visit),
     /// A part of the ledger, and the event's number there.
     Ledger(usize, u64),
@@ -100,6 +104,7 @@ impl Events {
     pub fn new(backend: BackendId, prefix: Prefix, streams: Streams, client: Client) -> Arc<Self> {
         let state = State {
             queue: Queue::new(|kind| streams.of(kind).is_some()),
+            holds: Holds::default(),
             survey: Survey::of(streams.kinds_by_name().into_keys().flatten()),
             numbers: Default::default(),
             fates: Default::default(),
@@ -247,7 +252,8 @@ impl Events {
 
     /// Whether every event so far has been settled.
     pub fn is_empty(&self) -> bool {
-        self.state.lock().queue.oldest().is_none()
+        let state = self.state.lock();
+        state.queue.oldest().is_none() && state.holds.bytes == 0
     }
 
     /// Waits until every event so far has been settled, however long that takes. Photos' events
@@ -279,7 +285,8 @@ impl Events {
         let queued = queue.oldest().map(|it| self.now().saturating_sub(it.1));
         let waits = state.standstills.values().map(|it| it.length).chain(queued);
         EventStats {
-            queued_bytes: Class::ALL.map(|it| queue.bytes(it)).iter().sum(),
+            queued_bytes: Class::ALL.map(|it| queue.bytes(it)).iter().sum::<usize>()
+                + state.holds.bytes,
             oldest: waits.max().unwrap_or_default(),
             outcomes: [
                 ("saved", saved),
@@ -316,24 +323,31 @@ impl Events {
 
     /// A ping that finds no room stays on its phone, which is asked for it later.
     fn offer_ping(&self, driver: Name, mark: Option<Mark>, bytes: Arc<[u8]>, source: Source) {
-        let name = escape(driver.as_str());
-        let id = match mark {
-            Some(mark) => format!("{name}.{:x}.{}", mark.instance, mark.sequence),
-            None => format!(
-                "{}-ping-{}",
-                self.backend,
-                self.state.lock().next_number(Kind::Ping)
-            ),
-        };
-        let mut message = Message::new(Kind::Ping, driver.clone(), id, bytes);
-        message.run = mark.map(|it| it.instance);
-        message.headers.add("Homing-Time-Ms", unix_micros() / 1000);
+        let name = mark.ok_or_else(|| {
+            let number = self.state.lock().next_number(Kind::Ping);
+            format!("{}-ping-{number}", self.backend)
+        });
+        let ping = Message::ping(driver.clone(), name, unix_micros() / 1000, bytes);
         let mut state = self.state.lock();
-        if state.queue.has_room_for(Class::Pings, &driver) {
-            state.queue.add(self.now(), message, source);
-            self.added.notify_one();
-        } else {
+        if !state.has_room_for_ping(&driver) {
             state.declined_pings += 1;
+            return;
+        }
+        // Once a run's first ping is settled, so are those of the runs before it.
+        if let (
+            Some(Mark {
+                instance,
+                sequence: 0,
+            }),
+            Source::Phone(_),
+        ) = (mark, &source)
+            && self.streams.of(Kind::Ping).is_some()
+        {
+            state.holds.begin(driver, instance);
+        }
+        if let Some((ping, source)) = state.holds.add(self.now(), ping, source) {
+            state.queue.add(self.now(), ping, source);
+            self.added.notify_one();
         }
     }
 
@@ -375,7 +389,7 @@ impl Events {
                     Fate::Sent => PingOutcome::Sent,
                     Fate::Refused => PingOutcome::Refused,
                 }),
-                Source::Session(..) | Source::Ledger(..) | Source::Roll(_) => {}
+                Source::Backend | Source::Session(..) | Source::Ledger(..) | Source::Roll(_) => {}
                 #[cfg(test)]
                 Source::Simulated(phone) => drop(phone.send(fate)),
             }
@@ -400,6 +414,11 @@ impl PingOwner for Events {
 }
 
 impl State {
+    fn has_room_for_ping(&self, driver: &Name) -> bool {
+        let (own, all) = (self.holds.bytes_of(driver), self.holds.bytes);
+        self.queue.has_room_beside(Class::Pings, driver, own, all)
+    }
+
     fn next_number(&mut self, kind: Kind) -> u64 {
         self.numbers[kind as usize] += 1;
         self.numbers[kind as usize]

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use homing_courier::Name;
 
-use super::holds::Holds;
 use super::message::{Class, EARLY_HEADER, Kind, Message};
 
 /// How long an event's first try may go unanswered. Each later try gets twice as long.
@@ -89,7 +88,6 @@ pub struct Queue<S> {
     last_try: u64,
     /// How many tries were not an event's first.
     pub repeats: u64,
-    pub holds: Holds,
 }
 
 struct Event<S> {
@@ -105,6 +103,12 @@ struct Event<S> {
     may_never_fit: bool,
 }
 
+impl<S> Event<S> {
+    fn is_stuck(&self) -> bool {
+        self.is_denied || self.may_never_fit
+    }
+}
+
 /// One driver's events of one class.
 #[derive(Default)]
 struct Line {
@@ -112,8 +116,6 @@ struct Line {
     bytes: usize,
     /// Its first event is overdue at its stream.
     is_late: bool,
-    /// It has waited for another backend's, so none may wait for it, or they could take turns for ever.
-    was_held: bool,
     /// Those up to this one have been chosen to be shown early.
     shown: Serial,
 }
@@ -143,14 +145,18 @@ impl<S> Queue<S> {
             last_serial: 0,
             last_try: 0,
             repeats: 0,
-            holds: Holds::default(),
         }
     }
 
     /// Whether the driver's source may add another. It keeps what finds no room.
     pub fn has_room_for(&self, class: Class, driver: &Name) -> bool {
+        self.has_room_beside(class, driver, 0, 0)
+    }
+
+    /// The same, if `all` bytes are yet to be added, of which `own` are this driver's.
+    pub fn has_room_beside(&self, class: Class, driver: &Name, own: usize, all: usize) -> bool {
         let line = self.lines.get(&(class, driver.clone()));
-        line.map_or(0, |it| it.bytes * SHARE) < self.room(class)
+        (line.map_or(0, |it| it.bytes) + own) * SHARE + all < self.room(class)
     }
 
     /// The same, but the last quarter is for drivers who have none here, since any number may be stuck.
@@ -207,16 +213,14 @@ impl<S> Queue<S> {
         (self.events.values().next()).map(|it| (it.message.kind, it.added_at))
     }
 
-    /// The first of each line of pings that its stream has kept waiting and can take, with its age.
-    pub fn late_pings(&self, now: Duration) -> impl Iterator<Item = (&Message, Duration)> {
-        let lines = self.lines.iter().filter(|it| {
-            it.0.0 == Class::Pings && !it.1.was_held && self.has_stream[Kind::Ping as usize]
-        });
-        let firsts = lines.map(|(_, line)| &self.events[&line.events[0]]);
-        let late = firsts.filter(move |it| {
-            now >= it.added_at + FIRST_WAIT && !it.is_denied && !it.may_never_fit
-        });
-        late.map(move |it| (&*it.message, now - it.added_at))
+    /// The driver's pings and when each was added, unless NATS or their stream has refused the first.
+    pub fn savable_pings(&self, driver: &Name) -> impl Iterator<Item = (Duration, &Message)> {
+        let line = self.lines.get(&(Class::Pings, driver.clone()));
+        let events = line
+            .into_iter()
+            .flat_map(|it| &it.events)
+            .map(|it| &self.events[it]);
+        (events.take_while(|it| !it.is_stuck())).map(|it| (it.added_at, &*it.message))
     }
 
     pub fn doubt_size(&mut self, serial: Serial) {
@@ -288,14 +292,6 @@ impl<S> Queue<S> {
             let event = &self.events[&serial];
             let (message, was_denied) = (Arc::clone(&event.message), event.is_denied);
             let has_stream = self.has_stream[message.kind as usize];
-            if has_stream && self.holds.covers(now, &message, event.added_at) {
-                self.lines
-                    .entry(line_of(&message))
-                    .and_modify(|it| it.was_held = true);
-                self.passing.extend((event.tries == 0).then_some(message));
-                self.note_try(now, serial);
-                continue;
-            }
             if message.size() > max_payload {
                 if is_first {
                     self.note_try(now, serial);

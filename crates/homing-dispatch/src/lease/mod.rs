@@ -44,7 +44,7 @@ const MAX_MENDING: usize = 16;
 /// The note of a backend that serves only gateways. Any other's is its [`Reach`].
 /// Released backends read its low byte, which says that it has no connection.
 const GATEWAY: u16 = 0x200;
-/// The note of a backend that hears no call, and so takes no mailbox to be up to date. Its low byte is the same.
+/// It is added to the note of a backend that misses calls, and so takes no mailbox to be up to date.
 const DEAF: u16 = 0x100;
 
 /// The backends of the roll that drivers' phones can reach.
@@ -58,9 +58,9 @@ pub fn listeners(roll: &Roll) -> impl Iterator<Item = BackendId> {
     couriers(roll).filter(|&it| listens(roll, it))
 }
 
-/// Whether the backend holds a lease, and does not say there that it has lost NATS.
+/// Whether the backend holds a lease, and does not say there that it misses calls.
 pub fn listens(roll: &Roll, backend: BackendId) -> bool {
-    (roll.members.get(&backend.0)).is_some_and(|it| it.note != DEAF)
+    (roll.members.get(&backend.0)).is_some_and(|it| it.note & DEAF == 0)
 }
 
 /// Something to ask of the ledger. Each gets one [`Outcome`].
@@ -168,8 +168,9 @@ impl Lease {
     pub fn poll(&mut self, now: Duration) -> Option<Query> {
         if self.deadline().is_some_and(|due| due <= now) {
             (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
-            if self.renew.note != GATEWAY && self.reach.is_deaf(now) {
-                (self.renew.note, self.is_noted_deaf) = (DEAF, true);
+            if self.renew.note != GATEWAY && self.reach.misses_calls(now) {
+                self.renew.note = DEAF | self.reach.steady(now) as u16;
+                self.is_noted_deaf = true;
             } else if self.renew.publishes {
                 self.renew.note = self.reach.steady(now) as u16;
             }
@@ -220,7 +221,7 @@ impl Lease {
                 .joined
                 .filter(|&it| !page.more && self.joined.replace(it) != Some(it)),
             lapsed: lapsed.map(|it| BackendId(it.backend)).collect(),
-            listens_again: self.renew.note != DEAF && std::mem::take(&mut self.is_noted_deaf),
+            listens_again: self.renew.note & DEAF == 0 && std::mem::take(&mut self.is_noted_deaf),
             to_announce: Vec::new(),
         };
         let has_roll = self.roll.apply(&renewed.roll);
@@ -332,6 +333,20 @@ impl Lease {
     pub fn set_heard(&mut self, now: Duration, heard: usize) {
         self.reach
             .set(now, Reach::of(heard, self.roll.members.len()));
+    }
+
+    /// Looks for a backend that renews its lease and has a NATS, but is not heard here.
+    pub fn review_parting(&mut self, now: Duration, is_heard: impl Fn(BackendId) -> bool) {
+        let is_parted = self.roll.members.values().any(|it| {
+            let id = BackendId(it.backend);
+            Reach::from_note(it.note) != Reach::Nothing && !is_heard(id) && !self.is_quiet(id)
+        });
+        (self.reach).set_parted(now, is_parted && self.recent_roll(now).is_some());
+    }
+
+    /// Whether the ledger says that the backend has stopped renewing its lease.
+    pub fn is_quiet(&self, backend: BackendId) -> bool {
+        self.watch.is_quiet(backend.0)
     }
 
     /// Whether it has had no NATS for longer than a reconnection takes.

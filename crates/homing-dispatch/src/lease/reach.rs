@@ -30,7 +30,7 @@ impl Reach {
     }
 
     pub fn from_note(note: u16) -> Self {
-        match note {
+        match note as u8 {
             1 => Self::Minority,
             2 => Self::HalfOrMore,
             _ => Self::Nothing,
@@ -44,6 +44,8 @@ pub struct ReachHistory {
     /// When the reach last changed, and what had been steady until then.
     since: Duration,
     before: Reach,
+    /// Since when it has missed a backend that has a connection of its own.
+    parted_since: Option<Duration>,
 }
 
 impl ReachHistory {
@@ -60,6 +62,15 @@ impl ReachHistory {
     /// Whether it has had no connection for longer than a reconnection takes.
     pub fn is_deaf(&self, now: Duration) -> bool {
         self.current == Reach::Nothing && now >= self.since + RECONNECTION
+    }
+
+    pub fn set_parted(&mut self, now: Duration, is_parted: bool) {
+        self.parted_since = is_parted.then(|| self.parted_since.unwrap_or(now));
+    }
+
+    /// Whether some backend's calls cannot reach it, or nobody's.
+    pub fn misses_calls(&self, now: Duration) -> bool {
+        self.is_deaf(now) || self.parted_since.is_some_and(|it| now >= it + RECONNECTION)
     }
 
     /// No more than the least that it has reached in the last period.

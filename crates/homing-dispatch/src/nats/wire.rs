@@ -23,6 +23,7 @@ const MAX_MESSAGE_BYTES: usize = 128 << 20;
 #[serde(default)]
 pub struct Info {
     pub max_payload: usize,
+    pub server_id: String,
     pub version: String,
     pub cluster: String,
     /// It is about to hang up on its clients.
@@ -35,9 +36,13 @@ pub struct Info {
 }
 
 impl Info {
-    pub fn is_in_old_cluster(&self) -> bool {
+    pub fn is_old(&self) -> bool {
         let mut numbers = self.version.split('.').map(|it| it.parse().unwrap_or(0));
-        !self.cluster.is_empty() && (numbers.next(), numbers.next()) < (Some(2), Some(10))
+        (numbers.next(), numbers.next()) < (Some(2), Some(10))
+    }
+
+    pub fn is_in_old_cluster(&self) -> bool {
+        !self.cluster.is_empty() && self.is_old()
     }
 
     /// Why the server is unfit, if it is.

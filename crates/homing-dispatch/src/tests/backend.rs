@@ -10,7 +10,8 @@ use super::Planted;
 use crate::agent::{Agent, Host};
 use crate::lease::{Outcome, Query};
 use crate::message::{
-    Answer, BackendId, FleetName, KeptTry, Message, Push, Sighting, Since, Stranded, Verdict, mix,
+    Answer, BackendId, FleetName, KeptTry, Message, Push, Run, Sighting, Since, Stranded, Verdict,
+    mix,
 };
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
@@ -164,6 +165,14 @@ impl Host for SimulatedHost {
         self.is_connected
     }
 
+    fn old_server(&self) -> Option<u64> {
+        None
+    }
+
+    fn advertised(&self) -> usize {
+        0
+    }
+
     fn ledger_unread_for(&self) -> Option<Duration> {
         self.ledger_unread_for
     }
@@ -216,11 +225,17 @@ impl Host for SimulatedHost {
     fn repeat_arrivals(&mut self, _: Duration) {}
 
     /// There are no pings here.
-    fn late_pings(&self) -> Vec<Stranded> {
+    fn take_new_runs(&mut self, _: usize) -> Vec<Run> {
         Vec::new()
     }
 
-    fn hold_pings(&mut self, _: Stranded, _: Duration) {}
+    fn stranded_pings(&self, _: &[Run]) -> Vec<Stranded> {
+        Vec::new()
+    }
+
+    fn adopt_ping(&mut self, _: Stranded) {}
+
+    fn release_pings(&mut self, _: &Run) {}
 
     fn announce_end(&mut self, lease: &Lease) {
         if self.planted != Some(Planted::AnnouncesNoEnd) {
