@@ -4,8 +4,8 @@
 
 It breaks E2. A backend died in a repeat of an item, and left a spare write. The ledger was restored. After `recover`, the item's only event had no headers. a895c637 keeps them.
 
-**Cause.** An event finds its headers by its receipt's time, which `recover` now moves to that of the last write.
+**Cause.** An event finds its headers by its receipt's time, which `recover` moved to that of the last write.
 
-**Fix.** An event also takes the headers of a receipt that has its key and its digest. A backend of a895c637 still gives such an event without them.
+**Fix.** `recover` [changes no receipt's time](redated-receipts.md). A first fix matched events by key and digest too, which a backend of a895c637 does not.
 
-**Test.** The case of this name.
+**Tests.** The case of this name, and `recover-strips-headers-for-the-last-release`.

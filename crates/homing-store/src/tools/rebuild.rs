@@ -29,12 +29,6 @@ pub(super) struct Loss {
     pub is_store_whole: bool,
 }
 
-/// Whether another write's key shows that it came after the row's receipt.
-fn is_later(write: &Photo, row: &Photo) -> bool {
-    let is_after = key_times_us(&write.key).is_some_and(|it| *it.start() > row.at_us);
-    is_after && places::is_write(write) && write.key != row.key
-}
-
 impl Inner {
     /// Chooses among an item's `writes` in this store or another. A sole one is read only if the caller `wants_digest`.
     pub(super) async fn candidates(
@@ -120,49 +114,16 @@ impl Inner {
         }
     }
 
-    /// Whether a write of an erased row's bytes is from between that receipt and the last recovery. The ledger may have
-    /// lost that the row was forgotten, and that this write had a receipt. Only a repeated deletion shows that.
+    /// Whether another write of a row's bytes is from between that receipt and the last recovery. The ledger may have
+    /// lost that the row was forgotten, and that this write had a receipt. Only a repeated deletion shows that, so it stays.
     pub(super) async fn may_be_resent(&self, row: &Photo, write: &Photo) -> io::Result<bool> {
-        Ok(is_later(write, row) && write.at_us / 1_000_000 <= self.run(&ReadHead).await?.epoch)
+        let made_us = key_times_us(&write.key).map_or(write.at_us, |it| *it.start());
+        let is_later = places::is_write(write) && write.key != row.key && made_us > row.at_us;
+        Ok(is_later && made_us / 1_000_000 <= self.run(&ReadHead).await?.epoch)
     }
 
     /// Gives an item its receipt back, if it has lost it. Says whether one of these writes then has it.
     pub(super) async fn rebuild(&self, writes: Vec<Photo>, loss: Loss) -> io::Result<bool> {
-        let has_receipt = self.choose(writes.clone(), loss).await?;
-        if has_receipt && writes.len() > 1 {
-            self.date_by_last(writes, loss).await?;
-        }
-        Ok(has_receipt)
-    }
-
-    /// A backup can keep a forgotten photo beside the write that was sent again. So a receipt
-    /// takes the time of the last write of its bytes, which a repeated deletion spares.
-    async fn date_by_last(&self, mut writes: Vec<Photo>, loss: Loss) -> io::Result<()> {
-        let row = self.row(&writes[0].driver, &writes[0].item).await?;
-        let Some(row) = row.filter(|it| !it.erased && it.digest.is_some()) else {
-            return Ok(());
-        };
-        writes.retain(|it| row.extras.is_none() || it.at_us / 1_000_000 >= loss.since_s);
-        writes.sort_by_key(|it| it.at_us);
-        for write in writes.iter().rev().filter(|it| is_later(it, &row)) {
-            if !self.is_barred(&self.shelf, write).await?
-                && self.digest(&write.key).await? == row.digest
-            {
-                let later = Supplant {
-                    old_key: Some(row.key.clone()),
-                    photo: Photo {
-                        at_us: write.at_us,
-                        ..row.clone()
-                    },
-                    announce: None,
-                };
-                return self.run(&later).await.map(drop);
-            }
-        }
-        Ok(())
-    }
-
-    async fn choose(&self, writes: Vec<Photo>, loss: Loss) -> io::Result<bool> {
         let row = self.row(&writes[0].driver, &writes[0].item).await?;
         let has_receipt = |row: &Option<Photo>| {
             row.iter()
@@ -194,18 +155,11 @@ impl Inner {
                 let is_same = row
                     .digest
                     .map_or(row.bytes == photo.bytes, |it| photo.digest == Some(it));
-                let replaces = match is_same {
-                    true => is_newer && !row.erased && row.digest.is_some(),
-                    false => (is_newer && loss.is_store_whole) || is_proved,
-                };
+                let replaces = !is_same && ((is_newer && loss.is_store_whole) || is_proved);
                 if !replaces || matches!(reconcile::examine(self, row).await?, Held::Whole(_)) {
                     return Ok(false);
                 }
-                let extras = row.extras.clone().filter(|_| is_same);
-                Photo {
-                    extras,
-                    ..photo.clone()
-                }
+                photo.clone()
             }
             _ => return Ok(false),
         };

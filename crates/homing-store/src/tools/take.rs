@@ -95,6 +95,14 @@ impl Taking<'_> {
                     || (places::is_write(row) || row.erased)
                         && self.has_barred(row.photo_key()).await?);
             if !gives_way {
+                if self.source.is_own
+                    && bar.is_none()
+                    && !photo.erased
+                    && photo.body().is_none()
+                    && store.may_be_resent(row, &photo).await?
+                {
+                    self.put(&photo, &photo.key, bytes.clone()).await?;
+                }
                 return self
                     .compare(row, &photo, bytes, is_erased)
                     .await

@@ -197,7 +197,7 @@ impl Inner {
                 .await?
                 .map(Finding::Mended)),
             Verdict::Spare if is_named && !row.erased => Ok(None),
-            Verdict::Spare if row.erased && self.may_be_resent(&row, &object).await? => {
+            Verdict::Spare if self.may_be_resent(&row, &object).await? => {
                 self.orphan(object, clear_unclaimed).await
             }
             Verdict::Spare => self.clear(object).await,

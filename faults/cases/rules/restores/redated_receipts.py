@@ -1,14 +1,16 @@
-"""`recover` gives a receipt the time of a later write of its bytes."""
+"""A restored ledger has a receipt, and the store a later write of its bytes."""
 
 import os
 import time
 from datetime import UTC, datetime
 
-from faults.cases.rules.restores.resent_photos import PHOTO, forget_and_send
+from faults.cases.rules.restores.resent_photos import ERASE, PHOTO, forget_and_send
+from faults.kit.earlier import EarlierSite
 from faults.kit.tools import Site
 from rig.case import case, expect, given, need, until
 from rig.fleet import PUBLIC
-from rig.process import Probe
+from rig.postgres import Ledger
+from rig.process import HOMING, Probe, sh
 from rig.service import Service
 
 
@@ -89,6 +91,74 @@ def second_recover_loses_a_resent_photo(control: bool) -> None:
     site.photos("recover")
     service.objects.update(left)
     site.photos("recover")
+    site.photos(*erase, "--before", ran_at)
+    site.photos("recover")
+    lost = [it for it, photo in photos.items() if site.read("ann", it) != photo]
+    expect(not lost, f"photos that got receipts after the deletion are gone: {lost}")
+
+
+@case()
+def resent_photo_makes_a_second_recover_late(control: bool) -> None:
+    """A photo was forgotten and sent again. In the control it was not."""
+    Service()
+    site = Site(on_service=True)
+    site.store("ann", "parcel", PHOTO)
+    backup = given(site.fleet.ledger).back_up()
+    if control:
+        site.stop()
+    else:
+        forget_and_send(site, PHOTO)
+    given(site.fleet.ledger).restore(backup)
+    first, second = (site.photos("recover").stdout.splitlines()[1] for _ in range(2))
+    need("last receipt" in first, "no time is printed")
+    expect(first == second, f"the second recover says: {second}")
+
+
+@case()
+def recover_strips_headers_for_the_last_release(control: bool) -> None:
+    """A backend died in a repeat, and one of 0.3.0 gives the event. In the control there was no repeat."""
+    service = Service()
+    site = EarlierSite("a895c637", dispatch=True, on_service=True)
+    site.stop()
+    released = site.backend.argv[0]
+    site.fleet.program = site.backend.argv[0] = HOMING
+    site.start()
+    site.store_item("parcel", "door", PHOTO, "image/jpeg")
+    if control:
+        site.stop()
+    else:
+        time.sleep(0.2)
+        die_in_a_repeat(site, service)
+    site.photos("recover")
+    site.backend.argv[0] = released
+    site.start()
+    headers = [it.get("headers") for it in site.events()["events"]]
+    expect(headers == [{"content-type": "image/jpeg"}], f"the events have {headers}")
+
+
+@case()
+def import_skips_a_resent_photo(control: bool) -> None:
+    """A folder and its ledger go back, and step 4 imports the damaged folder. In the control only the ledger does."""
+    site = Site(ledger=Ledger())
+    photos = {"parcel": PHOTO, "other": os.urandom(50_000)}
+    for delivery in photos:
+        site.store("ann", delivery, PHOTO)
+    site.stop()
+    backup = given(site.fleet.ledger).back_up()
+    sh(f"cp -a {site.folder} saved")
+    site.start()
+    erase, ran_at = (*ERASE[:3], "--forget"), datetime.now(UTC).isoformat()
+    site.photos(*erase)
+    time.sleep(0.2)
+    for delivery, photo in photos.items():
+        site.store("ann", delivery, photo)
+    site.stop()
+    given(site.fleet.ledger).restore(backup)
+    sh(f"cp -a {site.folder} damaged")
+    if not control:
+        sh(f"rm -r {site.folder}; cp -a saved {site.folder}")
+    site.photos("recover")
+    site.photos("import", "damaged", check=False)
     site.photos(*erase, "--before", ran_at)
     site.photos("recover")
     lost = [it for it, photo in photos.items() if site.read("ann", it) != photo]
