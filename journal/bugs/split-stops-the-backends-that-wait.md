@@ -13,8 +13,8 @@ Expected: answers, from their own backends or the restarted one. Got: none of th
 Cause: the ledger refuses the old setting. Once one backend reads the ledger, the rest take that for their own cut and hold (`Word::hear_balancers`). They send phones away only if half of the others are well (`standing.rs::Comparison::look`).
 So by the code the hold lasts until about half of the fleet has restarted, and any fault that takes the ledger and NATS from most backends does the same.
 
-**Fix.** A backend that holds sends its phones to any other that is ready, at a drain's pace.
+**Fix.** A backend that holds sends its phones to any other that is ready, at a drain's pace. That still held them for about 10 s first.
+So the first part now lets a backend that has the old setting and no dispatch renew its lease, which reads the revocations, and say goodbye. Neither depends on the number of parts. All else is refused as before.
+A backend with dispatch still loses its lease. It hears of revocations by NATS, and a lease would draw requests that it cannot commit.
 
-**Tests.** The case of this name. The expected failure `split-holds-the-backends-that-wait` shows the cost, and passes on a895c637.
-
-**Cost.** The phones are still held for about 10 s first, and then crowd onto the restarted backends. Letting the old setting renew in the first part would avoid both, and was not tried.
+**Tests.** The case of this name, `split-holds-the-backends-that-wait`, and the test of a split in `crates/homing-ledger/tests/ledger.rs`.

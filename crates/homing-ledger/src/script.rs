@@ -135,6 +135,8 @@ pub struct Script {
     pub(crate) drivers: Vec<[u8; 16]>,
     /// A ledger that loses this counts as restored. The worker then ends it with a witness, which writes.
     pub(crate) must_last: bool,
+    /// It means the same however the ledger is split, so a process whose setting is from before a split may run it.
+    pub(crate) ignores_parts: bool,
     /// Where a database may commit and free its locks, as counts of statements.
     pub(crate) ends: Vec<usize>,
 }

@@ -170,6 +170,20 @@ async fn each_part_keeps_to_its_own_drivers() {
         assert!(is_refused(Ledger::new(at(wrong)).run(&again).await));
     }
 
+    let unsplit = Ledger::new(at(first.clone()));
+    let renew = |publishes| homing_ledger::Renew {
+        publishes,
+        ..Default::default()
+    };
+    let (follows, dispatches, list) = (renew(false), renew(true), List::default());
+    let answers = tokio::join!(
+        unsplit.run(&follows),
+        unsplit.run(&dispatches),
+        unsplit.run(&list),
+        unsplit.run(&again),
+    );
+    assert!(answers.0.is_ok() && answers.1.is_err() && answers.2.is_err() && is_refused(answers.3));
+
     let revoke = |sequence, until_s| Revoke {
         driver: again.driver.clone(),
         sequence: Some(sequence),

@@ -76,6 +76,7 @@ impl Queue {
                     shared: shared.clone(),
                     memory: None,
                     failure: None,
+                    split: None,
                 };
                 (
                     Self {
@@ -148,6 +149,8 @@ struct Worker<D> {
     memory: Option<Memory>,
     /// When the last try to connect failed, which ledger was then expected, and why.
     failure: Option<(Instant, Option<LedgerId>, Error)>,
+    /// The connection leads to the first part of a wider split, so most requests get this.
+    split: Option<Refusal>,
 }
 
 impl<D: Database> Worker<D> {
@@ -195,6 +198,10 @@ impl<D: Database> Worker<D> {
                     );
                 }
                 Task::Run(script) => {
+                    if let Err(error) = self.admit(&script, callers.is_empty()).await {
+                        _ = answer.send(Err(error));
+                        continue;
+                    }
                     callers.push((script.results(), answer));
                     whole.must_last |= script.must_last;
                     let start = whole.statements.len();
@@ -214,7 +221,18 @@ impl<D: Database> Worker<D> {
         }
     }
 
-    async fn transact(&mut self, script: Script) -> Result<Vec<Rows>, Error> {
+    /// Only a round trip's first request connects, so all are judged by the connection that runs them.
+    async fn admit(&mut self, script: &Script, is_first: bool) -> Result<(), Error> {
+        if is_first {
+            self.stay_connected().await?;
+        }
+        match &self.split {
+            Some(refusal) if !script.ignores_parts => Err(refusal.clone().into()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn stay_connected(&mut self) -> Result<(), Error> {
         let found = self.memory.map(|it| it.ledger);
         let expected = *self.shared.id.lock();
         if !self.database.is_connected() || expected != found {
@@ -234,6 +252,10 @@ impl<D: Database> Worker<D> {
                 return Err(error);
             }
         }
+        Ok(())
+    }
+
+    async fn transact(&mut self, script: Script) -> Result<Vec<Rows>, Error> {
         self.witnessed(script).await.map_err(|error| match error {
             // Some of it may have been committed. The next request is refused when it connects.
             Error::Refused(refusal) => Error::Unknown(refusal.to_string()),
@@ -276,13 +298,15 @@ impl<D: Database> Worker<D> {
             None => return Err(Refusal::Missing(place).into()),
         }
         let head = self.run(&ReadHead).await?;
-        if head.part != self.part {
-            return Err(Refusal::OtherPart {
-                place,
-                found: head.part,
-                expected: self.part,
-            }
-            .into());
+        self.split = (head.part != self.part).then(|| Refusal::OtherPart {
+            place: place.clone(),
+            found: head.part,
+            expected: self.part,
+        });
+        let is_still_first =
+            head.part.index + self.part.index == 0 && head.part.of.is_multiple_of(self.part.of);
+        if let Some(refusal) = self.split.take_if(|_| !is_still_first) {
+            return Err(refusal.into());
         }
         let expected = *self.shared.id.lock().get_or_insert(head.id);
         if head.id != expected {

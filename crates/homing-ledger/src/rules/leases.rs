@@ -72,6 +72,8 @@ impl Operation for Renew {
     type Output = Renewed;
 
     fn write(&self, script: &mut Script) {
+        // In dispatch a lease also draws requests that need every part, and revocations come by NATS too.
+        script.ignores_parts = !self.publishes;
         sql!(
             script,
             "SELECT :queue WHERE NOT EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 0 AND note = :note)",
@@ -144,6 +146,7 @@ impl Operation for Goodbye {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
+        script.ignores_parts = true;
         sql!(
             script,
             "SELECT :queue",
