@@ -140,13 +140,13 @@ impl Folder {
             .inspect_err(|_| _ = fs::remove_file(&path))
     }
 
-    /// Durably gives the file at `key` the name `link` too. Other bytes that have that name are set aside.
+    /// Durably gives the file at `key` the name `link` too. A file of that name is set aside if it has other bytes, or cannot be read.
     pub fn link(&self, key: &str, link: &str) -> io::Result<()> {
         let (file, named) = (self.root.join(key), self.root.join(link));
         // A copy of the folder may have made two files of one.
         if let Ok(other) = fs::metadata(&named)
             && other.ino() != fs::metadata(&file)?.ino()
-            && fs::read(&named)? != fs::read(&file)?
+            && fs::read(&named).ok() != Some(fs::read(&file)?)
         {
             let names = layout::below(NAMED, link).unwrap_or(link);
             let aside = format!("{CONFLICTS}/{names}/{}", layout::fresh_name());

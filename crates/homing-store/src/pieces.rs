@@ -10,6 +10,7 @@ use bytes::Bytes;
 use homing_ledger::{AddPiece, Added, Digest, DraftId, EndDraft, FindDrafts, Piece, TakeDueDraft};
 use tokio::time::sleep;
 
+use crate::bucket::is_throttled;
 use crate::drafts::{self, Resumption};
 use crate::rules::{Request, Services};
 use crate::spool::SpoolReader;
@@ -152,6 +153,24 @@ impl Job {
 }
 
 impl Inner {
+    /// Takes a piece for lost if it cannot be read while the label can.
+    async fn unless_rotten<T, F: Future<Output = io::Result<Option<T>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> io::Result<Option<T>> {
+        if let found @ Ok(_) = read().await {
+            return found;
+        }
+        self.prove().await?;
+        let error = match read().await {
+            Err(error) if !is_throttled(&error) => error,
+            found => return found,
+        };
+        self.prove().await?;
+        tracing::warn!(%error, "an object cannot be read, so the phone's bytes take its place");
+        Ok(None)
+    }
+
     pub async fn keep_sweeping(&self) {
         loop {
             self.health.usable().await;

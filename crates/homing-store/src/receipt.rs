@@ -9,7 +9,6 @@ use tokio::sync::oneshot;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::sleep;
 
-use crate::bucket::is_throttled;
 use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::item::{Item, content_type};
@@ -56,6 +55,16 @@ impl Services for Inner {
     async fn delete(&self, key: &str) -> io::Result<()> {
         self.shelf.delete(key).await
     }
+
+    async fn rewrite(&self, row: &Photo, bytes: Bytes) -> io::Result<()> {
+        let store = self.prove().await?;
+        tracing::warn!(
+            key = row.key,
+            "a photo cannot be read, so it is written again"
+        );
+        self.put_as(row, &row.key, &[bytes], &store).await?;
+        self.prove_write(&store, &row.key, row.bytes).await
+    }
 }
 
 /// The services of one claim. What they read of the store changes a row only once the store is proved.
@@ -81,7 +90,7 @@ impl Services for Settling<'_> {
     }
 
     async fn digest(&self, key: &str) -> io::Result<Option<Digest>> {
-        let digest = self.0.unless_rotten(|| self.0.digest(key)).await?;
+        let digest = self.0.digest(key).await?;
         if digest != Some(self.1.digest) {
             self.prove().await?;
         }
@@ -91,27 +100,13 @@ impl Services for Settling<'_> {
     async fn delete(&self, key: &str) -> io::Result<()> {
         self.0.delete(key).await
     }
+
+    async fn rewrite(&self, row: &Photo, bytes: Bytes) -> io::Result<()> {
+        self.0.rewrite(row, bytes).await
+    }
 }
 
 impl Inner {
-    /// Takes an object for lost if it cannot be read while the label can. Use it only where a phone has the same bytes.
-    pub async fn unless_rotten<T, F: Future<Output = io::Result<Option<T>>>>(
-        &self,
-        read: impl Fn() -> F,
-    ) -> io::Result<Option<T>> {
-        if let found @ Ok(_) = read().await {
-            return found;
-        }
-        self.prove().await?;
-        let error = match read().await {
-            Err(error) if !is_throttled(&error) => error,
-            found => return found,
-        };
-        self.prove().await?;
-        tracing::warn!(%error, "an object cannot be read, so the phone's bytes take its place");
-        Ok(None)
-    }
-
     /// Writes a photo, and gives the claim for it. Nothing new is begun once the sender of `unwanted` is dropped.
     pub async fn write_photo(
         &self,

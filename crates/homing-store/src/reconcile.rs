@@ -6,10 +6,11 @@
 use std::io;
 
 use bytes::Bytes;
-use homing_ledger::{Digest, FillHeaders, Origin, Photo, PhotoKey, ReplaceKey, SetDigest};
+use homing_ledger::{Digest, FillHeaders, Get, Origin, Photo, PhotoKey, ReplaceKey, SetDigest};
 
+use crate::bucket::is_throttled;
 use crate::layout::{self, PHOTOS};
-use crate::rules::Services;
+use crate::rules::{self, Services};
 use crate::shelf;
 
 /// In a row's key, this is followed by the start of each digest that may be the receipt's. No object has such a key.
@@ -29,6 +30,8 @@ pub(crate) enum Verdict {
     Spare,
     /// It is the receipt's photo, which the store has lost.
     Mends,
+    /// It is the receipt's photo, which could not be read, and has been written again under its key.
+    Rewritten,
     Different,
     /// Nothing shows whether it is the receipt's photo.
     Unknown,
@@ -45,7 +48,7 @@ pub(crate) enum Bearer<'a> {
 }
 
 /// Judges a `copy`, which has its digest, and gives the row whatever that shows and the row lacks.
-/// The copy's `content` is awaited only if the row has no digest.
+/// The copy's `content` is awaited only if the row has no digest, or its photo cannot be read.
 pub(crate) async fn reconcile(
     services: &impl Services,
     row: &Photo,
@@ -71,9 +74,11 @@ pub(crate) async fn reconcile(
     if row.erased {
         return Ok(row.digest.map_or(Verdict::Unknown, |_| Verdict::Spare));
     }
-    let verdict = match (look_at(services, row).await?, row.digest) {
-        (Held::Whole(found), _) if found != digest => return Ok(Verdict::Different),
-        (Held::Whole(_), _) => Verdict::Spare,
+    let verdict = match (look_at(services, row).await, row.digest) {
+        (Err(_), Some(_)) => rewrite_if_unreadable(services, row, content).await?,
+        (Err(error), None) => return Err(error),
+        (Ok(Held::Whole(found)), _) if found != digest => return Ok(Verdict::Different),
+        (Ok(Held::Whole(_)), _) => Verdict::Spare,
         (_, Some(_)) => Verdict::Mends,
         (_, None) if bearer == Bearer::Backup => Verdict::Mends,
         // What a copy that was cut short has left is the photo's start.
@@ -108,6 +113,38 @@ pub(crate) async fn reconcile(
             .await?;
     }
     Ok(verdict)
+}
+
+/// No error shows whether an object is damaged or its store will serve it again. Writing it
+/// under its own key is right in both cases, since its receipt and its event stay true.
+async fn rewrite_if_unreadable(
+    services: &impl Services,
+    row: &Photo,
+    content: impl Future<Output = io::Result<Option<Bytes>>>,
+) -> io::Result<Verdict> {
+    // A store that cannot serve the copy either is failing, and is left alone.
+    let is_sound = |it: &Bytes| Some(shelf::digest(std::slice::from_ref(it))) == row.digest;
+    let bytes = match (
+        content.await?.filter(is_sound),
+        look_at(services, row).await,
+    ) {
+        (_, Ok(Held::Whole(_))) => return Ok(Verdict::Spare),
+        (_, Ok(_)) => return Ok(Verdict::Mends),
+        (Some(bytes), Err(error)) if !is_throttled(&error) => bytes,
+        (_, Err(error)) => return Err(error),
+    };
+    let written = services.rewrite(row, bytes).await;
+    let (driver, item) = (row.driver.clone(), row.item.clone());
+    let now = services.run(&Get { driver, item }).await?;
+    if now.is_none_or(|it| it.erased || it.key != row.key) {
+        rules::discard(services, row.photo_key()).await?;
+        return Err(io::Error::other("the photo was erased or mended meanwhile"));
+    }
+    written?;
+    Ok(match look_at(services, row).await? {
+        Held::Whole(_) => Verdict::Rewritten,
+        _ => Verdict::Mends,
+    })
 }
 
 /// Reads a receipt's photo. One that was recorded with no digest gets it now, if it still has its size.

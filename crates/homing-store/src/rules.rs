@@ -31,6 +31,10 @@ pub trait Services {
     /// The same, for only its digest.
     fn digest(&self, key: &str) -> impl Future<Output = io::Result<Option<Digest>>> + Send;
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
+    /// Writes a receipt's own bytes over its object, which cannot be read.
+    fn rewrite(&self, _: &Photo, _: Bytes) -> impl Future<Output = io::Result<()>> + Send {
+        async { Err(io::ErrorKind::Unsupported.into()) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,7 +88,7 @@ async fn repeat(services: &impl Services, claim: &Claim, row: Photo) -> io::Resu
         Verdict::Spare if row.erased || (row.digest.is_some() && row.extras.is_some()) => {
             Ok(Some(Answer::Receipt(row)))
         }
-        Verdict::Spare => Ok(None),
+        Verdict::Spare | Verdict::Rewritten => Ok(None),
         Verdict::Different => Ok(Some(Answer::Conflict)),
         Verdict::Mends if copy.body().is_some() || copy.key == row.key => Err(io::Error::other(
             format!("{} is missing or damaged", row.key),

@@ -273,6 +273,10 @@ impl Taking<'_> {
                 self.store.link(row).await;
                 Ok(Imported::Present)
             }
+            Verdict::Rewritten => {
+                self.store.link(row).await;
+                Ok(Imported::New)
+            }
             Verdict::Mends => {
                 // Only under that key do the source's later erasures reach it.
                 let key = key_here(photo);

@@ -196,6 +196,7 @@ impl Inner {
                 .mend(&row, None, &bytes, digest, store)
                 .await?
                 .map(Finding::Mended)),
+            Verdict::Rewritten => Ok(Some(Finding::Mended(row))),
             Verdict::Spare if is_named && !row.erased => Ok(None),
             Verdict::Spare if self.may_be_resent(&row, &object).await? => {
                 self.orphan(object, clear_unclaimed).await
@@ -257,7 +258,7 @@ impl Inner {
     }
 
     /// Writes an object with the type of `photo`.
-    pub(super) async fn put_as(
+    pub(crate) async fn put_as(
         &self,
         photo: &Photo,
         key: &str,

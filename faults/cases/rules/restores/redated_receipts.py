@@ -5,12 +5,11 @@ import time
 from datetime import UTC, datetime
 
 from faults.cases.rules.restores.resent_photos import ERASE, PHOTO, forget_and_send
-from faults.kit.earlier import EarlierSite
 from faults.kit.tools import Site
 from rig.case import case, expect, given, need, until
 from rig.fleet import PUBLIC
 from rig.postgres import Ledger
-from rig.process import HOMING, Probe, sh
+from rig.process import Probe, release, sh
 from rig.service import Service
 
 
@@ -117,12 +116,7 @@ def resent_photo_makes_a_second_recover_late(control: bool) -> None:
 @case()
 def recover_strips_headers_for_the_last_release(control: bool) -> None:
     """A backend died in a repeat, and one of 0.3.0 gives the event. In the control there was no repeat."""
-    service = Service()
-    site = EarlierSite("a895c637", dispatch=True, on_service=True)
-    site.stop()
-    released = site.backend.argv[0]
-    site.fleet.program = site.backend.argv[0] = HOMING
-    site.start()
+    service, site = Service(), Site(dispatch=True, on_service=True)
     site.store_item("parcel", "door", PHOTO, "image/jpeg")
     if control:
         site.stop()
@@ -130,7 +124,7 @@ def recover_strips_headers_for_the_last_release(control: bool) -> None:
         time.sleep(0.2)
         die_in_a_repeat(site, service)
     site.photos("recover")
-    site.backend.argv[0] = released
+    site.backend.argv[0] = release("a895c637")
     site.start()
     headers = [it.get("headers") for it in site.events()["events"]]
     expect(headers == [{"content-type": "image/jpeg"}], f"the events have {headers}")

@@ -1,0 +1,81 @@
+"""A bucket cannot serve one stored photo."""
+
+import random
+
+from faults.kit.tools import Site
+from rig import photos
+from rig.case import case, expect, need
+from rig.service import Answer, Objects, Request, Service
+
+PHOTO = random.Random(1).randbytes(500_000)
+
+
+class Failing(Request):
+    unreadable = ""
+
+    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+        if self.command == "GET" and key == self.unreadable:
+            return 500, b"<Error><Code>InternalError</Code></Error>"
+        return super().act(objects, key, body)
+
+
+@case()
+def passing_read_error_deletes_an_announced_key(control: bool) -> None:
+    """A photo is sent again while reads of it fail. In the control they do not."""
+    service = Service()
+    service.RequestHandlerClass = Failing
+    site = Site(dispatch=True, on_service=True)
+    site.store("ann", "parcel", b"porch")
+    [photo] = site.listed()
+    Failing.unreadable = "" if control else photo["key"]
+    site.send("ann", "parcel", b"porch", 15)
+    Failing.unreadable = ""
+    site.store("ann", "parcel", b"porch")
+    expect(photo["key"] in service.objects, "a sound photo's key is deleted")
+    keys = [it["key"] for it in site.events()["events"]]
+    expect(keys == [photo["key"]], f"the photo's events name {keys}")
+
+
+def rot(site: Site, key: str, is_deleted: bool) -> None:
+    [part] = (site.minio.folder / "photos" / key).glob("*/part.1")
+    if is_deleted:
+        photos.Bucket(site.minio.endpoint).s3.remove_object("photos", key)
+    else:
+        with part.open("r+b") as file:
+            file.seek(8192)
+            file.write(bytes(4096))
+    need(site.photos("verify", check=False).returncode, "the photo is still whole")
+
+
+def move_to_a_bucket() -> tuple[Site, str]:
+    """Gives the key of the one photo, which the site's folder still has."""
+    site = Site()
+    site.store("ann", "parcel", PHOTO)
+    site.stop()
+    site.new_bucket()
+    site.name_the_bucket()
+    site.photos("create")
+    site.photos("import", site.folder)
+    return site, site.listed()[0]["key"]
+
+
+@case()
+def import_cannot_mend_a_rotten_photo(control: bool) -> None:
+    """MinIO's disk damages a photo. In the control it is deleted."""
+    site, key = move_to_a_bucket()
+    rot(site, key, control)
+    site.photos("import", site.folder, check=False)
+    expect(not site.photos("verify", check=False).returncode, "it is not mended")
+    expect(site.read("ann", "parcel") == PHOTO, "it has other bytes")
+
+
+@case()
+def verify_cannot_mend_a_rotten_photo(control: bool) -> None:
+    """MinIO's disk damages a photo that has a spare copy. In the control it is deleted."""
+    site, key = move_to_a_bucket()
+    rot(site, key, control)
+    spare = key[:-1] + ("1" if key.endswith("0") else "0")
+    s3 = photos.Bucket(site.minio.endpoint).s3
+    s3.fput_object("photos", spare, str(site.folder / key))
+    expect(not site.photos("verify", check=False).returncode, "it is not mended")
+    expect(site.read("ann", "parcel") == PHOTO, "it has other bytes")
