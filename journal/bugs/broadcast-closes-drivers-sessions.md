@@ -13,5 +13,12 @@ Release a895c637 closed none, and reset 130 of the drivers' streams.
 
 **Test.** The case of this name.
 
-**Open.** Forwarded connections are admitted while they are idle, and only a close frees what arrives later. Such a worker now loses sessions from about 1,000 connections, where it bore 1,600 by leaving the kernel's bytes uncounted.
-That was worse, since it had no bound. The case `broadcast-closes-forwarded-sessions` shows it, as an expected failure.
+## Forwarded sessions
+
+That fix left forwarded sessions to be closed, from about 1,000 connections where the release bore 1,600. They are admitted while idle, and nothing but a close frees what arrives later.
+
+**Fix.** What a service has put in the kernel's buffers still holds a gateway's client back and has its new streams refused, but it closes no session. TCP stops the service there.
+
+**Cost.** After such a broadcast, the kernel may hold up to 32 KiB for each open connection beyond the budget. What each holds in the process still counts, and so bounds their number.
+
+**Test.** `broadcast-closes-forwarded-sessions`, in which all 1,440 connections now get their bytes.

@@ -16,8 +16,8 @@ Cause: each request with a body takes a new connection, and `http3/exchange.rs::
 
 With no delay in the handler, 1,000 POSTs left 552 ports waiting with Node, and 85 with gunicorn (`_time_wait.py.txt`). By arithmetic the default 28,232 ports last for 470 POSTs a second, or 850 with plain Node. That rate was not run. A named service left 2.
 
-**Fix.** The socket is closed with `TCP_LINGER2` at -1, so the kernel delivers every byte and the FIN, and then forgets the connection. A plain reset would drop what is still queued, and to wait for the service to close would hold a descriptor for its whole keep-alive.
+**Fix.** New connections [reuse the waiting ports](left-connection-cuts-an-upload-at-a-proxy.md).
 
-**Cost.** The service's kernel gets a reset after the FIN. Linux still gives its reader every byte and then the end. Other systems were not tried, and one that drops unread bytes at a reset would fail a handler that reads after its whole answer.
+**What failed.** At first the socket was closed with `TCP_LINGER2` at -1, so the kernel delivered every byte and the FIN, and then reset the connection. HAProxy drops what it holds at a reset.
 
 **Test.** The case of this name, `kept-streams-posts-use-up-the-backends-ports` and `next-request-cuts-an-unread-upload`.

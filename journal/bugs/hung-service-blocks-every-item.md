@@ -16,10 +16,10 @@
 
 **Elsewhere.** Whole streams that wait 5 s for an unreachable service should count in the same way.
 
-**Fix.** A whole stream whose answer is unwanted is reset after standing still for 3 s, while its session is open and has all but three of its streams in use. The manual allowed that from 48, but [until then they hold nothing up](paused-service-loses-whole-uploads.md).
+**Fix.** The phone opens a stream to a service only if the backend's limit then leaves it four. The backend allows a session that uses services four more, so it takes as many as before.
 
-**Not chosen.** Refusing streams past 64 would drop whole uploads to a sound service, whose senders have left. Giving the phone more streams in their place would only move the limit to memory, where it costs the session.
+**What failed.** The backend reset such streams after 3 s, which [lost whole uploads to a service that only paused](paused-service-loses-whole-uploads.md).
 
-**Cost.** A service that pauses for over 3 s loses such uploads past a session's 94th, and sees them reset.
+**Cost.** Beside 98 unread uploads, streams to other services wait, for up to 180 s.
 
 **Test.** The case `hung-service-blocks-every-item`.

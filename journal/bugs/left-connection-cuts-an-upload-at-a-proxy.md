@@ -7,11 +7,12 @@ The service then lacked the last 8 to 28 kB of some uploads, in six of six runs,
 
 **Cause.** To [hold no port](http3-posts-use-up-the-backends-ports.md), the gateway had the kernel reset each connection that it left, once all was acknowledged. A server can still read what came before a reset, but HAProxy drops what it holds.
 
-**Fix.** Such a connection is closed in good order while those of the last minute hold under a quarter of the machine's ports, or an eighth if it carried 16 KiB or less.
-To close all in good order was rejected, since every request would fail from 470 bodies a second, also for services that read before they answer.
+**Fix.** No connection is reset for its port. The gateway half-closes it, and notes its port once the service has closed too. When an eighth of the machine's ports wait like that, a new connection binds the oldest by number.
+Linux gives a bound socket a waiting pair of addresses whatever `tcp_tw_reuse` says, if the old connection had timestamps. If there is no port at all, a dial waits for one.
 
-**Cost.** A backend holds up to a quarter of the ports towards a service, so four busy ones on one address can use them all.
+**What failed.** The first fix closed in good order only while a quarter of the ports were spare. Past 117 bodies a second, or 58 small ones, the reset and the loss returned.
+To reuse every port at once was not tried, since routers that track connections may still hold the old one. To reuse them only when none is left would bind them all, and the kernel gives a bound port to nobody else.
 
-**Open.** Past that share, which is 117 or 58 bodies a second with Linux's usual range, the reset and the loss return. The gateway cannot see whether a proxy has passed a body on.
+**Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to 5 s. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
 
-**Tests.** The case of this name, the same by HTTP/3, and `large-posts-use-up-the-backends-ports`. `busy-gateway-cuts-an-upload-at-a-proxy` is an expected failure.
+**Tests.** The case of this name, the same by HTTP/3, `busy-gateway-cuts-an-upload-at-a-proxy` and `large-posts-use-up-the-backends-ports`.

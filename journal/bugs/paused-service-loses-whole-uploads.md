@@ -7,8 +7,10 @@
 **Cause.** [To leave streams for items](hung-service-blocks-every-item.md), such uploads were reset while their session had over 64, though streams were left and no item waited.
 That also held for an upload which was all in the kernel, and whose reset freed no stream.
 
-**Fix.** One is reset only if it still has a stream, and its session has all but three of its streams in use, for any purpose.
+**Fix.** No whole upload is reset to free a stream. The phone holds new streams to services back instead, while it has four or fewer left.
 
-**Cost.** Beside a hung service, items win their streams a few at a time. A service that pauses still loses such uploads past a session's 94th, as the manual says.
+**What failed.** The first fix reset them only once the session had three streams left. That lost 26 of 120 uploads.
 
-**Tests.** The case of this name, and `hung-service-blocks-every-item`.
+**Cost.** An app's 99th stream waits until the service reads. A phone of 0.3.0 keeps no streams back, so its items can wait for up to 180 s behind a hung service, as they did at that release.
+
+**Tests.** The case of this name, `paused-service-loses-uploads-past-a-sessions-streams` and `hung-service-blocks-every-item`.

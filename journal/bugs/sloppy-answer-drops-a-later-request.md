@@ -9,6 +9,6 @@ Python's client takes all of these. Through Homing, its second `POST` after one 
 
 **Fix.** It skips headers that it cannot read, and bytes that come while no request awaits an answer. After such bytes it still agrees to no WebSocket.
 
-**Left.** An answer with over 256 headers, or with a transfer coding other than `chunked`, still ends the stream in that way.
+A second test found the same after an answer with over 256 headers, one in `gzip, chunked`, and one in HTTP/1.0 that has only `Keep-Alive`. The gateway now follows those too.
 
-**Test.** The case of this name.
+**Tests.** The case of this name, and `unusual-answer-drops-the-next-request`.

@@ -10,6 +10,7 @@ mod http1;
 mod http3;
 mod line;
 mod places;
+mod ports;
 mod relay;
 mod rewrite;
 mod service;

@@ -5,18 +5,25 @@
 //! charged to their sessions.
 
 use std::collections::HashMap;
-use std::io;
-use std::net::SocketAddr;
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::Duration;
 
 use homing::quic::Account;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::places::Place;
+use crate::ports;
+
+/// If a service takes longer to close its end, the kernel sees the connection out, and its port waits unused.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
+const PORT_CHECK: Duration = Duration::from_millis(100);
 
 /// Each holds 448 KiB at most. Half are given only to connections that have carried [`BUSY_BYTES`],
 /// since idle ones would take them all.
@@ -101,20 +108,61 @@ impl Grant {
         self.wide.get().map_or(2 * NARROW_BYTES, |_| 0)
     }
 
-    /// The buffers are set first, since a window cannot be taken back.
+    /// It waits while the machine has no port for the address.
     pub fn dial(&self, address: SocketAddr) -> impl Future<Output = io::Result<TcpStream>> + use<> {
         let bytes = self.wide.get().map_or(NARROW_BYTES, |_| WIDE_BYTES);
         async move {
-            let socket = match address {
-                SocketAddr::V4(_) => TcpSocket::new_v4(),
-                SocketAddr::V6(_) => TcpSocket::new_v6(),
-            }?;
-            let options = SockRef::from(&socket);
-            options.set_recv_buffer_size(bytes.min(options.recv_buffer_size()?))?;
-            options.set_tcp_notsent_lowat(bytes as u32)?;
-            socket.connect(address).await
+            let mut port = ports::take(address);
+            loop {
+                match dial_from(port, address, bytes).await {
+                    Err(error) if lacks_port(&error) && port.is_some() => port = None,
+                    Err(error) if lacks_port(&error) && has_source(address) => {
+                        Box::pin(sleep(PORT_CHECK)).await;
+                        port = ports::take(address);
+                    }
+                    dialled => return dialled,
+                }
+            }
         }
     }
+}
+
+fn lacks_port(error: &io::Error) -> bool {
+    [ErrorKind::AddrNotAvailable, ErrorKind::AddrInUse].contains(&error.kind())
+}
+
+/// A machine that has no address to dial from, as with IPv6 turned off, gives the same error as one with no port.
+fn has_source(to: SocketAddr) -> bool {
+    let socket = std::net::UdpSocket::bind(any_address(to, 0));
+    socket.and_then(|it| it.connect(to)).is_ok()
+}
+
+fn any_address(like: SocketAddr, port: u16) -> SocketAddr {
+    match like {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+    }
+}
+
+/// The buffers are set first, since a window cannot be taken back.
+async fn dial_from(port: Option<u16>, address: SocketAddr, bytes: usize) -> io::Result<TcpStream> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4(),
+        SocketAddr::V6(_) => TcpSocket::new_v6(),
+    }?;
+    let options = SockRef::from(&socket);
+    options.set_recv_buffer_size(bytes.min(options.recv_buffer_size()?))?;
+    options.set_tcp_notsent_lowat(bytes as u32)?;
+    // A waiting port can be bound only if its last socket said this too.
+    socket.set_reuseaddr(true)?;
+    if let Some(port) = port {
+        socket.bind(any_address(address, port))?;
+    }
+    let tcp = socket.connect(address).await?;
+    if port.is_none() {
+        ports::forget(address, tcp.local_addr()?.port());
+    }
+    Ok(tcp)
 }
 
 impl Line {
@@ -126,6 +174,18 @@ impl Line {
     /// Keeps its place for the connection that follows it.
     pub fn place(&self) -> Option<Arc<Place>> {
         self.grant.as_ref().map(|it| it.place.clone())
+    }
+
+    /// Closes it in good order. If its client has a place to spare, its [port](ports) is won back.
+    pub fn leave(self) {
+        let Self { tcp, grant } = self;
+        _ = SockRef::from(&tcp).set_linger(None);
+        if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take) {
+            tokio::spawn(async move {
+                _ = timeout(CLOSE_PATIENCE, ports::reclaim(&tcp)).await;
+                drop((tcp, place));
+            });
+        }
     }
 
     /// Counts bytes that have passed either way.

@@ -39,6 +39,8 @@ pub(crate) struct Tab(Arc<Sum>);
 struct Sum {
     session: Session,
     bytes: AtomicUsize,
+    /// The part of `bytes` that services have put in the kernel.
+    unread: AtomicUsize,
     was_tight: AtomicBool,
     /// Is set if the session is the courier's, which keeps its own account.
     drivers_stream: Option<StreamId>,
@@ -55,6 +57,7 @@ pub(crate) struct Charge {
 pub(crate) struct KernelCharge {
     of_session: Charge,
     of_stream: usize,
+    unread: usize,
 }
 
 /// How far a stream has come. It changes as either end takes bytes.
@@ -90,6 +93,7 @@ impl Tab {
         Self(Arc::new(Sum {
             session,
             bytes,
+            unread: AtomicUsize::new(0),
             was_tight: AtomicBool::new(false),
             drivers_stream,
         }))
@@ -186,15 +190,6 @@ impl Tab {
             || (still < STALL && self.session().with_connection(has_room))
     }
 
-    /// Whether such an upload, though it has arrived whole, must make way for its driver's items.
-    pub fn is_in_the_way(&self, still: Duration) -> bool {
-        let Some(id) = self.0.drivers_stream.filter(|_| still >= DRIVER_STALL) else {
-            return false;
-        };
-        (self.session())
-            .with_connection(|it| it.crowds_out_streams(id) && it.close_reason().is_none())
-    }
-
     /// A place for one more connection. It waits for one until the deadline, unless `may_refuse` agrees.
     pub async fn place(
         &self,
@@ -247,7 +242,10 @@ impl Tab {
         if steps != 0 {
             session.with_connection(|it| match self.0.drivers_stream.is_some() {
                 true => it.add_lasting_bytes(steps * STEP_BYTES as i32),
-                false => it.set_application_bytes(bytes.load(Relaxed)),
+                false => {
+                    it.set_application_bytes(bytes.load(Relaxed));
+                    it.set_kernel_bytes(self.0.unread.load(Relaxed));
+                }
             });
         }
     }
@@ -287,11 +285,14 @@ impl KernelCharge {
         Self {
             of_session: tab.charge(0),
             of_stream: 0,
+            unread: 0,
         }
     }
 
     pub fn set(&mut self, unsent: usize, unread: usize) {
         let tab = self.of_session.tab();
+        let change = unread.wrapping_sub(std::mem::replace(&mut self.unread, unread));
+        tab.0.unread.fetch_add(change, Relaxed);
         if let Some(id) = tab.0.drivers_stream
             && unsent + unread + self.of_stream > 0
         {

@@ -5,7 +5,6 @@
 //! after its sender has gone.
 
 mod last_bytes;
-mod ports;
 mod requests;
 mod socket;
 

@@ -109,16 +109,9 @@ impl Socket {
         SockRef::from(&*self.tcp).set_linger(None)
     }
 
-    /// Closes a connection that the service would have kept. If its [port](super::ports) cannot be spared,
-    /// the kernel is told to reset it once the service has taken every byte, and the end.
+    /// Closes a connection that the service would have kept.
     pub fn leave(self) {
-        if !super::ports::hold(self.written.load(Relaxed)) {
-            let (never, size): (libc::c_int, _) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
-            let (tcp, never) = (self.tcp.as_raw_fd(), (&raw const never).cast());
-            // SAFETY: The socket is open, and the option is one `int`.
-            unsafe { libc::setsockopt(tcp, libc::IPPROTO_TCP, libc::TCP_LINGER2, never, size) };
-        }
-        _ = self.close();
+        self.tcp.leave();
     }
 
     /// That frees what the kernel holds too.
@@ -314,7 +307,7 @@ impl Socket {
             let still = since.elapsed();
             let is_kept = match is_arriving() {
                 true => self.keeps_unanswered(still),
-                false => still < STALL && !self.tab.iter().any(|it| it.is_in_the_way(still)),
+                false => still < STALL,
             };
             if !is_kept {
                 return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));

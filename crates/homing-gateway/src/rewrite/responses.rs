@@ -95,14 +95,23 @@ impl Responses {
             self.has_strayed = true;
             return Ok(Step::Pass(bytes.len()));
         };
-        let mut headers = [MaybeUninit::uninit(); MAX_HEADERS];
+        let (mut usual, mut many) = ([MaybeUninit::uninit(); MAX_HEADERS], Vec::new());
         let mut response = httparse::Response::new(&mut []);
-        let parsed = ParserConfig::default()
+        let mut parser = ParserConfig::default();
+        parser
             .allow_obsolete_multiline_headers_in_responses(true)
             .allow_spaces_after_header_name_in_responses(true)
             .allow_multiple_spaces_in_response_status_delimiters(true)
-            .ignore_invalid_headers_in_responses(true)
-            .parse_response_with_uninit_headers(&mut response, bytes, &mut headers);
+            .ignore_invalid_headers_in_responses(true);
+        let mut parsed =
+            parser.parse_response_with_uninit_headers(&mut response, bytes, &mut usual);
+        if parsed == Err(httparse::Error::TooManyHeaders) {
+            many.resize(
+                memchr::memchr_iter(b'\n', bytes).count(),
+                MaybeUninit::uninit(),
+            );
+            parsed = parser.parse_response_with_uninit_headers(&mut response, bytes, &mut many);
+        }
         let Status::Complete(length) = parsed.or(Err(End::Lost))? else {
             return Ok(Step::NeedsInput);
         };
@@ -111,20 +120,34 @@ impl Responses {
             (101, _) => return Err(End::Lost),
             (100..200, _) => return Ok(Step::Pass(length)),
             (204 | 304, _) | (_, Asked::Head) => Some(Body::Over),
+            _ if ends_in_chunks(response.headers) => Some(Body::ChunkSize),
             _ => Body::of_response(response.headers)
                 .ok()
                 .filter(|it| *it != Body::Endless),
         };
         self.awaited.pop_front();
         if asked == Asked::Last {
-            let says = |it: &[u8]| {
-                items(response.headers, "connection").any(|item| item.eq_ignore_ascii_case(it))
-            };
-            let keeps_alive =
-                !says(b"close") && (response.version == Some(1) || says(b"keep-alive"));
+            let keeps_alive = keeps_alive(&response);
             self.last = Some(End::Answered { keeps_alive });
         }
         self.body = body.ok_or(End::Lost)?;
         Ok(Step::Pass(length))
     }
+}
+
+/// Any codings within the chunks are the client's to undo.
+fn ends_in_chunks(headers: &[httparse::Header<'_>]) -> bool {
+    let last = items(headers, "transfer-encoding").last();
+    last.is_some_and(|it| it.eq_ignore_ascii_case(b"chunked"))
+}
+
+/// Whether a client may take it that it can ask again.
+fn keeps_alive(response: &httparse::Response<'_, '_>) -> bool {
+    let says =
+        |name, word: &[u8]| items(response.headers, name).any(|it| it.eq_ignore_ascii_case(word));
+    !says("connection", b"close")
+        && (response.version == Some(1)
+            || says("connection", b"keep-alive")
+            || says("proxy-connection", b"keep-alive")
+            || items(response.headers, "keep-alive").next().is_some())
 }

@@ -56,6 +56,7 @@ pub(super) struct Holdings {
     application_bytes: u32,
     lasting_bytes: u32,
     upload_kib: u16,
+    kernel_kib: u16,
     /// What the worker's sessions hold for uploads leaves no room for this one's.
     are_uploads_crowded: bool,
     is_evicted: bool,
@@ -83,7 +84,17 @@ impl Connection {
         self.holdings.lasting_bytes = self.holdings.lasting_bytes.saturating_add_signed(change);
     }
 
-    /// Server: the same for what it holds until its uploads end, which no waiting frees.
+    /// Server: says how much of a gateway's [bytes](Self::set_application_bytes) its service has put in the kernel's
+    /// buffers. They hold new work back, but close no session, since those buffers have fixed sizes.
+    pub fn set_kernel_bytes(&mut self, bytes: usize) {
+        self.holdings.kernel_kib = (bytes >> 10).try_into().unwrap_or(u16::MAX);
+    }
+
+    pub(crate) fn kernel_kib(&self) -> u16 {
+        self.holdings.kernel_kib
+    }
+
+    /// Server: counts what the application holds until its uploads end, which no waiting frees.
     pub fn set_upload_bytes(&mut self, bytes: usize) {
         self.holdings.upload_kib = (bytes >> 10).try_into().unwrap_or(u16::MAX);
     }
@@ -98,11 +109,6 @@ impl Connection {
     /// transport. The stream can then be reset in place of closing its session.
     pub fn set_sheddable_bytes(&mut self, id: StreamId, bytes: usize) {
         self.streams.set_outside_bytes(id, bytes);
-    }
-
-    /// Server: whether this stream is open, while the peer has all but a few of those that it may.
-    pub fn crowds_out_streams(&self, id: StreamId) -> bool {
-        self.streams.crowds_out_others(id)
     }
 
     pub(crate) fn set_uploads_crowded(&mut self, are_crowded: bool) {

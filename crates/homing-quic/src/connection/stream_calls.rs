@@ -34,6 +34,11 @@ impl Connection {
         self.streams.mark_lasting(id);
     }
 
+    /// Whether another [lasting](Self::mark_lasting) stream would leave a few for other work. No event tells of a change.
+    pub fn may_open_lasting(&self) -> bool {
+        self.streams.may_open_lasting()
+    }
+
     /// How many of the open streams are [lasting](Self::mark_lasting).
     pub fn lasting_streams(&self) -> usize {
         self.streams.lasting()

@@ -99,6 +99,8 @@ pub(super) struct Charge {
     stuck: u32,
     /// The part of `buffers` that a gateway holds, outside the transport.
     in_gateway: u32,
+    /// The part of `in_gateway` that its service has put in the kernel.
+    kernel_kib: u16,
     /// What its application holds for uploads.
     upload_kib: u16,
     is_established: bool,
@@ -163,6 +165,7 @@ pub(super) struct Ledger {
     remains: usize,
     stuck: usize,
     in_gateways: usize,
+    kernel_kib: usize,
     upload_kib: usize,
     /// The part of `buffers` that gateways' clients answer for, remains included.
     of_gateways: usize,
@@ -207,6 +210,14 @@ impl Ledger {
     fn evictable(&self, budget: usize) -> usize {
         let in_gateways = self.in_gateways.min(budget / 8 * GATEWAYS_EIGHTHS);
         self.buffers - self.remains - in_gateways - self.lent(budget)
+    }
+
+    /// The same without what services have put in the kernel, for which nothing is closed or reset.
+    fn pressing(&self, budget: usize) -> usize {
+        let overflow = self
+            .in_gateways
+            .saturating_sub(budget / 8 * GATEWAYS_EIGHTHS);
+        self.evictable(budget) - overflow.min(self.kernel_kib << 10)
     }
 
     /// The budget, unless remains have left less. What sessions send can grow whatever they are taken.
@@ -340,6 +351,7 @@ impl Ledger {
         self.buffers = self.buffers - old.buffers as usize + new.buffers as usize;
         self.stuck = self.stuck - old.stuck as usize + new.stuck as usize;
         self.in_gateways = self.in_gateways - old.in_gateway as usize + new.in_gateway as usize;
+        self.kernel_kib = self.kernel_kib - old.kernel_kib as usize + new.kernel_kib as usize;
         self.upload_kib = self.upload_kib - old.upload_kib as usize + new.upload_kib as usize;
         self.of_gateways = self.of_gateways - old.of_gateway() + new.of_gateway();
         self.remains = self.remains - old.remains() + new.remains();
@@ -350,7 +362,7 @@ impl Ledger {
         self.accounts.adjust(new.holder(), 0, new.bytes());
         self.accounts_remains.adjust(old.account, old.remains(), 0);
         self.accounts_remains.adjust(new.account, 0, new.remains());
-        self.is_overdrawn |= self.evictable(budget) > self.most(budget)
+        self.is_overdrawn |= self.pressing(budget) > self.most(budget)
             || self.held(new.holder()) > self.limit(new, budget)
             || (self.handshakes > 0 && self.held(Account::Stranger) > self.strangers_most(budget))
             || (self.is_short(budget) && !was_short);
@@ -473,6 +485,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             in_gateway: units(
                 usize::from(is_gateway && !is_evicted) * slot.session.application_bytes(),
             ),
+            kernel_kib: u16::from(is_gateway && !is_evicted) * slot.session.kernel_kib(),
             upload_kib: slot.session.upload_kib(),
             is_established: slot.session.is_established(),
         };
@@ -520,7 +533,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     fn shed_lasting(&mut self) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
         let room = ledger.most(budget);
-        let is_worker_over = ledger.evictable(budget) > room;
+        let is_worker_over = ledger.pressing(budget) > room;
         let mut streams = Vec::new();
         for (key, slot) in self.slots.iter().filter(|it| it.1.charge.stuck > 0) {
             let (account, limit) = (slot.charge.holder(), ledger.limit(slot.charge, budget));
@@ -533,7 +546,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         streams.sort_by_key(|it| Reverse(it.0));
         for (_, key, id, account, limit) in streams {
             if self.ledger.held(account) > limit / 8 * 7
-                || (is_worker_over && self.ledger.evictable(budget) > room / 8 * 7)
+                || (is_worker_over && self.ledger.pressing(budget) > room / 8 * 7)
             {
                 self.slots[key as usize].session.streams.shed(id);
                 self.charge(key);
@@ -557,7 +570,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     fn evict_worst(&mut self, now: Time) {
         let (budget, ledger) = (self.config.memory, &self.ledger);
         let room = ledger.most(budget);
-        let is_worker_over = ledger.evictable(budget) > room;
+        let is_worker_over = ledger.pressing(budget) > room;
         let is_clogged = is_worker_over && ledger.stuck > budget / 2;
         // While most of the budget is stuck, those that are making progress are not the cause.
         let weight = |charge: Charge| match is_clogged {
@@ -604,7 +617,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
                 _ => limit / 8 * 7,
             };
             if self.ledger.held(account) > most
-                || (is_worker_over && self.ledger.evictable(budget) > room / 8 * 7)
+                || (is_worker_over && self.ledger.pressing(budget) > room / 8 * 7)
             {
                 self.evict(now, key);
             }

@@ -4,7 +4,10 @@
 //! session's other streams need: it borrows no window, and its bytes never make memory short.
 //! When memory runs out, it is reset before any session is closed.
 
-use super::{StreamId, Streams};
+use super::{Dir, StreamId, Streams};
+
+/// Lasting streams leave so many for others. A peer that opens any is allowed that many more.
+const SPARE_STREAMS: u32 = 4;
 
 /// What both ends are told of a stream that was reset for memory.
 pub(super) const SHED_CODE: u64 = 2;
@@ -19,11 +22,25 @@ pub(super) enum Talk {
 }
 
 impl Streams {
+    /// A stream that is over here may still hold one of the peer's, whose reader has paused. So only the peer's limit shows what is left.
+    pub fn may_open_lasting(&self) -> bool {
+        let ours = &self.ours[Dir::Bidi as usize];
+        ours.limit - ours.opened > SPARE_STREAMS.into()
+    }
+
     pub fn mark_lasting(&mut self, id: StreamId) {
         let Some(index) = self.find(id) else { return };
         let stream = &mut self.table[index];
         if !std::mem::replace(&mut stream.is_lasting, true) {
             (self.windows).set_apart(&stream.receive.credit, &mut self.receive_credit);
+        }
+        let is_theirs = !self.is_ours(id);
+        let theirs = &mut self.theirs[Dir::Bidi as usize];
+        if is_theirs && !std::mem::replace(&mut theirs.has_spare, true) {
+            theirs
+                .credit
+                .set_window(theirs.credit.window().saturating_add(SPARE_STREAMS));
+            (0..SPARE_STREAMS).for_each(|_| self.windows.add_own(&mut self.receive_credit));
         }
     }
 
@@ -47,13 +64,6 @@ impl Streams {
         if let Some(index) = self.find(id) {
             self.table[index].outside_kib = (bytes >> 10).try_into().unwrap_or(u8::MAX);
         }
-    }
-
-    #[cfg(feature = "server")]
-    pub fn crowds_out_others(&self, id: StreamId) -> bool {
-        const SPARE_STREAMS: usize = 4;
-        let most = self.theirs[id.dir() as usize].credit.window() as usize;
-        self.find(id).is_some() && self.table.len() + SPARE_STREAMS > most
     }
 
     /// What [`Self::shed`] would free of each lasting stream.
@@ -114,8 +124,7 @@ impl Streams {
     #[cfg(feature = "server")]
     pub fn relayed_bytes(&self, is_gateway: bool) -> Option<u64> {
         let mut streams = self.table.iter();
-        let relays =
-            streams.any(|it| it.is_lasting || (is_gateway && it.id.dir() == super::Dir::Bidi));
+        let relays = streams.any(|it| it.is_lasting || (is_gateway && it.id.dir() == Dir::Bidi));
         relays.then(|| self.receive_credit.used())
     }
 

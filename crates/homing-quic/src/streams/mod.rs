@@ -120,6 +120,8 @@ struct TheirStreams {
     credit: Credit,
     accepted: u64,
     accepter_waiting: bool,
+    /// The limit has been raised for lasting streams.
+    has_spare: bool,
 }
 
 impl Streams {
@@ -137,6 +139,7 @@ impl Streams {
                 credit: Credit::new(limit),
                 accepted: 0,
                 accepter_waiting: true,
+                has_spare: false,
             }),
             their_stream_limit: 0,
             windows: Windows::new(config),
