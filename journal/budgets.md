@@ -15,17 +15,16 @@ One driver took 1.9 GB while 92 MiB were counted, or every descriptor, or a work
 | A gateway's tasks, chunks, heads and HTTP/2 tables | The session | The worker's budget |
 | Items' bodies, and what a resumption [reads back](bugs/tiny-resumptions-take-gigabytes.md) | The driver | 36 MiB of the store's 256 |
 | Writes, commits and deletions, and so the store's threads and lookups | The driver | 16 of 256, and as many commits |
-| Spools, [photos that wait in the store, and cancellations](bugs/hostile-items.md) | The driver | 256 |
+| Spools, [photos that wait in the store, and cancellations](bugs/hostile-items.md) | The driver | 256, and for spools [a share of the free descriptors](bugs/many-drivers-photos-use-up-descriptors.md) |
 | [Descriptors and ports](bugs/one-drivers-streams-use-up-descriptors.md) for services | A driver or a gateway's client, over all workers | A share of what is free, after a reserve |
 | [Those sockets' buffers](bugs/stalled-service-fills-the-kernel.md) | The service's wide connections, or else the session | 128 MiB, or the budget |
 | [Lookups](bugs/silent-name-blocks-other-services.md) | The service | One |
 | [A session's streams](bugs/hung-service-blocks-every-item.md) | The session | 100, of which stalled services keep 94 |
-| [Signatures and backlogs](bugs/bad-renewals-freeze-a-worker.md) on the packet thread | The session | A useless token in 5 s, and 64 KiB in a turn |
+| [Signatures and backlogs](bugs/bad-renewals-freeze-a-worker.md) on the packet thread | The session, and for useless tokens [its driver](bugs/many-sessions-multiply-bad-renewals.md) | A useless token in 5 s, and 64 KiB in a turn |
 | A bridge's [descriptors](bugs/bridge-spins-without-descriptors.md) and queues | The address | Four fifths, after a reserve |
 | A balancer's tables for junk and replays | Nobody, since addresses can be forged | [Fixed sizes](bugs/balancer-grows-under-junk.md) |
 
-Two things are bounded for each peer and not in sum. Enough drivers with 256 spools each can use up the reserve of descriptors, which takes ten under a limit of 16,384, and 257 under systemd's.
-And a driver's allowance of signatures grows with its sessions: the 32,000 that its memory allows could ask for 6,400 a second, between other sessions' turns.
+A driver's allowance of useful renewals still grows with its sessions.
 
 ## The kernel's buffers
 

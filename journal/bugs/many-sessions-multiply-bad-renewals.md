@@ -6,6 +6,8 @@
 
 **Cause.** The ration is a session's, and it counts tokens and not signatures.
 
-**Fix.** Keep the debt for each driver, and add to it for each key that is tried. A stolen token could then delay the true phone's renewal, but not end its session, since the newest is verified at the expiry.
+**Fix.** A token that does not extend its session also puts its driver in debt, and all of that driver's sessions on the backend owe it. The case's tokens now take 0.2 s. Useful tokens cost a driver nothing, so its honest sessions can all renew at once.
 
-**Open.** The case of this name shows it, as an expected failure.
+**Cost.** A stolen token can delay the true phone's renewal. It cannot end that session, since the newest token is verified at the expiry. So each session can still have one bad token tried as it ends, which costs less than its handshake did.
+
+**Tests.** The case of this name, and `a_drivers_debt_holds_up_only_its_own_tokens_and_ends_no_session`.

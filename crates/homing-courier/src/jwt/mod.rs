@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
+use crate::protocol::renewals::Debts;
 use crate::token::KeyId;
 use crate::{Fault, Name, token};
 
@@ -32,6 +33,7 @@ pub struct JwtVerifier {
     keys: ArcSwapOption<Vec<Key>>,
     unknown: Mutex<Unknown>,
     wanted: Notify,
+    pub(crate) debts: Debts,
 }
 
 #[derive(serde::Deserialize)]
@@ -74,6 +76,7 @@ impl JwtVerifier {
             claim: claim.into(),
             terms: fingerprint(&json!([issuer, audience, claim])),
             keys: ArcSwapOption::empty(),
+            debts: Debts::default(),
             unknown: Mutex::default(),
             wanted: Notify::new(),
         }

@@ -726,6 +726,12 @@ impl BackendSession {
         else {
             return;
         };
+        #[cfg(feature = "server")]
+        let debtor = config.jwt.as_ref().zip(self.driver.as_ref());
+        #[cfg(feature = "server")]
+        if let Some((jwt, driver)) = debtor {
+            jwt.debts.lay_on(driver, renewals);
+        }
         let needs_it = self.lease.has_expired(now_us) || config.accepts(self.key).is_err();
         let Some(token) = renewals.take(now_us, needs_it) else {
             return;
@@ -759,7 +765,15 @@ impl BackendSession {
             Ok(Err(Fault::Busy)) => renewals.offer(&token),
             _ => {}
         }
-        renewals.charge(now_us, self.lease.expiry_s() > before_s);
+        let was_useful = self.lease.expiry_s() > before_s;
+        renewals.charge(now_us, was_useful);
+        #[cfg(feature = "server")]
+        if let Some((jwt, driver)) = debtor
+            && !was_useful
+            && renewals.deadline_us().is_none()
+        {
+            jwt.debts.charge(driver, now_us);
+        }
     }
 
     /// The app's name for the network that it is on.

@@ -16,7 +16,7 @@ mod pace;
 mod pattern;
 mod phone;
 mod phone_session;
-mod renewals;
+pub(crate) mod renewals;
 mod sending;
 mod setbacks;
 mod unanswered;

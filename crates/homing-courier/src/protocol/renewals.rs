@@ -1,5 +1,8 @@
 //! How often a session's fresh tokens are verified, since a signature takes its worker's time.
 
+#[cfg(feature = "server")]
+use {crate::Name, parking_lot::Mutex, std::collections::HashMap};
+
 /// A token is verified at once unless those before it have run up this much.
 const MOST_DEBT_US: u64 = 30_000_000;
 /// What a token costs if it extends the session, and if it does not.
@@ -35,7 +38,7 @@ impl Renewals {
 
     pub fn charge(&mut self, now_us: u64, was_useful: bool) {
         let cost_us = if was_useful { USEFUL_US } else { USELESS_US };
-        self.paid_at_us = self.paid_at_us.clamp(now_us, now_us + MOST_DEBT_US) + cost_us;
+        run_up(&mut self.paid_at_us, now_us, cost_us);
     }
 
     #[cfg(feature = "server")]
@@ -44,9 +47,55 @@ impl Renewals {
     }
 }
 
+fn run_up(paid_at_us: &mut u64, now_us: u64, cost_us: u64) {
+    *paid_at_us = (*paid_at_us).clamp(now_us, now_us + MOST_DEBT_US) + cost_us;
+}
+
+/// What each driver's useless tokens have run up. All of its sessions owe it, so more of them buy no more tries.
+#[cfg(feature = "server")]
+#[derive(Debug, Default)]
+pub(crate) struct Debts(Mutex<HashMap<Name, u64>>);
+
+#[cfg(feature = "server")]
+impl Debts {
+    pub(super) fn charge(&self, driver: &Name, now_us: u64) {
+        let mut debts = self.0.lock();
+        if debts.len() == debts.capacity() {
+            debts.retain(|_, paid_at_us| *paid_at_us > now_us);
+            let owing = debts.len();
+            debts.reserve(owing);
+        }
+        run_up(debts.entry(driver.clone()).or_default(), now_us, USELESS_US);
+    }
+
+    pub(super) fn lay_on(&self, driver: &Name, renewals: &mut Renewals) {
+        if let Some(paid_at_us) = self.0.lock().get(driver) {
+            renewals.paid_at_us = renewals.paid_at_us.max(*paid_at_us);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(feature = "server")]
+    #[test]
+    fn a_drivers_debt_holds_up_only_its_own_tokens_and_ends_no_session() {
+        let (debts, now_us) = (Debts::default(), 1 << 40);
+        let [ann, bob] = ["ann", "bob"].map(|it| it.parse::<Name>().unwrap());
+        (0..7).for_each(|_| debts.charge(&ann, now_us));
+        let is_verified = |driver, now_us, needs_it| {
+            let mut renewals = Renewals::default();
+            renewals.offer(b"token");
+            debts.lay_on(driver, &mut renewals);
+            renewals.take(now_us, needs_it).is_some()
+        };
+        assert!(!is_verified(&ann, now_us, false));
+        assert!(is_verified(&bob, now_us, false));
+        assert!(is_verified(&ann, now_us, true));
+        assert!(is_verified(&ann, now_us + USELESS_US, false));
+    }
 
     #[test]
     fn a_flood_has_a_few_tokens_verified_and_then_its_newest() {
