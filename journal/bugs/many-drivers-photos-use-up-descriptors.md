@@ -6,6 +6,9 @@
 
 **Cause.** Spools are bounded for each driver, and not in sum.
 
-**Fix.** Give spools their places from the same count as connections to services. The store and the gateways have no crate in common that could keep it.
+**Fix.** Spools and connections to services take their places from one count, in `homing-host`. A driver may have a quarter as many spools as there are descriptors free, so the largest are deferred first.
+Spools may also use half of the reserve, so connections cannot shut them out.
 
-**Open.** The case of this name shows it, as an expected failure.
+**Cost.** A spool takes one more lock and one `getrlimit`. Under a limit of 1,024, one driver gets 167 spools in place of 256. Enough drivers can still take every spool, which defers others' slow or large photos.
+
+**Test.** The case of this name.

@@ -4,11 +4,9 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use homing::quic::Account;
+use homing_host::Descriptor;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 
-/// The node keeps these and an eighth of its limit, for its admin port, its store and its ledger.
-const RESERVE: usize = 256;
 /// However high the limit, Linux has only 28,232 ports for each address of a service.
 const MOST_OF_A_DRIVER: usize = 1024;
 const MOST_OF_A_CLIENT: usize = 16_384;
@@ -17,20 +15,22 @@ static PLACES: LazyLock<Mutex<Places>> = LazyLock::new(Mutex::default);
 
 #[derive(Default)]
 struct Places {
-    taken: usize,
     clients: HashMap<Account, usize>,
 }
 
 /// Leave to keep one socket open.
 pub(crate) struct Place {
     pub client: Account,
+    _descriptor: Descriptor,
 }
 
 impl Place {
     pub fn take(client: Account) -> Option<Self> {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let is_given = PLACES.lock().take(client, files as usize);
-        is_given.then(|| Self { client })
+        let _descriptor = Descriptor::for_socket(|free| PLACES.lock().take(client, free))?;
+        Some(Self {
+            client,
+            _descriptor,
+        })
     }
 
     pub fn another(&self) -> Option<Self> {
@@ -46,8 +46,7 @@ impl Drop for Place {
 
 impl Places {
     /// A client's share is of what is free, so the largest are refused first and some is left for newcomers.
-    fn take(&mut self, client: Account, files: usize) -> bool {
-        let free = (files / 8 * 7).saturating_sub(RESERVE + self.taken);
+    fn take(&mut self, client: Account, free: usize) -> bool {
         let share = match client {
             // It may be thousands of phones behind one address.
             Account::Gateway(_) => free.saturating_mul(4).min(MOST_OF_A_CLIENT),
@@ -55,14 +54,12 @@ impl Places {
         };
         let held = self.clients.get(&client).copied().unwrap_or(0);
         if held < share {
-            self.taken += 1;
             self.clients.insert(client, held + 1);
         }
         held < share
     }
 
     fn give_back(&mut self, client: Account) {
-        self.taken -= 1;
         if let Some(held @ 2..) = self.clients.remove(&client) {
             self.clients.insert(client, held - 1);
         }
@@ -77,16 +74,17 @@ mod tests {
     fn greedy_clients_leave_the_reserve_and_room_for_a_newcomer() {
         for files in [1024, 20_000, 1 << 20] {
             let (mut places, mut held) = (Places::default(), Vec::new());
+            let room = files - Descriptor::reserve(files);
             for client in (0..10).map(Account::Named).chain([Account::Gateway(0)]) {
-                while places.take(client, files) {
+                while places.take(client, room - held.len()) {
                     held.push(client);
                 }
             }
             assert!((files / 2).min(20_000) < held.len() && held.len() < 28_232);
-            assert!(held.len() + RESERVE + files / 8 < files);
-            assert!(places.take(Account::Named(10), files));
+            assert!(held.len() + 256 + files / 8 < files);
+            assert!(places.take(Account::Named(10), room - held.len()));
             held.into_iter().for_each(|it| places.give_back(it));
-            assert_eq!((places.taken, places.clients.len()), (1, 1));
+            assert_eq!(places.clients.len(), 1);
         }
     }
 }

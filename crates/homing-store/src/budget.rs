@@ -5,8 +5,10 @@
 
 use std::sync::Arc;
 
+use homing_host::Descriptor;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::health::{Cause, Trouble};
 use crate::registry::Registry;
 
 /// Memory is handed out in blocks of this size.
@@ -83,6 +85,17 @@ impl Budget {
 }
 
 impl Share {
+    /// Leave to open one more spool, which has its place in `spools`. A driver gets a part of what is
+    /// free, so the largest are refused first and some is left for newcomers.
+    pub fn descriptor(&self) -> Result<Descriptor, Trouble> {
+        let held = DRIVER_SPOOLS - self.spools.available_permits();
+        Descriptor::for_photo(|free| held <= free.div_ceil(4)).ok_or_else(|| Trouble {
+            cause: Cause::Failed,
+            detail: "too few open files are left for this driver's photo; raise their hard limit"
+                .into(),
+        })
+    }
+
     /// Waits for the memory to send a spool of this size from.
     pub async fn room_to_send(&self, bytes: u64) -> Grant {
         let blocks = (bytes.div_ceil(BLOCK_BYTES as u64)).min(DRIVER_SENDING_BLOCKS as u64);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use homing_host::Descriptor;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::{Sleep, sleep};
 
@@ -75,8 +76,13 @@ struct Block {
     _grant: Grant,
 }
 
-/// A spool, and its place among the driver's.
-struct Kept(Option<Spool>, Option<OwnedSemaphorePermit>);
+/// A spool, and its places among the driver's and among the process's open files.
+#[derive(Default)]
+struct Kept(
+    Option<Spool>,
+    Option<OwnedSemaphorePermit>,
+    Option<Descriptor>,
+);
 
 impl Upload {
     pub(crate) fn new(store: PhotoStore, sender: Sender, item: Item) -> Self {
@@ -203,7 +209,7 @@ impl Upload {
         if saving.is_due
             && saving.piece.is_none()
             && !self.whole
-            && let Some(Kept(Some(spool), _)) = &self.kept
+            && let Some(Kept(Some(spool), ..)) = &self.kept
         {
             let spooled = self.job.item.offset() + spool.bytes;
             let part = saving.saved..spooled.min(saving.saved + MAX_PIECE_BYTES);
@@ -260,7 +266,7 @@ impl Job {
     ) -> Result<Option<Kept>, StoreError> {
         let health = &self.store.0.health;
         let in_turn = async {
-            let mut kept = kept.unwrap_or(Kept(None, None));
+            let mut kept = kept.unwrap_or(Kept::default());
             // A piece is read whole, however little of it is needed.
             let start = self
                 .item
@@ -284,6 +290,9 @@ impl Job {
                 let place = self.share.spools.clone().try_acquire_owned();
                 let too_many = |_| io::Error::other("the driver has too many unfinished photos");
                 kept.1 = Some(place.map_err(too_many)?);
+            }
+            if !whole && kept.2.is_none() {
+                kept.2 = Some(self.share.descriptor().map_err(io::Error::from)?);
             }
             let (job, (_is_wanted, unwanted)) = (self.clone(), oneshot::channel());
             let written = detached(async move {
@@ -395,8 +404,8 @@ impl Drop for Kept {
     fn drop(&mut self) {
         // Deleting a file can wait for the disk too, and counts as unfinished until it is done.
         if let Some(spool) = self.0.take() {
-            let place = self.1.take();
-            RUNTIME.spawn_blocking(|| drop((spool, place)));
+            let places = (self.1.take(), self.2.take());
+            RUNTIME.spawn_blocking(|| drop((spool, places)));
         }
     }
 }
