@@ -36,4 +36,16 @@ The likely cause is the search of bodies for forged requests, since those three 
 | Folder | Photos a second | 2,117, 2,006, 972 | 1,771, 2,395, 2,355 |
 | Folder | CPU, ms a photo | 3.23, 2.94, 2.78 | 2.47, 2.80, 2.78 |
 
-The rates differ by less than their spread. A photo in a bucket takes 12% more CPU. The time that one receipt takes was not measured, nor were events, updates, the balancer or handovers.
+The rates differ by less than their spread. A photo in a bucket takes 12% more CPU. The time that one receipt takes was not measured, nor were events or updates.
+
+## The slice
+
+`scenarios/pelican-slice.toml` broke no promise in three runs of either commit, in release builds with thin LTO.
+
+| Figure | a895c637 | c9478e82 |
+|---|---|---|
+| Handover excess at p99, ms | 140.5, 139.5, 139.5 | 139.9, 139.6, 139.5 |
+| Handover excess at p99.9, ms | 150.4, 149.4, 149.5 | 149.9, 149.5, 149.1 |
+| Backends' cores | 4.29, 3.75, 3.96 | 4.28, 3.96, 3.96 |
+| Balancers' cores | 2.41, 2.09, 2.17 | 2.27, 2.14, 2.07 |
+| Bytes for a session | 5,171, 5,134, 5,090 | 5,206, 5,219, 5,173 |

@@ -266,7 +266,7 @@ impl Job {
     ) -> Result<Option<Kept>, StoreError> {
         let health = &self.store.0.health;
         let in_turn = async {
-            let mut kept = kept.unwrap_or(Kept::default());
+            let mut kept = kept.unwrap_or_default();
             // A piece is read whole, however little of it is needed.
             let start = self
                 .item
