@@ -46,8 +46,17 @@ class Site(gateway.Web):
         self.request_version = self.protocol_version
         super().send_response(code, message)
 
+    def joined_headers(self) -> dict[str, str]:
+        """Those of one name are joined, as Node does it."""
+        return {
+            name: ("; " if name == "cookie" else ", ").join(
+                it.strip(" \t\r\n") for it in self.headers.get_all(name, [])
+            )
+            for name in map(str.lower, self.headers)
+        }
+
     def do_GET(self) -> None:
-        headers = {name.lower(): it.strip() for name, it in self.headers.items()}
+        headers = self.joined_headers()
         with SEEN.open("a") as seen:
             seen.write(json.dumps([self.command, self.path, headers]) + "\n")
         self.reply(self.path.encode())

@@ -15,4 +15,12 @@ The third server was written for its case. Python's own stops at such a line.
 
 **Cause.** The search cannot know how much a server will read. It passes `GET` and a target after other words, and with a key a head that ends between two lines, because logs have both.
 
-**Open.** A key stops the first two, unless Ann guesses Bob's target, as in the fourth. Turning off the proxy's `keepalive` stops the last three, and reading every body stops all four. The cases are expected failures.
+**Fix, with a key.** The signature names and covers every header that a proxy passes as it is. The manual's check refuses a request that has any other, a second `Host` or length, or its own request line in a header.
+So the last two cases pass, whatever the server reads. A server that skips lines can still be made to add a header about the connection, or a length to a request that had no body.
+
+**Cost.** A proxy must leave the signed headers alone, and the service must list those that its proxy adds.
+
+**Open, with no key.** Take one body, `12:00 GET /inner` and a second line `12:01 done`, and two services behind the same nginx. One reads it all, and the other reads six bytes.
+nginx takes the whole body and gives the same answer in both runs, so the gateway cannot tell them apart. To pass it is right in the first, and lets `/inner` run as Bob in the second.
+With no proxy, the service's kernel takes the body in the same way. There `Connection: close` would help, but [it loses uploads at other servers](../no-request-follows-a-body.md), and to say it only for small bodies stops nobody who pads theirs.
+This shows only that no search of bodies can be both safe and pass every log. A key stops both cases, and so does reading every body. The first two cases are expected failures.

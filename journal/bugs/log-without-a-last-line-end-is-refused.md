@@ -6,6 +6,8 @@ It takes plain use, and a895c637 passes such a log. The body has the lines `12:0
 
 **Cause.** The colon of the time makes each later line a header, so the body ends within a request's header.
 
-**Open.** To a server that has read six bytes, this body is the attack of [signed-request-carries-anothers-headers](signed-request-carries-anothers-headers.md), which is worse than a loud refusal. End the last line, or compress the log.
+**Fix.** [The signature covers the whole head](lenient-servers.md), so with a key the search ends at a body's first line, unless that is a request's.
 
-**Test.** The case of this name, as an expected failure.
+**Open.** With no key, such a log is still refused, as is one of bare request lines. To a server behind a proxy that has read six bytes of it, the same body takes the next client's identity, which is worse than a loud refusal.
+
+**Tests.** The case of this name. `log-of-requests-is-refused-without-a-key` is an expected failure.

@@ -14,11 +14,10 @@ It showed in 3 of 3 runs at 7fbf524d. The control, with an empty body: 0 of 2.
 
 Cause: `signature.rs::sign` covers no framing and no other header, and a key turns off the search that would have refused this body.
 
-**Fix.** With a key, a body is still refused if it ends within a header's line after a request line, which is what hides the next request's own first line.
-Signing the length and the headers' names was rejected, because the proxy that the key is meant for changes both.
+**Fix.** [The signature covers the whole head](lenient-servers.md). A body that is one request's head, and breaks off within a header, is still refused, so that it does not spoil Bob's request.
 
-**Cost.** Bodies are read line by line with a key too. One that ends between two lines of a head passes, so that logs do. A server that skips lines which are no headers could still join that to the next request.
+**What failed.** The first fix only searched bodies, since a proxy changes some headers. That refused logs, missed two kinds of server, and tripled the cost of an upload.
 
 **Test.** The case of this name. It demanded an answer to Ann's hostile body, and now lets that be refused. It also demands that Bob is served, which it did not.
 
-**The independent reader's verdict.** The changed case is stricter, since it no longer passes when Bob's request is lost. The gap under Cost is real, and [has a case](lenient-servers.md).
+**The independent reader's verdict.** The changed case is stricter, since it no longer passes when Bob's request is lost.

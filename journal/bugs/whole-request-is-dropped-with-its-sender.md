@@ -10,4 +10,6 @@ The independent test of the connectors found it. A POST of 150,000 bytes had rea
 
 **Cost.** The gateway cannot tell a whole request before the service has read it. So a cancelled upload to a hung service is held for up to 180 s, unless its driver is short of streams or the worker of memory.
 
-**Tests.** The case of this name, and `whole-request-waits-for-a-busy-service`.
+At first, any close with an error by the backend still dropped the request, as at a token's expiry. Only a revocation does that now, and it needs no rule in the relay.
+
+**Tests.** The case of this name, `whole-request-waits-for-a-busy-service` and `whole-request-is-dropped-at-a-tokens-expiry`.

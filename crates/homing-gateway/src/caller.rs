@@ -31,6 +31,11 @@ const CLIENT_CERTIFICATE_TLV: u8 = 0xe0;
 const DRIVER_TLV: u8 = 0xe1;
 
 pub(crate) type Header = (HeaderName, HeaderValue);
+pub(crate) type Field<'a> = (&'a str, &'a [u8]);
+
+pub(crate) fn field((name, value): &Header) -> Field<'_> {
+    (name.as_str(), value.as_bytes())
+}
 
 /// The headers that go on each of a client's requests.
 pub(crate) struct Vouched {

@@ -1,17 +1,25 @@
 //! A header that no client can make, so that a service can trust the others wherever it finds a request.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::hmac;
 use http::HeaderName;
 
-use crate::caller::Header;
+use crate::caller::{Field, Header};
 
-const SIGNED: [&str; 4] = [
-    "homing-driver",
-    "client-cert",
-    "x-forwarded-for",
-    "homing-session",
+/// Every proxy writes these anew.
+const UNSIGNED: [&str; 10] = [
+    "connection",
+    "expect",
+    "host",
+    "keep-alive",
+    "proxy-connection",
+    "te",
+    "transfer-encoding",
+    "upgrade",
+    "via",
+    "x-forwarded-proto",
 ];
 const LEAST_KEY_BYTES: usize = 32;
 
@@ -34,18 +42,31 @@ impl SigningKey {
         Ok(Self(key.ok_or(InvalidKey)?.into()))
     }
 
-    /// It covers the method and the target, since a body can put its own before another client's headers.
-    pub(crate) fn sign(&self, method: &str, target: &str, vouched: &[Header]) -> Header {
+    /// It covers the whole head, since a body can put its own first line and headers before another client's.
+    pub(crate) fn sign<'a>(
+        &self,
+        method: &str,
+        target: &str,
+        headers: impl Iterator<Item = Field<'a>>,
+    ) -> Header {
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        for (name, value) in headers {
+            named
+                .entry(name.to_ascii_lowercase())
+                .or_default()
+                .push(value.trim_ascii());
+        }
+        named.retain(|name, _| !UNSIGNED.contains(&name.as_str()));
         let now = SystemTime::now().duration_since(UNIX_EPOCH);
         let time = now.unwrap_or_default().as_secs();
         let mut signed = hmac::Context::with_key(&self.0);
         signed.update(format!("{time}\n{method}\n{target}").as_bytes());
-        for name in SIGNED {
-            let header = vouched.iter().find(|it| it.0 == name);
-            signed.update(b"\n");
-            signed.update(header.map_or(&[], |it| it.1.as_bytes()));
+        for (name, values) in &named {
+            signed.update(format!("\n{name}:").as_bytes());
+            signed.update(&values.join(if name == "cookie" { b"; " } else { b", " }.as_slice()));
         }
-        let value = format!("{time}.{}", hex::encode(signed.sign()));
+        let names = Vec::from_iter(named.into_keys()).join(" ");
+        let value = format!("{time} {} {names}", hex::encode(signed.sign()));
         let value = value.try_into().expect("it is printable ASCII");
         (HeaderName::from_static("homing-signature"), value)
     }

@@ -6,7 +6,7 @@ use http::{HeaderMap, Method, StatusCode, Uri, header};
 
 use super::{Failure, MAX_HEADER_BYTES};
 use crate::SigningKey;
-use crate::caller::{Header, is_misspelt_framing, is_vouched};
+use crate::caller::{Header, field, is_misspelt_framing, is_vouched};
 use crate::http1::{parse_length, write_header};
 
 const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
@@ -50,22 +50,22 @@ impl Head {
             text.extend_from_slice(part.as_bytes());
         }
         write_header(&mut text, "host", host.as_str().as_bytes());
-        let mut crumbs = Vec::new();
+        let (mut fields, mut crumbs) = (Vec::new(), Vec::new());
         for (name, value) in &headers {
             match name.as_str() {
                 "cookie" => crumbs.push(value.as_bytes()),
                 "host" | "te" => {}
                 name if is_vouched(name) || is_misspelt_framing(name) => {}
-                name => write_header(&mut text, name, value.as_bytes()),
+                name => fields.push((name, value.as_bytes())),
             }
         }
-        if !crumbs.is_empty() {
-            // RFC 9114 §4.2.1.
-            write_header(&mut text, "cookie", &crumbs.join(&b"; "[..]));
-        }
-        let signature = key.map(|it| it.sign(method.as_str(), path, vouched));
-        for (name, value) in vouched.iter().chain(&signature) {
-            write_header(&mut text, name.as_str(), value.as_bytes());
+        // RFC 9114 §4.2.1.
+        let cookie = crumbs.join(&b"; "[..]);
+        fields.extend((!crumbs.is_empty()).then_some(("cookie", &cookie[..])));
+        fields.extend(vouched.iter().map(field));
+        let signature = key.map(|it| it.sign(method.as_str(), path, fields.iter().copied()));
+        for (name, value) in fields.into_iter().chain(signature.iter().map(field)) {
+            write_header(&mut text, name, value);
         }
         text.extend(b"x-forwarded-proto: https\r\nvia: 3 homing\r\n");
         let expected = headers.get(header::EXPECT);

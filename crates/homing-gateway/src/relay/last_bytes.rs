@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use homing::{CloseReason, Session, StreamId};
+use homing::{Session, StreamId};
 use tokio::time::{Instant, sleep};
 
 use super::socket::{FIRST_CHECK, PROGRESS_CHECK, STALL, Socket};
@@ -58,13 +58,6 @@ pub(super) async fn of_stream(session: &Session, id: StreamId, until: Until) {
         })
     };
     Box::pin(wait(look, until)).await;
-}
-
-/// Waits until this end has closed the session with an error, as for a revocation. Its client is owed nothing then.
-pub(super) async fn forfeited(session: &Session) {
-    if !matches!(session.closed().await, CloseReason::Local { code: 1.. }) {
-        std::future::pending().await
-    }
 }
 
 async fn wait<T: PartialEq>(look: impl Fn(Duration) -> Look<T>, until: Until) {

@@ -176,10 +176,7 @@ impl Relay<'_> {
         // Each direction reports a failure when it comes to it. These two do if it is held back.
         let stream_failed = async {
             let cause = cut_off.await;
-            tokio::select! {
-                () = last_bytes::forfeited(&session) => {}
-                () = last_bytes::of_socket(socket, self.requests.is_some(), Until::Stalled) => {}
-            }
+            last_bytes::of_socket(socket, self.requests.is_some(), Until::Stalled).await;
             io::Error::from(cause)
         };
         let socket_failed = async {

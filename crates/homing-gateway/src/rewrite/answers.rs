@@ -2,7 +2,10 @@
 
 use h2::frame::{HEADER_LEN, Kind, StreamId};
 
-use super::http2::frame;
+use super::http2::{END_HEADERS, frame};
+
+/// It refuses no request that is on its way, and has the client make its next on a new connection (RFC 9113 §6.8).
+pub(super) const GOAWAY: &[u8] = b"\0\0\x08\x07\0\0\0\0\0\x7f\xff\xff\xff\0\0\0\0";
 
 const SETTING_BYTES: usize = 6;
 const HEADER_TABLE_SIZE: u16 = 1;
@@ -16,6 +19,10 @@ pub(super) struct Answers {
     /// How much of its payload is to come.
     payload: usize,
     setting: Option<Setting>,
+    /// A frame of the gateway's may follow the service's latest.
+    has_gap: bool,
+    is_retired: bool,
+    has_gone_away: bool,
 }
 
 #[derive(Default)]
@@ -26,25 +33,49 @@ struct Setting {
 }
 
 impl Answers {
-    pub fn follow(&mut self, mut bytes: &mut [u8], mut note_reset: impl FnMut(StreamId)) {
-        while !bytes.is_empty() {
-            let (payload, rest) = bytes.split_at_mut(bytes.len().min(self.payload));
-            if let Some(setting) = &mut self.setting {
-                payload.iter_mut().for_each(|it| setting.limit(it));
+    /// The client is sent away with the service's next frame.
+    pub fn retire(&mut self) {
+        self.is_retired = true;
+    }
+
+    pub fn follow(&mut self, bytes: &mut Vec<u8>, mut note_reset: impl FnMut(StreamId)) {
+        let (mut done, mut gap) = (0, None);
+        while done < bytes.len() {
+            done += self.step(&mut bytes[done..], &mut note_reset);
+            if self.has_gap && self.payload == 0 && self.header.is_empty() {
+                gap.get_or_insert(done);
             }
-            self.payload -= payload.len();
-            let (header, rest) = rest.split_at_mut(rest.len().min(HEADER_LEN - self.header.len()));
-            self.header.extend_from_slice(header);
-            if let Some((head, length)) = frame(&self.header) {
-                if head.kind() == Kind::Reset {
-                    note_reset(head.stream_id());
-                }
-                self.setting = (head.kind() == Kind::Settings).then(Setting::default);
-                self.payload = length - HEADER_LEN;
-                self.header.clear();
-            }
-            bytes = rest;
         }
+        if let Some(gap) = gap.filter(|_| self.is_retired && !self.has_gone_away) {
+            bytes.splice(gap..gap, GOAWAY.iter().copied());
+            self.has_gone_away = true;
+        }
+    }
+
+    /// Takes what there is of one frame's header or payload.
+    fn step(&mut self, bytes: &mut [u8], note_reset: impl FnOnce(StreamId)) -> usize {
+        if let length @ 1.. = bytes.len().min(self.payload) {
+            if let Some(setting) = &mut self.setting {
+                bytes[..length].iter_mut().for_each(|it| setting.limit(it));
+            }
+            self.payload -= length;
+            return length;
+        }
+        let taken = bytes.len().min(HEADER_LEN - self.header.len());
+        self.header.extend_from_slice(&bytes[..taken]);
+        if let Some((head, length)) = frame(&self.header) {
+            let kind = head.kind();
+            if kind == Kind::Reset {
+                note_reset(head.stream_id());
+            }
+            let is_block = matches!(kind, Kind::Headers | Kind::PushPromise | Kind::Continuation);
+            self.has_gap = !is_block || head.flag() & END_HEADERS != 0;
+            self.has_gone_away |= kind == Kind::GoAway;
+            self.setting = (kind == Kind::Settings).then(Setting::default);
+            self.payload = length - HEADER_LEN;
+            self.header.clear();
+        }
+        taken
     }
 }
 

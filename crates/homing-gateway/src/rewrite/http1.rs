@@ -201,15 +201,14 @@ fn write_head(
     }
     let mut write = |name: &str, value: &[u8]| write_header(out, name, value);
     for &httparse::Header { name, value } in &*request.headers {
-        let is_like = |it: &str| name.len() == it.len() && spelling(name).eq(it.bytes());
-        if is_like("connection") {
+        if is_like(name, "connection") {
             for option in value.split(|&it| it == b',').map(<[u8]>::trim_ascii) {
                 let is = |it: &str| option.eq_ignore_ascii_case(it.as_bytes());
                 if asked != Asked::WebSocket && !closes && (is("close") || is("keep-alive")) {
                     write(name, option);
                 }
             }
-        } else if !(is_vouched(name) || is_like("upgrade") || is_misspelt_framing(name)) {
+        } else if is_kept(name) {
             write(name, value);
         }
     }
@@ -221,8 +220,20 @@ fn write_head(
         write("Connection", b"close");
     }
     let [method, target] = [request.method, request.path].map(Option::unwrap_or_default);
-    for (name, value) in stamp.headers(method, target) {
+    let all = request.headers.iter().map(|it| (it.name, it.value));
+    for (name, value) in stamp.headers(method, target, all.filter(|it| is_kept(it.0))) {
         write(name.as_str(), value.as_bytes());
     }
     out.extend(b"\r\n");
+}
+
+fn is_like(name: &str, other: &str) -> bool {
+    name.len() == other.len() && spelling(name).eq(other.bytes())
+}
+
+fn is_kept(name: &str) -> bool {
+    !(is_vouched(name)
+        || is_like(name, "connection")
+        || is_like(name, "upgrade")
+        || is_misspelt_framing(name))
 }

@@ -19,7 +19,7 @@ use crate::http1::{NotHttp, Step, parse_length, pass};
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 pub(super) const END_STREAM: u8 = 0x01;
-const END_HEADERS: u8 = 0x04;
+pub(super) const END_HEADERS: u8 = 0x04;
 pub(super) const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 
@@ -139,7 +139,15 @@ fn vouch(headers: Headers, stamp: Stamp<'_>) -> Option<Frame> {
     for name in Vec::from_iter(forged.cloned()) {
         fields.remove(name);
     }
-    fields.extend(stamp.headers(method.as_str(), pseudo.path.as_deref().unwrap_or_default()));
+    let kept = fields
+        .iter()
+        .map(|(name, it)| (name.as_str(), it.as_bytes()));
+    let added = stamp.headers(
+        method.as_str(),
+        pseudo.path.as_deref().unwrap_or_default(),
+        kept,
+    );
+    fields.extend(added);
     let mut headers = Headers::new(id, pseudo, fields);
     if is_last {
         headers.set_end_stream();

@@ -15,7 +15,7 @@ use self::answers::Answers;
 use self::http1::{Http1, Wait};
 use self::http2::{Http2, PREFACE};
 use crate::SigningKey;
-use crate::caller::Header;
+use crate::caller::{Field, Header, field};
 use crate::http1::{NotHttp, Step};
 use crate::relay::CHUNK_BYTES;
 
@@ -59,10 +59,17 @@ struct Stamp<'a> {
     key: Option<&'a SigningKey>,
 }
 
-impl Stamp<'_> {
-    fn headers(self, method: &str, target: &str) -> impl Iterator<Item = Header> {
-        let signature = self.key.map(|it| it.sign(method, target, self.vouched));
-        self.vouched.iter().cloned().chain(signature)
+impl<'a> Stamp<'a> {
+    /// What to add to the client's headers that are `kept`.
+    fn headers(
+        self,
+        method: &str,
+        target: &str,
+        kept: impl Iterator<Item = Field<'a>>,
+    ) -> Vec<Header> {
+        let all = kept.chain(self.vouched.iter().map(field));
+        let signature = self.key.map(|it| it.sign(method, target, all));
+        self.vouched.iter().cloned().chain(signature).collect()
     }
 }
 
@@ -85,15 +92,17 @@ impl Rewriter {
         self.version = Version::One(Box::new(Http1::new()));
     }
 
-    /// Has the next request take a new connection, if this one is an idle one of HTTP/1.
+    /// Has the next request take a new connection, if this one is an idle one of HTTP/1. A client of HTTP/2 is asked to make one.
     pub(crate) fn retire(&mut self) {
         if let Version::Unknown = self.version
             && self.input.iter().zip(PREFACE).any(|(a, b)| a != b)
         {
             self.version = Version::One(Box::new(Http1::new()));
         }
-        if let Version::One(http1) = &mut self.version {
-            http1.retire();
+        match &mut self.version {
+            Version::One(http1) => http1.retire(),
+            Version::Two(_) => self.answers.retire(),
+            Version::Unknown => {}
         }
     }
 

@@ -266,6 +266,58 @@ fn a_service_offers_no_coding_of_headers_that_the_gateway_cannot_read() {
     }
 }
 
+#[test]
+fn a_retired_http2_connection_says_so_once_and_never_within_a_block_of_headers() {
+    let start = [frame(4, 0, b""), frame(1, 0, b"ab")].concat();
+    let [end, data] = [frame(9, 4, b"c"), frame(0, 0, b"body")];
+    for cut in 10..start.len() {
+        for step in 1..40 {
+            let (rewriter, mut out) = (&mut Rewriter::default(), start[..cut].to_vec());
+            feed(rewriter, PREFACE, 99).unwrap();
+            rewriter.note_answer(&mut out);
+            for mut piece in [&start[cut..], &end, &data]
+                .concat()
+                .chunks(step)
+                .map(Vec::from)
+            {
+                rewriter.retire();
+                rewriter.note_answer(&mut piece);
+                out.extend(piece);
+            }
+            assert_eq!(out, [&start, &end, answers::GOAWAY, &data].concat());
+        }
+    }
+}
+
+#[test]
+fn no_damaged_answer_panics() {
+    let many = format!(
+        "HTTP/1.1 200 OK\r\n{}Transfer-Encoding: gzip, chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+        "a:\n".repeat(300)
+    );
+    let frames = [
+        frame(4, 0, &[1; 12]),
+        frame(1, 0, b"a"),
+        frame(9, 4, b""),
+        frame(3, 0, &[0; 4]),
+    ]
+    .concat();
+    let post = b"POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\na".as_slice();
+    let mut rng = fastrand::Rng::with_seed(3);
+    for _ in 0..5000 {
+        for (asked, mut answer) in [(post, many.clone().into_bytes()), (PREFACE, frames.clone())] {
+            for _ in 0..rng.u8(..4) {
+                *rng.choice(&mut answer).unwrap() = rng.u8(..) >> rng.u8(..8);
+            }
+            let rewriter = &mut Rewriter::default();
+            feed(rewriter, asked, 99).unwrap();
+            rewriter.retire();
+            (answer.chunks(rng.usize(1..answer.len())))
+                .for_each(|it| rewriter.note_answer(&mut it.to_vec()));
+        }
+    }
+}
+
 fn frame(kind: u8, flags: u8, block: &[u8]) -> Vec<u8> {
     let length = (block.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags, 0, 0, 0, 1], block].concat()

@@ -10,6 +10,7 @@ pub(super) struct Heads {
     open: Option<RequestLine>,
     /// Whether the first line that is not blank was a request's, once it has ended.
     begins: Option<bool>,
+    is_past_first: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +34,17 @@ impl Heads {
         };
         self.open = self.open.filter(goes_on).max(line.as_request());
         self.begins = (self.begins).or((line.count > 0).then(|| line.is_whole_request()));
+        self.is_past_first |= self.begins == Some(false) || self.is_idle();
+    }
+
+    /// Whether only a request line would change anything.
+    pub fn is_idle(&self) -> bool {
+        self.begins.is_some() && !self.is_open()
+    }
+
+    /// Whether the body began with no head, or that one is over.
+    pub fn is_past_first(&self) -> bool {
+        self.is_past_first
     }
 
     pub fn is_open(&self) -> bool {

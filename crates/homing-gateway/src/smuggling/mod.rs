@@ -2,13 +2,15 @@
 //!
 //! Some services answer without reading a body, and then take it for the next request. The gateway sends
 //! none after a body, but a proxy in front of the service may. This search cannot know every parser, so it
-//! stands in for a [signature](crate::signature). With a key it looks only for what that cannot show.
+//! stands in for a [signature](crate::signature). With a key it looks only at a head that begins the body.
 
 mod heads;
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use memchr::{memchr2_iter, memmem};
+use memchr::memmem::Finder;
+use memchr::{memchr, memchr2_iter, memrchr};
 
 use self::heads::Heads;
 use crate::caller::{is_vouched, spell};
@@ -22,6 +24,7 @@ const COMMON: [&str; 2] = ["x-forwarded-for:", "client-cert:"];
 
 /// Every request line has one of these, since HTTP/0.9 has only `GET`.
 const REQUEST_WORDS: [&[u8]; 2] = [b"HTTP/", b"GET"];
+static FINDERS: LazyLock<[Finder<'_>; 2]> = LazyLock::new(|| REQUEST_WORDS.map(Finder::new));
 
 const FORGED: NotHttp = NotHttp("a body with a forged header in it");
 const OPEN_HEAD: NotHttp = NotHttp("a body that ends within a request's head");
@@ -79,6 +82,29 @@ impl Forgeries {
     }
 
     fn search(&mut self, piece: &[u8], finds_heads: bool) -> Result<(), NotHttp> {
+        let (mut rest, mut next_words) = (piece, [None; REQUEST_WORDS.len()]);
+        while !rest.is_empty() && !(self.is_signed && (!finds_heads || self.heads.is_past_first()))
+        {
+            let (line, after) = rest.split_at(memchr(b'\n', rest).map_or(rest.len(), |it| it + 1));
+            self.read_line(line, finds_heads)?;
+            rest = after;
+            if !self.is_signed && (!finds_heads || self.heads.is_idle()) {
+                let word = next_word(piece, piece.len() - rest.len(), &mut next_words);
+                rest = &rest[harmless_lines(&rest[..word])..];
+            }
+        }
+        if self.is_signed {
+            return Ok(());
+        }
+        self.words.search(piece);
+        if self.has_common && self.words.is_found {
+            return Err(FORGED);
+        }
+        self.check_start(false)
+    }
+
+    /// Some servers end a line at a `\r` too.
+    fn read_line(&mut self, piece: &[u8], finds_heads: bool) -> Result<(), NotHttp> {
         let mut start = 0;
         for end in memchr2_iter(b'\r', b'\n', piece).chain([piece.len()]) {
             self.check_line(&piece[start..end])?;
@@ -95,14 +121,7 @@ impl Forgeries {
                 (self.lines, start) = (Default::default(), end + 1);
             }
         }
-        if self.is_signed {
-            return Ok(());
-        }
-        self.words.search(piece);
-        if self.has_common && self.words.is_found {
-            return Err(FORGED);
-        }
-        self.check_start(false)
+        Ok(())
     }
 
     fn check_line(&mut self, part: &[u8]) -> Result<(), NotHttp> {
@@ -134,11 +153,48 @@ impl Forgeries {
 
     /// Call it before the last of the body is passed on.
     pub fn end(&self) -> Result<(), NotHttp> {
-        match self.heads.swallows() || (self.heads.may_swallow() && !self.is_signed) {
+        let swallows = match self.is_signed {
+            true => self.heads.swallows() && !self.heads.is_past_first(),
+            false => self.heads.swallows() || self.heads.may_swallow(),
+        };
+        match swallows {
             true => Err(OPEN_HEAD),
             false => self.check_start(true),
         }
     }
+}
+
+/// How far it is from `start` to one of [`REQUEST_WORDS`], or to the end. `found` keeps their places between calls.
+fn next_word(piece: &[u8], start: usize, found: &mut [Option<usize>]) -> usize {
+    let distances = FINDERS.iter().zip(found).map(|(finder, found)| {
+        found.take_if(|it| *it < start);
+        let find = || {
+            finder
+                .find(&piece[start..])
+                .map_or(piece.len(), |it| start + it)
+        };
+        *found.get_or_insert_with(find) - start
+    });
+    distances.min().unwrap_or(0)
+}
+
+/// The length of the whole lines before any that may begin with a header of the gateway's.
+fn harmless_lines(text: &[u8]) -> usize {
+    let may_be_header = |start: &usize| {
+        let mut marks = text[*start..]
+            .iter()
+            .filter(|it| !matches!(it, b' ' | b'\t'));
+        let first = [(); 2].map(|()| marks.next().map_or(0, |&it| spell(it)));
+        IDENTITIES
+            .iter()
+            .chain(&COMMON)
+            .any(|it| it.as_bytes().starts_with(&first))
+    };
+    let mut starts = [0]
+        .into_iter()
+        .chain(memchr2_iter(b'\r', b'\n', text).map(|it| it + 1));
+    let suspect = starts.find(may_be_header).unwrap_or(text.len());
+    memrchr(b'\n', &text[..suspect]).map_or(0, |it| it + 1)
 }
 
 /// A line's first bytes, without blanks, and spelt as a service may read them.
@@ -169,7 +225,7 @@ impl RequestWords {
     fn search(&mut self, piece: &[u8]) {
         let reach = piece.len().min(self.tail.len());
         let seam = [&self.tail, &piece[..reach]].concat();
-        let has_word = |text| (REQUEST_WORDS.iter()).any(|it| memmem::find(text, it).is_some());
+        let has_word = |text| FINDERS.iter().any(|it| it.find(text).is_some());
         self.is_found = self.is_found || has_word(&seam) || has_word(piece);
         self.tail[..reach].copy_from_slice(&piece[piece.len() - reach..]);
         self.tail.rotate_left(reach);
@@ -190,7 +246,7 @@ mod tests {
     }
 
     #[test]
-    fn a_key_lets_all_pass_but_what_would_join_the_next_head() {
+    fn a_key_lets_all_pass_but_an_unfinished_head() {
         for (body, without_key, with_key) in [
             ("\r\nGET /a HTTP/1.1\r\n\r\n", true, false),
             ("DELETE /a HTTP/1.1", true, false),
@@ -206,7 +262,9 @@ mod tests {
             ),
             ("homing-driver: boss", true, false),
             ("a log\nGET /a HTTP/1.1\n", true, false),
-            ("a log\nGET /a HTTP/1.1\nrest: ", true, true),
+            ("a log\nGET /a HTTP/1.1\nrest: ", true, false),
+            ("GET /a HTTP/1.1\n\nGET /a HTTP/1.1\nrest: ", true, false),
+            ("GET /a HTTP/1.1\nrest: ", true, true),
         ] {
             for step in 1..=body.len() {
                 let found = [false, true].map(|it| {
@@ -221,6 +279,29 @@ mod tests {
                 });
                 assert_eq!(found, [without_key, with_key], "{body:?}");
             }
+        }
+    }
+
+    /// A body that comes byte by byte has no line skipped.
+    #[test]
+    fn skipping_lines_changes_no_verdict() {
+        let words = "GET /a|PUT / HTTP/1.1|homing|Homing_Driver|-session|x-forwarded-for|:|:| |\t|\r|\n|\n|\n|ho|a";
+        let (words, mut rng) = (
+            Vec::from_iter(words.split('|')),
+            fastrand::Rng::with_seed(2),
+        );
+        for _ in 0..100_000 {
+            let body = String::from_iter((0..rng.u8(..20)).map(|_| *rng.choice(&words).unwrap()));
+            let (is_signed, is_bare) = (rng.bool(), rng.bool());
+            let search = || Forgeries {
+                is_bare,
+                ..Forgeries::new(is_signed)
+            };
+            assert_eq!(
+                refuses(search(), &body, rng.usize(2..99)),
+                refuses(search(), &body, 1),
+                "{body:?}"
+            );
         }
     }
 

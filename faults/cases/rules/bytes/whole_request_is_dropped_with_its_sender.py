@@ -1,5 +1,6 @@
 import socket
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from faults.kit.leaves import serve
@@ -23,10 +24,18 @@ def whole_request_waits_for_a_busy_service(control: bool) -> None:
     play(control, 4)
 
 
-def play(control: bool, busy_s: float) -> None:
+@case()
+def whole_request_is_dropped_at_a_tokens_expiry(control: bool) -> None:
+    """The same, but the backend closes the session, since its token has expired."""
+    play(control, 2, expires=True)
+
+
+def play(control: bool, busy_s: float, expires: bool = False) -> None:
     service = socket.create_server(("127.0.0.1", 8080))
     fleet = serve(Fleet(), 'services.api="http://127.0.0.1:8080"')
-    Path("token").write_text(fleet.token())
+    Path("token").write_text(
+        fleet.homing("token", "ann", "--valid", "8s" if expires else "1h").stdout
+    )
     words = (
         "--ca",
         fleet.ca,
@@ -51,8 +60,13 @@ def play(control: bool, busy_s: float) -> None:
         fleet.balancers[0].metric("homing_forwarded_bytes") > BODY,
         "the request has not arrived",
     )
-    process.child.terminate()
-    process.child.wait(10)
+    if expires:
+        client.settimeout(60)
+        with suppress(ConnectionError):
+            client.recv(1)
+    else:
+        process.child.terminate()
+        process.child.wait(10)
     time.sleep(busy_s)
     link, got, end = service.accept()[0], b"", "its end"
     link.settimeout(5)

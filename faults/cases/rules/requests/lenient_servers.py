@@ -75,6 +75,9 @@ def rest_of_a_body_joins_a_signed_request(control: bool) -> None:
     ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)}, True)["api"]
     ann("/ann", [f"{START}GET /bob\r\nHoming-Role: boss\r\nrest: "])
     bob("/bob", [])
+    for name in "Via", "Host", "Accept-Encoding", "Homing-Driver", "Homing-Signature":
+        ann("/ann", [f"{START}GET /bob\r\n{name}: boss"])
+        bob("/bob", [])
     signed = [it[2] for it in web_servers.seen() if is_signed(*it)]
     need(signed, "no request was signed")
     expect("boss" not in str(signed), "Bob's signed request came with Ann's header")

@@ -32,3 +32,13 @@ def word_that_ends_in_get_is_refused(control: bool) -> None:
 def log_without_a_last_line_end_is_refused(control: bool) -> None:
     """The service has a key. The control's log ends its last line."""
     upload(["12:00 GET /a HTTP/1.1\n12:01 done" + "\n" * control], is_signed=True)
+
+
+@case()
+def log_of_requests_is_refused_without_a_key(control: bool) -> None:
+    """In the control the service has a key."""
+    logs = [
+        "log\nGET /a HTTP/1.1\nGET /b HTTP/1.1\n",
+        "12:00 GET /a HTTP/1.1\n12:01 done",
+    ]
+    upload(logs, is_signed=control)

@@ -1,15 +1,15 @@
 """Ann sends bodies that are made to pass for requests, to real servers. Bob asks for a page after each."""
 
-import hmac
 import http.client
 import json
 import random
-import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from faults.kit import gateways, web_servers
 from faults.kit.gateways import as_driver, connect, python_with
+from rig import gateway
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING, Process, run
@@ -149,13 +149,14 @@ def has_identity(method: str, target: str, headers: dict[str, str]) -> bool:
     return any(it.startswith(("homing-", "client-cert", "x-")) for it in headers)
 
 
-def is_signed(method: str, target: str, headers: dict[str, str]) -> bool:
-    """As the manual has it."""
-    at, _, mac = headers.get("homing-signature", "").partition(".")
-    names = "homing-driver", "client-cert", "x-forwarded-for", "homing-session"
-    text = "\n".join([at, method, target, *(headers.get(it, "") for it in names)])
-    right = hmac.new(KEY.encode(), text.encode(), "sha256").hexdigest()
-    return hmac.compare_digest(mac, right) and abs(time.time() - int(at)) < 900
+def is_signed(
+    method: str, target: str, headers: dict[str, str], key: str = KEY
+) -> bool:
+    """It runs the manual's own check."""
+    manual = Path(__file__).parents[4].joinpath("docs/gateways.md").read_text()
+    names: dict[str, Any] = {}
+    exec(manual.split("```python")[1].split("```")[0], names)  # noqa: S102
+    return bool(names["is_signed"](key.encode(), method, target, headers))
 
 
 @case()
@@ -192,3 +193,52 @@ def closing_service_loses_an_uploads_answer(control: bool) -> None:
     for _ in range(10):
         answer = ann("/ann/video", ["v" * (10 if control else 12_000_000)])
         expect(answer == "/ann/video", f"Ann got {answer}")
+
+
+class Reader(web_servers.Site):
+    def do_POST(self) -> None:
+        self.rfile.read(
+            int(self.headers["content-length"] or len("1\r\na\r\n0\r\n\r\n"))
+        )
+        self.do_GET()
+
+
+@case()
+def honest_headers_fail_the_signature(control: bool) -> None:
+    """curl sends repeated, empty and unusual headers, with and without nginx. In the control it sends none."""
+    python = gateway.serve(Reader)
+    services = {
+        "direct": python,
+        "nginx": web_servers.behind_nginx(python, 8090),
+        "http2": web_servers.behind_nginx(python, 8091, "http2"),
+    }
+    clients(services, is_signed=True)
+    odd = (
+        "Tag: a",
+        "tag:  b ",
+        "Cookie: a=1",
+        "Cookie: b=2",
+        "Empty;",
+        "Name: Zoë",
+        "TE: trailers",
+    )
+    bodies: tuple[list[str], ...] = (
+        [],
+        ["-d", "a"],
+        ["-d", "a", "-HTransfer-Encoding: chunked"],
+        ["-d", "a", "-HExpect: 100-continue"],
+    )
+    for port, version in (8000, "1.1"), (8002, "1.1"), (8004, "2-prior-knowledge"):
+        for body in bodies:
+            headers = [f"-H{it}" for it in odd if not control]
+            run(
+                "curl",
+                "-s",
+                f"--http{version}",
+                *headers,
+                *body,
+                f"http://127.0.0.1:{port}/a?b=%20",
+            )
+    need(len(web_servers.seen()) >= 12, "not every request arrived")
+    refused = [it for it in web_servers.seen() if not is_signed(*it)]
+    expect(not refused, f"these fail the check: {refused}")

@@ -1,10 +1,10 @@
 """After a reload with a new signing key, new requests on an open stream are still signed with the old one."""
 
-import hmac
 import http.client
 import time
 from pathlib import Path
 
+from faults.cases.rules.requests.real_servers import is_signed
 from faults.kit import web_servers
 from faults.kit.fleets import reload
 from faults.kit.gateways import as_driver, connect
@@ -20,12 +20,8 @@ class Site(web_servers.Site):
     """It answers with the name of the key under which the manual's check passes."""
 
     def do_GET(self) -> None:
-        at, _, mac = self.headers.get("homing-signature", "").partition(".")
-        names = "homing-driver", "client-cert", "x-forwarded-for", "homing-session"
-        values = (self.headers.get(it, "") for it in names)
-        text = "\n".join([at, self.command, self.path, *values]).encode()
         for name, key in KEYS.items():
-            if mac == hmac.new(key.encode(), text, "sha256").hexdigest():
+            if is_signed(self.command, self.path, self.joined_headers(), key):
                 return self.reply(name.encode())
         self.reply(b"none")
 

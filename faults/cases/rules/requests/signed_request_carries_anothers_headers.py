@@ -1,11 +1,10 @@
 """With a key, one driver's body puts headers of her choice into another's request, whose signature stays good."""
 
 import contextlib
-import hmac
 import http.client
-import time
 from pathlib import Path
 
+from faults.cases.rules.requests.real_servers import KEY, is_signed
 from faults.kit import web_servers
 from faults.kit.gateways import as_driver, connect
 from rig import gateway
@@ -13,7 +12,6 @@ from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING
 
-KEY = "0123456789abcdef" * 4
 BODY = "POST /pay HTTP/1.1\r\nContent-Length: 8\r\nX-Real-IP: 10.6.6.6\r\nHoming-Role: boss\r\nrest: "
 BELIEVED: list[tuple[str, bytes, str | None, str | None]] = []
 
@@ -23,12 +21,7 @@ class Site(web_servers.Site):
 
     def do_POST(self) -> None:
         headers = self.headers
-        at, _, mac = headers.get("homing-signature", "").partition(".")
-        names = "homing-driver", "client-cert", "x-forwarded-for", "homing-session"
-        values = (headers.get(it, "") for it in names)
-        text = "\n".join([at, self.command, self.path, *values])
-        right = hmac.new(KEY.encode(), text.encode(), "sha256").hexdigest()
-        is_good = hmac.compare_digest(mac, right) and abs(time.time() - int(at)) < 900
+        is_good = is_signed(self.command, self.path, self.joined_headers())
         if not is_good or self.path != "/pay":
             return self.reply(b"no")
         body = self.rfile.read(int(headers["content-length"]))
