@@ -16,14 +16,14 @@ CREATE FUNCTION pg_temp.slot(hash BYTEA) RETURNS BIGINT LANGUAGE sql IMMUTABLE
 
 -- A numbered event whose receipt leaves keeps its headers and body here, in a row whose time is negative.
 CREATE TEMP TABLE remnants ON COMMIT DROP AS
-    SELECT driver, delivery, least(at_us, -1 - at_us) AS at_us, extras FROM photos, split
+    SELECT driver, delivery, object, least(at_us, -1 - at_us) AS at_us, extras FROM photos, split
     WHERE part = old_part AND pg_temp.slot(sha256(driver)) % parts <> part AND extras <> '\x00'
     AND (driver, delivery, greatest(at_us, -1 - at_us)) IN (SELECT driver, delivery, at_us FROM events);
 
 DELETE FROM drivers USING split WHERE pg_temp.slot(id) % parts <> part;
 DELETE FROM kept USING split WHERE pg_temp.slot(driver) % parts <> part;
 DELETE FROM photos USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
-INSERT INTO photos SELECT driver, delivery, '', 0, '', at_us, 1, extras FROM remnants;
+INSERT INTO photos SELECT driver, delivery, '', 0, object, at_us, 1, extras FROM remnants;
 DELETE FROM drafts USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM pieces USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM pending USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;

@@ -55,6 +55,7 @@ pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, FindDrafts, ForgetDraft, ListDrafts, Piece,
     ReadDraft, TakeDueDraft,
 };
+pub use rules::epochs::{SkipEpochs, WasSkipped};
 pub use rules::events::{
     Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,
 };

@@ -3,12 +3,14 @@
 
 use std::collections::HashMap;
 
-use crate::rules::moves::{AdoptEvents, HoldCopy, Inherit, LastReceipts, ReadCounters, TakeCopy};
+use crate::rules::moves::{
+    AdoptEvents, EndLoan, HoldCopy, Inherit, LastReceipts, ReadCounters, TakeCopy, note_of_loan,
+};
 use crate::rules::tables::{
     ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, TABLES, Table, WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
-use crate::{Error, Event, Ledger, Origin, Part, ReadEvents, ReadHead};
+use crate::{Error, Event, Ledger, LedgerId, Origin, Part, ReadEvents, ReadHead};
 
 /// A commit takes no more rows once it has this many bytes.
 const COMMIT_BYTES: usize = 1 << 20;
@@ -42,7 +44,7 @@ impl Ledger {
             };
             for table in &*TABLES {
                 while self.run_on(part, &(hold(), ClearRows(table))).await?.1 {}
-                self.copy_to(part, source, table, hold).await?;
+                self.copy_to(part, source, table, hold, |_| None).await?;
             }
             let (now, counters) = source.run(&(ReadHead, ReadCounters)).await?;
             if now != head {
@@ -77,16 +79,18 @@ impl Ledger {
     pub async fn add_kept(&self, source: &Self, is_final: bool) -> Result<bool, Error> {
         let counters = self.run(&ReadCounters).await?;
         // A final move leaves the roll at a number that names its source. A lease or another source's move raises it.
-        let [a, b, c, ..] = source.run(&ReadHead).await?.id.0;
+        let id @ LedgerId([a, b, c, ..]) = source.run(&ReadHead).await?.id;
         let named = u64::from(u32::from_be_bytes([1, a, b, c]));
-        let has_no_others = [0, named].contains(&counters.roll);
+        let has_no_others = counters.roll == 0 || (is_final && counters.roll == named);
         if has_no_others {
             while self
                 .run_everywhere(&ClearRows(&KEPT))
                 .await?
                 .contains(&true)
             {}
-        } else if !is_final {
+        } else if is_final {
+            self.end_loans(id).await?;
+        } else {
             return Ok(false);
         }
         if is_final {
@@ -97,7 +101,25 @@ impl Ledger {
             };
             self.run(&Inherit { roll, ..counters }).await?;
         }
-        self.copy(source, &KEPT).await.map(|()| true)
+        let note = |row: &[Value]| note_of_loan(row, id).filter(|_| !is_final);
+        for part in 0..self.parts() {
+            self.copy_to(part, source, &KEPT, Vec::new, note).await?;
+        }
+        Ok(true)
+    }
+
+    /// Drops the kept updates that an earlier import of `source` brought, since they may have been read there.
+    async fn end_loans(&self, source: LedgerId) -> Result<(), Error> {
+        for part in 0..self.parts() {
+            let mut next = Some(Vec::new());
+            while let Some(after) = next {
+                let rows;
+                (rows, next) = self.run_on(part, &ReadRows(&KEPT, after)).await?;
+                let loans = rows.iter().filter_map(|it| EndLoan::of(it, source));
+                self.run_on(part, &Vec::from_iter(loans)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether this ledger can go on from the numbered events of `source`: it has had no relay, and has no others.
@@ -178,7 +200,8 @@ impl Ledger {
 
     async fn copy(&self, source: &Self, table: &'static Table) -> Result<(), Error> {
         for part in 0..self.parts() {
-            self.copy_to(part, source, table, Vec::new).await?;
+            self.copy_to(part, source, table, Vec::new, |_| None)
+                .await?;
         }
         Ok(())
     }
@@ -189,6 +212,7 @@ impl Ledger {
         source: &Self,
         table: &'static Table,
         hold: impl Fn() -> Vec<HoldCopy<'a>>,
+        note: impl Fn(&[Value]) -> Option<Vec<Value>>,
     ) -> Result<(), Error> {
         let (mut next, of) = (Some(Vec::new()), self.parts());
         let size = |value: &Value| match value {
@@ -201,7 +225,12 @@ impl Ledger {
             rows.retain(|it| table.belongs(it, Part { index, of }));
             let widest = rows.iter().map(|row| row.iter().map(size).sum()).max();
             for rows in rows.chunks(COMMIT_BYTES.div_ceil(widest.unwrap_or(1))) {
-                self.run_on(index, &(hold(), WriteRows(table, rows.to_vec())))
+                let rows = rows
+                    .iter()
+                    .cloned()
+                    .chain(rows.iter().filter_map(|it| note(it)))
+                    .collect();
+                self.run_on(index, &(hold(), WriteRows(table, rows)))
                     .await?;
             }
         }

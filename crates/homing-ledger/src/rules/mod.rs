@@ -2,6 +2,7 @@
 
 pub(crate) mod bars;
 pub(crate) mod drafts;
+pub(crate) mod epochs;
 pub(crate) mod events;
 pub(crate) mod head;
 pub(crate) mod items;

@@ -1,7 +1,7 @@
 //! What a move or a recovery needs of a ledger, besides copying [its tables](super::tables).
 
 use super::items::Extras;
-use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
+use crate::script::{Operation, Results, Script, Value, fingerprint, sql, wide};
 use crate::{EventPage, LedgerId};
 
 impl LedgerId {
@@ -183,14 +183,15 @@ impl Operation for AdoptEvents<'_> {
         let EventPage { events, cursor } = self.page;
         sql!(script, "UPDATE relay SET numbered = numbered");
         for event in events {
-            // An earlier release's photo gets another key when it is imported.
+            // An earlier release's photo gets another key when it is imported, and so does one whose key was cleared here.
             sql!(
                 script,
                 "INSERT INTO events (number, epoch, pending_id, backend_number,
                                      driver, delivery, digest, bytes, object, at_us, backend, note)
                  SELECT :number, :epoch, 0, :count, :driver, :delivery, :digest, :bytes,
                         coalesce((SELECT object FROM photos WHERE driver = :driver AND delivery = :delivery
-                                  AND at_us + 0 = :at AND :is_plain = 1), :key), :at, :backend, :note
+                                  AND at_us + 0 = :at AND (:is_plain = 1 OR EXISTS (
+                                      SELECT 1 FROM barred WHERE id = :key_id AND until_age < :never))), :key), :at, :backend, :note
                  FROM relay WHERE version = 0 AND numbered = :after",
                 number = event.number,
                 epoch = event.epoch,
@@ -200,6 +201,8 @@ impl Operation for AdoptEvents<'_> {
                 digest = event.digest.as_ref().map_or(&[][..], |digest| digest),
                 bytes = event.bytes,
                 key = &event.key,
+                key_id = &fingerprint(&event.key)[..],
+                never = super::bars::NEVER,
                 is_plain = !event.key.contains('.'),
                 at = event.at_us,
                 backend = wide(event.origin.backend),
@@ -256,4 +259,68 @@ impl Operation for LastReceipts {
         let mut row = results.one();
         (row.count(), row.count())
     }
+}
+
+/// Beside a kept update that came before a move was final, a row whose driver has this ending names its source.
+const BORROWED: &[u8] = b"moved";
+
+/// The note for a row of `kept`, if that is an update. It expires with it.
+pub(crate) fn note_of_loan(row: &[Value], source: LedgerId) -> Option<Vec<Value>> {
+    let [Value::Bytes(driver), slot, sequence, _, _, expiry] = row else {
+        return None;
+    };
+    (driver.len() == 16).then(|| {
+        let (shelf, source) = (
+            Value::Bytes([driver, BORROWED].concat()),
+            source.0[..].into(),
+        );
+        vec![
+            shelf,
+            slot.clone(),
+            sequence.clone(),
+            false.into(),
+            source,
+            expiry.clone(),
+        ]
+    })
+}
+
+/// Deletes a [note](note_of_loan) and its update.
+pub(crate) struct EndLoan(Vec<u8>, Value, Value);
+
+impl EndLoan {
+    pub fn of(row: &[Value], source: LedgerId) -> Option<Self> {
+        let [
+            Value::Bytes(shelf),
+            slot,
+            sequence,
+            _,
+            Value::Bytes(lender),
+            _,
+        ] = row
+        else {
+            return None;
+        };
+        let driver = shelf
+            .strip_suffix(BORROWED)
+            .filter(|_| *lender == source.0)?;
+        Some(Self(driver.into(), slot.clone(), sequence.clone()))
+    }
+}
+
+impl Operation for EndLoan {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "DELETE FROM kept WHERE driver IN (:driver, :shelf) AND slot = :slot AND sequence = :sequence",
+            driver = &self.0[..],
+            shelf = Value::Bytes([&self.0, BORROWED].concat()),
+            slot = self.1.clone(),
+            sequence = self.2.clone(),
+        );
+    }
+
+    fn read(&self, _: &mut Results) {}
 }

@@ -247,6 +247,7 @@ impl Operation for Import {
 }
 
 /// Like [`Import`], but it also takes the place of a photo that has `old_key`, which is then forgotten.
+/// If that is its own key, the row was wrong about those bytes, so an event that waits is dropped too.
 #[derive(Clone, Debug)]
 pub struct Supplant {
     pub photo: Photo,
@@ -289,6 +290,14 @@ impl Operation for Supplant {
             erased = photo.erased,
             extras = Extras::column(photo.extras.as_ref()),
         );
+        if self.old_key.as_ref() == Some(&photo.key) {
+            sql!(
+                script,
+                "DELETE FROM pending WHERE object = :key AND (SELECT verdict FROM drivers WHERE drivers.id = :id) = 1",
+                key = &photo.key,
+                id = id.clone(),
+            );
+        }
         if let Some(origin) = &self.announce {
             announce(script, id, &photo.driver, &photo.item, origin);
         }

@@ -28,23 +28,36 @@ impl Operation for DropRemnant {
     fn read(&self, _: &mut Results) {}
 }
 
-/// Gives the page of a part's remnants that follows this one, each with its receipt's time. Start with the default.
+/// Gives a page of a part's remnants, each with its receipt's time and key.
 #[derive(Clone, Debug, Default)]
-pub struct ListRemnants(pub Photo);
+pub struct ListRemnants {
+    pub driver: Option<String>,
+    /// The last of the page before, or at first the default.
+    pub after: Photo,
+}
 
 impl Operation for ListRemnants {
     type Output = Vec<Photo>;
 
     fn write(&self, script: &mut Script) {
-        sql!(
-            script,
-            "SELECT driver, delivery, digest, bytes, object, -1 - at_us AS receipt_us, erased, extras FROM photos
-             WHERE at_us <= :at AND (at_us < :at OR (driver, delivery) > (:driver, :delivery))
-             ORDER BY at_us DESC, driver, delivery LIMIT 1000",
-            at = -1 - self.0.at_us.cast_signed(),
-            driver = &self.0.driver,
-            delivery = &self.0.item,
-        );
+        match &self.driver {
+            Some(driver) => sql!(
+                script,
+                "SELECT driver, delivery, digest, bytes, object, -1 - at_us, erased, extras FROM photos
+                 WHERE driver = :driver AND delivery > :delivery AND at_us + 0 < 0 ORDER BY delivery LIMIT 1000",
+                driver = driver,
+                delivery = &self.after.item,
+            ),
+            None => sql!(
+                script,
+                "SELECT driver, delivery, digest, bytes, object, -1 - at_us AS receipt_us, erased, extras FROM photos
+                 WHERE at_us <= :at AND (at_us < :at OR (driver, delivery) > (:driver, :delivery))
+                 ORDER BY at_us DESC, driver, delivery LIMIT 1000",
+                at = -1 - self.after.at_us.cast_signed(),
+                driver = &self.after.driver,
+                delivery = &self.after.item,
+            ),
+        }
     }
 
     fn read(&self, results: &mut Results) -> Vec<Photo> {

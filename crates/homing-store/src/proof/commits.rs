@@ -4,7 +4,7 @@
 use std::io;
 use std::time::Duration;
 
-use homing_ledger::{CountCommits, ReadHead, State};
+use homing_ledger::{CountCommits, Head, ReadHead, State};
 
 use crate::health::Trouble;
 use crate::layout::COMMITS;
@@ -35,15 +35,23 @@ impl Inner {
 
     /// Closes a ledger that has fewer commits than its folder knows of.
     pub(super) async fn expect_count(&self) -> Result<(), Trouble> {
+        match self.lacks_commits().await? {
+            Some(head) if head.state == State::Open => {
+                Err(self.close_as_restored(&head).await?.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives the head of such a ledger, or of one that a backend has closed as restored.
+    pub async fn lacks_commits(&self) -> Result<Option<Head>, Trouble> {
         let text = self.shelf.get(COMMITS).await?.unwrap_or_default();
         let (head, commits) = self.ledger.run(&(ReadHead, CountCommits)).await?;
-        if let Some((label, known)) = String::from_utf8_lossy(&text).split_once(' ')
-            && head.state == State::Open
-            && head.site.iter().any(|it| it.label == label)
-            && known.parse().is_ok_and(|known: u64| commits < known)
-        {
-            return Err(self.close_as_restored(&head).await?.into());
-        }
-        Ok(())
+        let is_behind =
+            (String::from_utf8_lossy(&text).split_once(' ')).is_some_and(|(label, known)| {
+                head.site.iter().any(|it| it.label == label)
+                    && known.parse().is_ok_and(|known: u64| commits < known)
+            });
+        Ok((is_behind || head.state == State::Restored).then_some(head))
     }
 }

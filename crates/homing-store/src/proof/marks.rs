@@ -215,6 +215,30 @@ impl Inner {
         Ok(Mismatch::Restored)
     }
 
+    /// A new label starts the marks anew, so it must not be written while they show a restore.
+    pub async fn expect_no_restore(&self) -> Result<(), Trouble> {
+        let label = self
+            .ledger
+            .run(&ReadHead)
+            .await?
+            .site
+            .unwrap_or_default()
+            .label;
+        for part in 1..self.ledger.parts() {
+            self.close_if_behind(part).await?;
+        }
+        let heads = self.ledger.run_everywhere(&ReadHead).await?;
+        if heads.iter().any(|it| it.state == State::Restored)
+            || self
+                .lags(&label, &self.list_marks(&label).await?)
+                .await?
+                .is_some()
+        {
+            return Err(Mismatch::Restored.into());
+        }
+        Ok(())
+    }
+
     /// Closes a later part that has gone back since the latest mark.
     pub async fn close_if_behind(&self, part: usize) -> Result<(), Error> {
         let head = self.ledger.run(&ReadHead).await?;

@@ -10,7 +10,7 @@ use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{
     AcceptLoss, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part, Photo, ReadBar,
-    ReadHead, Refusal, Seal, SetSite, SetState, State,
+    ReadClock, ReadHead, Refusal, Seal, SetSite, SetState, SkipEpochs, State,
 };
 
 use super::earlier::{self, Found};
@@ -80,6 +80,9 @@ impl PhotoStore {
             },
             Some(mismatch) => return Err(mismatch.clone().into()),
         };
+        if need == Some(Need::Label) {
+            store.expect_no_restore().await?;
+        }
         let mut created = match need {
             Some(need) => store.establish(need, mismatch.as_ref()).await?,
             None => Created::default(),
@@ -185,7 +188,7 @@ impl Inner {
     }
 
     /// The folder's own ledger must have no receipt that would be lost.
-    async fn knows_receipts_of_own_ledger(&self, id: LedgerId) -> io::Result<bool> {
+    pub(super) async fn knows_receipts_of_own_ledger(&self, id: LedgerId) -> io::Result<bool> {
         let Some(own) = self.with_own_ledger()? else {
             return Ok(false);
         };
@@ -325,7 +328,11 @@ impl Inner {
         let lasts = future::try_join_all(lasts).await?;
         let earliest = lasts.iter().copied().min().flatten();
         created.restored_to = earliest.map(|it| UNIX_EPOCH + Duration::from_micros(it));
-        self.ledger.run_everywhere(&AcceptLoss).await?;
+        for (part, head) in heads.iter().enumerate() {
+            let now_s = self.ledger.run_on(part, &ReadClock).await? / 1_000_000;
+            let skipped = SkipEpochs(head.epoch + 1..now_s);
+            self.ledger.run_on(part, &(AcceptLoss, skipped)).await?;
+        }
         // A copy may have the times of its copying. An epoch is the second of a recovery, and until
         // the next receipt more may be copied in.
         let has_own_times = !matches!(
@@ -375,7 +382,7 @@ impl Inner {
             .try_fold(0, add)
             .await?;
         for part in 0..losses.len() - 1 {
-            self.clear_remnants(part).await?;
+            self.clear_remnants(part, None).await?;
         }
         // A new ledger knows of no erasure.
         let announces = losses.iter().any(|it| it.announces);

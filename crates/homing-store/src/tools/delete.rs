@@ -3,7 +3,9 @@
 use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use homing_ledger::{Banish, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, TrimEvents};
+use homing_ledger::{
+    Banish, Barred, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar, TrimEvents,
+};
 
 use super::{AT_ONCE, Selection, earlier, micros, places};
 use crate::layout::{self, NAMED};
@@ -38,6 +40,9 @@ impl PhotoStore {
             .try_filter(|it| future::ready(selection.has_item(&it.item)));
         let erase_copy = |it: Photo| store.erase_copy(selection.has_time(it.at_us), it);
         copies.try_for_each_concurrent(AT_ONCE, erase_copy).await?;
+        for part in 0..store.ledger.parts() - 1 {
+            store.clear_remnants(part, Some(selection)).await?;
+        }
         if forget {
             let rows = store
                 .rows(selection)
@@ -128,18 +133,35 @@ impl Inner {
             .await?)
     }
 
-    /// Drops the remnants of erased receipts, which a part's restore can bring back.
-    pub(super) async fn clear_remnants(&self, part: usize) -> io::Result<()> {
+    /// Drops the remnants of erased receipts, which a part's restore can bring back. One whose
+    /// receipt a later part has lost may be all that is left of its item, so it goes only if it is `selected`.
+    pub(super) async fn clear_remnants(
+        &self,
+        part: usize,
+        selected: Option<&Selection>,
+    ) -> io::Result<()> {
         let clear = |remnant: Photo| async move {
-            match self.row(&remnant.driver, &remnant.item).await? {
-                Some(row) if !row.erased && row.at_us == remnant.at_us => Ok(()),
-                _ => self.drop_remnant(part, &remnant).await,
+            let goes = match self.row(&remnant.driver, &remnant.item).await? {
+                Some(row) if row.erased || row.at_us == remnant.at_us => row.erased,
+                _ => {
+                    selected
+                        .is_some_and(|it| it.has_item(&remnant.item) && it.has_time(remnant.at_us))
+                        || self.run(&ReadBar(remnant.photo_key())).await? == Some(Barred::AsErased)
+                }
+            };
+            match goes {
+                true => self.drop_remnant(part, &remnant).await,
+                false => Ok(()),
             }
         };
-        let mut next = Some(ListRemnants::default());
-        while let Some(list) = next {
-            let page = self.ledger.run_on(part, &list).await?;
-            next = page.last().cloned().map(ListRemnants);
+        let list = |after| ListRemnants {
+            driver: selected.and_then(|it| it.driver.clone()),
+            after,
+        };
+        let mut next = Some(Photo::default());
+        while let Some(after) = next {
+            let page = self.ledger.run_on(part, &list(after)).await?;
+            next = page.last().cloned();
             stream::iter(page)
                 .map(Ok)
                 .try_for_each_concurrent(AT_ONCE, clear)

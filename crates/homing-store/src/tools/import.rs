@@ -13,7 +13,7 @@ use homing_ledger::{
 
 use super::earlier::{self, Found};
 use super::source::{Source, key_of_imported};
-use super::take::Taking;
+use super::take::{Taking, stand_in};
 use super::{AT_ONCE, Selection, places};
 use crate::PhotoStore;
 use crate::label::Label;
@@ -107,6 +107,9 @@ impl Inner {
         };
         if let Some(fault) = &source.fault {
             report(LEDGER, Err(io::Error::other(fault.to_string())));
+        } else if source.is_behind {
+            let folder = folder.display();
+            tracing::warn!(%folder, "its ledger has lost commits, so its last photos come with no headers, small items, revocations or deletions");
         } else if !source.has_ledger && source.label.is_some() && !source.is_own {
             let folder = folder.display();
             tracing::warn!(%folder, "its ledger is elsewhere, so its photos come with no headers, small items or revocations");
@@ -208,11 +211,13 @@ impl Taking<'_> {
     /// If the source has erased this row's photo, says whether its delivery has no row there now.
     async fn fate(&self, row: &Photo) -> io::Result<Option<bool>> {
         let from = self.from();
-        let (theirs, is_barred) = future::try_join(
+        let (theirs, is_barred, stands_in) = future::try_join3(
             from.row(&row.driver, &row.item),
             self.has_barred(row.photo_key()),
+            self.has_barred(stand_in(row.photo_key())),
         )
         .await?;
+        let is_barred = is_barred || (stands_in && places::is_write(row));
         if !is_barred && theirs.as_ref().is_none_or(|it| !it.erased) {
             return Ok(None);
         }

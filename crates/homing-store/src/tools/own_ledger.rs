@@ -60,9 +60,16 @@ impl Inner {
         };
         // One with the database's ID was replaced and not moved, so it may hold what nothing else does.
         let id = self.head().await?.map(|it| it.id);
-        if self.shelf.get(MOVED).await?.is_none()
-            && !matches!(own.0.head().await, Ok(Some(head)) if Some(head.id) != id && head.state != State::Open)
-        {
+        let has_moved = self.shelf.get(MOVED).await?.is_some()
+            || match own.0.head().await {
+                Ok(Some(head)) if head.state != State::Open => Some(head.id) != id,
+                // A backup from before the move has brought it back.
+                Ok(Some(head)) if id.is_some_and(|it| it.succeeds(head.id)) => {
+                    self.knows_receipts_of_own_ledger(head.id).await?
+                }
+                _ => false,
+            };
+        if !has_moved {
             return Ok(());
         }
         self.shelf.in_folder(remove_ledger).await

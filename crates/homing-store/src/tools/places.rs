@@ -16,17 +16,22 @@ type Objects<'a> = BoxStream<'a, io::Result<Photo>>;
 
 /// Of all drivers or one: writes, plain names, what was set aside, and an earlier release's copies.
 pub(super) fn all<'a>(shelf: &'a Shelf, driver: Option<&str>) -> Objects<'a> {
+    let plain = earlier::photos(shelf, driver).try_filter_map(|it| future::ok(it.photo()));
+    (writes(shelf, driver)
+        .chain(plain)
+        .chain(set_aside(shelf, driver)))
+    .boxed()
+}
+
+/// What was set aside, and an earlier release's copies.
+pub(super) fn set_aside(shelf: &Shelf, driver: Option<&str>) -> Objects<'static> {
     let copies = [CONFLICTS, CLAIMS].map(|area| {
         let parent = driver.map_or(area.into(), |it| format!("{area}/{}", layout::escape(it)));
         shelf.list(&parent).try_filter_map(move |it| {
             future::ok(names_in(area, &it.key).map(|names| earlier::photo(names, it)))
         })
     });
-    let plain = earlier::photos(shelf, driver).try_filter_map(|it| future::ok(it.photo()));
-    (writes(shelf, driver)
-        .chain(plain)
-        .chain(stream::iter(copies).flatten()))
-    .boxed()
+    stream::iter(copies).flatten().boxed()
 }
 
 /// The driver and the item of a key in an area that has a directory for each item.

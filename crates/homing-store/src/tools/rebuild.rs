@@ -2,12 +2,13 @@
 
 use std::io;
 
+use bytes::Bytes;
 use homing_ledger::{Banish, Barred, Origin, Photo, ReadBar, ReadHead, Supplant, key_times_us};
 
 use super::places;
 use crate::reconcile::{self, Held, is_undecided, key_by_content};
 use crate::rules::Services;
-use crate::shelf::Shelf;
+use crate::shelf::{self, Shelf};
 use crate::store::Inner;
 
 /// The objects that may have had an item's receipt. No two have the same content.
@@ -27,6 +28,17 @@ pub(super) struct Loss {
     pub since_s: u64,
     /// The store is no copy, and no more of it is being copied in. So a photo that it lacks was erased.
     pub is_store_whole: bool,
+}
+
+/// Whether a receipt was rebuilt from only the start of these bytes, which have its key.
+pub(super) fn was_cut_short(row: &Photo, whole: &Bytes) -> bool {
+    let is_start = |it| it == shelf::digest(&[whole.slice(..row.bytes as usize)]);
+    is_rebuilt(row) && row.bytes < whole.len() as u64 && row.digest.is_none_or(is_start)
+}
+
+/// Whether a receipt's size and digest are only those of what a recovery found.
+pub(super) fn is_rebuilt(row: &Photo) -> bool {
+    row.extras.is_none() && !row.erased && places::is_write(row)
 }
 
 impl Inner {
@@ -122,6 +134,27 @@ impl Inner {
         Ok(is_later && made_us / 1_000_000 <= self.run(&ReadHead).await?.epoch)
     }
 
+    /// Corrects a receipt whose whole photo has been copied over its start.
+    async fn lengthen(&self, row: &Photo) -> io::Result<()> {
+        if let Some(whole) = self
+            .get(&row.key)
+            .await?
+            .filter(|it| was_cut_short(row, it))
+        {
+            let corrected = Supplant {
+                old_key: Some(row.key.clone()),
+                announce: Some(Origin::default()),
+                photo: Photo {
+                    bytes: whole.len() as u64,
+                    digest: Some(shelf::digest(&[whole])),
+                    ..row.clone()
+                },
+            };
+            self.run(&corrected).await?;
+        }
+        Ok(())
+    }
+
     /// Gives an item its receipt back, if it has lost it. Says whether one of these writes then has it.
     pub(super) async fn rebuild(&self, writes: Vec<Photo>, loss: Loss) -> io::Result<bool> {
         let row = self.row(&writes[0].driver, &writes[0].item).await?;
@@ -129,7 +162,13 @@ impl Inner {
             row.iter()
                 .any(|row| writes.iter().any(|it| it.key == row.key))
         };
-        if has_receipt(&row) {
+        if let Some(row) = row.as_ref().filter(|_| has_receipt(&row)) {
+            if writes
+                .iter()
+                .any(|it| it.key == row.key && it.bytes > row.bytes)
+            {
+                self.lengthen(row).await?;
+            }
             return Ok(true);
         }
         let wants_digest = loss.announces || row.is_some();

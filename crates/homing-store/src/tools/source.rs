@@ -17,6 +17,8 @@ pub(super) struct Source {
     pub has_ledger: bool,
     /// Why its own ledger cannot be read.
     pub fault: Option<io::Error>,
+    /// Its own ledger lacks commits that it has confirmed.
+    pub is_behind: bool,
     /// It is a backup of the store that imports it, or what is left of that.
     pub is_own: bool,
 }
@@ -30,6 +32,11 @@ pub(super) fn key_of_imported(ledger: LedgerId) -> PhotoKey {
 }
 
 impl Source {
+    /// Whether a write that neither ledger knows may have had a receipt.
+    pub fn has_lost_receipts(&self) -> bool {
+        self.is_own || self.is_behind
+    }
+
     pub async fn open(folder: &Path, importer: LedgerId) -> io::Result<Self> {
         let store = PhotoStore::new(Location::Folder(folder.into()), Settings::default())?;
         let label = label::read(store.0.shelf.label().await?)
@@ -47,8 +54,10 @@ impl Source {
             },
         };
         let named = label.as_ref().map(|it| it.ledger).or(id);
+        let has_ledger = id.is_some() && id == named;
         Ok(Self {
-            has_ledger: id.is_some() && id == named,
+            has_ledger,
+            is_behind: has_ledger && store.0.lacks_commits().await?.is_some(),
             is_own: named.is_some_and(|it| it == importer || importer.succeeds(it)),
             store,
             label,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use homing_ledger::{Barred, Origin, Photo, PhotoKey, ReadBar, Supplant};
 
+use super::rebuild::{is_rebuilt, was_cut_short};
 use super::source::Source;
 use super::{AT_ONCE, Imported, places};
 use crate::label::Accepted;
@@ -33,6 +34,15 @@ fn key_here(photo: &Photo) -> PhotoKey {
         Some(digest) => key_by_content(photo, &digest),
         None => photo.photo_key(),
     }
+}
+
+/// The key that a write gets if its own has been cleared here. Each leads to the other, so the source's bars still speak of it.
+pub(super) fn stand_in(mut of: PhotoKey) -> PhotoKey {
+    let start = of.key.len().saturating_sub(8);
+    if let Some(Ok(unique)) = of.key.get(start..).map(|it| u32::from_str_radix(it, 16)) {
+        (of.key).replace_range(start.., &format!("{:08x}", unique ^ (1 << 31)));
+    }
+    of
 }
 
 impl Taking<'_> {
@@ -85,7 +95,11 @@ impl Taking<'_> {
             || (self.source.is_own
                 && store.run(&ReadBar(photo.photo_key())).await? == Some(Barred::AsErased));
         let row = store.row(&photo.driver, &photo.item).await?;
-        if let Some(row) = &row {
+        let corrects = match row.as_ref().filter(|it| it.key == key.key) {
+            Some(row) => self.was_found_damaged(row, &photo, &bytes).await?,
+            None => false,
+        };
+        if let Some(row) = row.as_ref().filter(|_| !corrects) {
             // The source has mended this row's photo or replaced it, or knows which had the receipt.
             let stays_erased = row.erased && (row.at_us == photo.at_us || is_undecided(row));
             let gives_way = is_receipt
@@ -113,18 +127,40 @@ impl Taking<'_> {
             return Ok(Step::Done(Imported::Erased));
         }
         if bar.is_some() {
-            key.key = store.fresh_key(&photo.driver, &photo.item).await?;
+            key = stand_in(key);
+            if store.run(&ReadBar(key.clone())).await?.is_some() {
+                key.key = store.fresh_key(&photo.driver, &photo.item).await?;
+            }
         }
         photo.key = key.key;
         if !photo.erased && photo.body().is_none() {
             self.put(&photo, &photo.key, bytes).await?;
         }
-        let announce = announce.or_else(|| row.iter().any(is_undecided).then(Origin::default));
+        let is_news = corrects || row.iter().any(is_undecided);
+        let announce = announce.or_else(|| is_news.then(Origin::default));
         Ok(Step::Record(Box::new(Supplant {
             photo,
             old_key: row.map(|it| it.key),
             announce,
         })))
+    }
+
+    /// Whether a recovery rebuilt this row from a damaged copy of the source's photo, which has the same key.
+    async fn was_found_damaged(
+        &self,
+        row: &Photo,
+        photo: &Photo,
+        bytes: &Bytes,
+    ) -> io::Result<bool> {
+        // Only a receipt that a phone got vouches for its bytes.
+        if !is_rebuilt(row) || photo.extras.is_none() {
+            return Ok(was_cut_short(row, bytes));
+        }
+        let found = match row.digest {
+            None => self.store.digest(&row.key).await?,
+            known => known,
+        };
+        Ok(found.is_some() && found != photo.digest)
     }
 
     /// The last release imported photos under fresh keys. A source that has forgotten these bytes too was sent them again.
@@ -193,9 +229,18 @@ impl Taking<'_> {
         // Another fleet's write may be on its way to a receipt or a refusal, and its ledger has the headers.
         let only_mends = match &theirs {
             Some(theirs) => !is_undecided(theirs) || theirs.erased,
-            None => !source.is_own && (source.fault.is_some() || (source.has_ledger && are_writes)),
+            None => {
+                !source.has_lost_receipts()
+                    && (source.fault.is_some() || (source.has_ledger && are_writes))
+            }
         };
         if only_mends {
+            if theirs.is_none() && row.is_none() && source.fault.is_none() {
+                tracing::warn!(
+                    key = objects[0].key,
+                    "the folder's ledger has no receipt for this write, so it is left there"
+                );
+            }
             let has = |row: &Option<Photo>, key: &str| row.iter().any(|it| it.key == key);
             objects.retain(|it| has(&row, &it.key) && !has(&theirs, &it.key));
         } else if are_writes {
@@ -214,7 +259,11 @@ impl Taking<'_> {
         for object in objects {
             let key = object.key.clone();
             let outcome = match self
-                .prepare(object, false, source.is_own.then(Origin::default))
+                .prepare(
+                    object,
+                    false,
+                    source.has_lost_receipts().then(Origin::default),
+                )
                 .await
             {
                 Ok(step) => self.commit(vec![step]).await?.remove(0),

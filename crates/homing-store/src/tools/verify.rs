@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, future};
-use homing_ledger::{Digest, Import, Origin, Photo, PhotoKey, ReadDraft, ReplaceKey};
+use homing_ledger::{
+    Barred, Digest, Import, Origin, Photo, PhotoKey, ReadBar, ReadDraft, ReplaceKey,
+};
 
 use super::earlier::{self, Found};
 use super::rebuild::Loss;
@@ -59,6 +61,13 @@ impl PhotoStore {
             .list(&driver.map_or(PIECES.into(), layout::pieces_of));
         let strays = pieces.map(async |piece| store.clear_stray_piece(piece?).await);
         report_all(strays, &mut report).await;
+
+        let copies = places::set_aside(&store.shelf, driver);
+        report_all(
+            copies.map(async |it| store.clear_if_erased(it?).await),
+            &mut report,
+        )
+        .await;
 
         let undecided = store
             .rows(selection)
@@ -249,6 +258,14 @@ impl Inner {
         match self.is_barred(&self.shelf, &write).await? || clear_unclaimed {
             true => self.clear(write).await,
             false => Ok(Some(Finding::Unclaimed(write))),
+        }
+    }
+
+    /// A restore of the store can bring back what was set aside and then erased.
+    async fn clear_if_erased(&self, copy: Photo) -> io::Result<Option<Finding>> {
+        match self.run(&ReadBar(copy.photo_key())).await? {
+            Some(Barred::AsErased) => self.clear(copy).await,
+            _ => Ok(None),
         }
     }
 

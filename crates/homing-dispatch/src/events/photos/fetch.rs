@@ -1,7 +1,7 @@
 //! Answers `homing.photos`, by which a program fetches the photos' events that it has missed.
 
 use futures_util::StreamExt;
-use homing_ledger::{Error, EventPage, NumberEvents, ReadEvents, ReadHead};
+use homing_ledger::{Error, EventPage, NumberEvents, ReadEvents, ReadHead, WasSkipped};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -123,6 +123,10 @@ async fn last_in_common(
             limit: 1,
         };
         let EventPage { events, cursor } = ledger.run_on(part, &read).await?;
+        // That epoch began from another backup, and nothing shows how far back that went.
+        if tried == seen && cursor.epoch > epoch && ledger.run_on(part, &WasSkipped(epoch)).await? {
+            return Ok(0);
+        }
         // An event that has been trimmed is no newer than the first that is kept.
         if cursor.epoch <= epoch || events.first().is_some_and(|it| it.epoch <= epoch) {
             common = tried;
