@@ -43,9 +43,10 @@ def start_app(fleet: Fleet) -> Probe:
     return Probe("courier", PUBLIC, fleet.ca, fleet.token())
 
 
-def deny(right: str, subject: str) -> str:
+def deny(right: str, *subjects: str) -> str:
     """Settings under which backends lack a right. The user `admin` has them all."""
-    user = f'user: ann, password: any, permissions: {{{right}: {{deny: "{subject}"}}}}'
+    denied = json.dumps(subjects)
+    user = f"user: ann, password: any, permissions: {{{right}: {{deny: {denied}}}}}"
     users = f"[{{{user}}}, {{user: admin, password: any}}]"
     return f"no_auth_user: ann\nauthorization {{ users: {users} }}"
 

@@ -301,3 +301,10 @@ def lost_stream_delays_another_account(control: bool) -> None:
 def named_stream_starves_another_account(control: bool) -> None:
     """The same with a named stream. The other then waits for it, and must lose nothing."""
     pause_one_accounts_stream(not control, ping="E")
+
+
+@case()
+def named_stream_delays_another_account(control: bool) -> None:
+    """The same, but the other must not wait."""
+    is_prompt = pause_one_accounts_stream(not control, ping="E")
+    expect(is_prompt, "another account's stream waits")

@@ -8,6 +8,10 @@
 
 Updates recovered with 0.3.0 too, once the load fell. So this does not show what kept the large run down, where dispatchers' retries alone were above the target. That run has not been repeated.
 
+**Retries.** Updates that fill half of a route never recover from a burst of 400 if each is retried every second: the backlog then offers four times the route's capacity, and grows.
+Those requests cross the route before any backend sees them, so nothing that a backend does can lessen them. With retries held to a fifth of the usual rate the load is 60%, and the route recovers.
+The manual now says so, and no longer sends a first retry by the plain subject, which doubles its messages. The expected failure `retries-keep-nats-overloaded` shows the first, and its control the second.
+
 **Cost.** None of its own.
 
 **Test.** `faults/run overloaded-nats-stays-collapsed`.

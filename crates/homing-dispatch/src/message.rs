@@ -63,6 +63,8 @@ pub enum Message {
     /// These runs have begun, so send the unsaved pings of their drivers' other runs.
     WantPings(Vec<Run>),
     Pings(Vec<Stranded>),
+    /// To a newcomer: the backends that have been heard with no lease, which the ledger has yet to learn of.
+    Leaseless(Vec<BackendId>),
 }
 
 impl Message {
@@ -528,6 +530,19 @@ mod tests {
             memory.recall(route(1, 1)).is_some(),
             "the replaced route is shown"
         );
+    }
+
+    #[test]
+    fn mail_of_any_bytes_is_skipped_or_can_be_written_again() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        for _ in 0..50_000 {
+            let mut bytes = [&FORMAT[..], &[1, dice.u8(..20)]].concat();
+            bytes.extend((0..dice.usize(..40)).map(|_| dice.u8(..) >> dice.u8(..8)));
+            if let Some((from, message)) = Message::decode(&bytes) {
+                let written = message.encode(from);
+                assert_eq!(Message::decode(&written).unwrap().1.encode(from), written);
+            }
+        }
     }
 
     #[test]

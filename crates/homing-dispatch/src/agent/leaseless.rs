@@ -22,6 +22,11 @@ impl Leaseless {
         }
     }
 
+    /// Takes one that another backend has heard, since that may stop before the ledger returns.
+    pub fn learn(&mut self, now: Duration, backend: BackendId) {
+        self.0.entry(backend).or_insert(now);
+    }
+
     /// Gives those that have been silent for a term, and again each term until the roll has them.
     pub fn take_lost(&mut self, now: Duration, roll: &Roll) -> Vec<BackendId> {
         self.0.retain(|&id, _| !is_listed(roll, id));

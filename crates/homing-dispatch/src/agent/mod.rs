@@ -295,6 +295,10 @@ impl<H: Host> Agent<H> {
             Message::WantPings(runs) => self.send_stranded(from, &runs),
             Message::Pings(pings) => pings.into_iter().for_each(|it| self.host.adopt_ping(it)),
             Message::Former(gone) => self.former.learn(&gone),
+            Message::Leaseless(backends) => {
+                let unheard = backends.into_iter().filter(|&it| !self.roster.contains(it));
+                unheard.for_each(|it| self.leaseless.learn(now, it));
+            }
             Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
             Message::Here(drivers) => self.found(now, from, drivers),
             Message::Gone(driver) => self.hints.forget(&driver, from),
@@ -398,6 +402,10 @@ impl<H: Host> Agent<H> {
             self.send(from, Message::Heartbeat(self.heartbeat(now)));
             let gone = self.gone();
             self.send(from, Message::Former(gone));
+            let leaseless = Vec::from_iter(self.leaseless.all().filter(|&it| it != from));
+            for page in leaseless.chunks(PAGE) {
+                self.send(from, Message::Leaseless(page.to_vec()));
+            }
         }
         self.inquire_again(now, from);
         if heartbeat.leaving {

@@ -263,6 +263,22 @@ impl<S> Queue<S> {
         }
     }
 
+    /// Forgets each of a source's lines whose first event has been refused, and gives those events' sources.
+    pub fn withdraw_stuck(&mut self, is_own: impl Fn(&S) -> bool) -> Vec<(Name, S)> {
+        let goes = |first: &Event<S>| first.is_stuck() && is_own(&first.source);
+        let stuck = self
+            .lines
+            .iter()
+            .filter(|(_, line)| goes(&self.events[&line.events[0]]));
+        let stuck = Vec::from_iter(stuck.map(|(key, line)| (key.1.clone(), line.events.clone())));
+        let mut firsts = Vec::new();
+        for (driver, serials) in stuck {
+            firsts.push((driver, self.remove(serials[0]).source));
+            (serials.iter().skip(1)).for_each(|&it| drop(self.remove(it)));
+        }
+        firsts
+    }
+
     /// When [`Self::begin_batch`] next has something to do, unless more is added or heard.
     pub fn due_at(&self) -> Option<Duration> {
         if !self.ready.is_empty() || !self.early.is_empty() || !self.passing.is_empty() {

@@ -1,3 +1,5 @@
+import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.cases.events import deny
@@ -21,3 +23,40 @@ def denied_drivers_items_stop_all_photo_events(control: bool) -> None:
         need((ann.line(30) or "").startswith("ok"), "an item gets no receipt")
     bob.do(f"upload parcel status {body}")
     expect(until(lambda: events, 45), "Bob's event is not published in 45 s")
+
+
+@case()
+def many_denied_drivers_stop_all_photo_events(control: bool) -> None:
+    """NATS allows only Bob's photos' subject. 30 drivers send 100 items each, and 1,000 send one. In the control 100 do."""
+    drivers = [f"driver{it}" for it in range(130 if control else 1030)]
+    server = Nats(more=deny_photos(drivers)).start()
+    fleet, dispatcher = start(server=server, login="admin:any@")
+    events = dispatcher.follow("photo.*")
+    body = Path("body").absolute()
+    body.write_bytes(b"x" * 4096)
+
+    def send(driver: str, count: int = 1) -> None:
+        app = App(fleet, driver, kind="items")
+        app.do(*(f"upload parcel{it} status {body}" for it in range(count)))
+        app.kill()
+
+    def has_heard(driver: str) -> bool:
+        return until(lambda: any(it.subject.endswith(driver) for it in events), 30)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(send, drivers, [100] * 30 + [1] * len(drivers)))
+    send("bob")
+    expect(has_heard("bob"), "Bob's event is not published in 30 s")
+    server.reload(deny_photos(drivers[:-1]))
+    expect(has_heard(drivers[-1]), "a driver's event waits once it is allowed")
+    server.reload(deny_photos(["nobody"]))
+    total = 30 * 99 + len(drivers) + 1
+    expect(until(lambda: len(events) >= total, 30), f"{len(events)} of {total} come")
+    numbers = [
+        json.loads(it.data)["seq"] for it in events if it.subject.endswith("driver0")
+    ]
+    expect(numbers == sorted(numbers), "a driver's events are out of order")
+
+
+def deny_photos(drivers: list[str]) -> str:
+    return deny("publish", *(f"homing.photo.{it}" for it in drivers))

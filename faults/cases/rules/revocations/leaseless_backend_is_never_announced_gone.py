@@ -2,12 +2,31 @@ import json
 
 from faults.kit.dispatch import App, add_backend, start
 from rig.case import case, expect, need, until
+from rig.fleet import wait_ready
 from rig.postgres import Ledger
 
 
 @case()
 def leaseless_backend_is_never_announced_gone(control: bool) -> None:
     """A backend starts, serves a driver and dies, all while the ledger is down. In the control it starts just before."""
+    lose_a_newcomer(control, replaces_witness=False)
+
+
+@case()
+def leaseless_backend_is_forgotten_with_its_witness(control: bool) -> None:
+    """The same, but the only backend that heard it is replaced before the ledger returns."""
+    lose_a_newcomer(control, replaces_witness=True)
+
+
+@case()
+def leaseless_backend_is_forgotten_with_its_fleet(control: bool) -> None:
+    """The same, but that backend is killed before its replacement starts."""
+    lose_a_newcomer(control, replaces_witness=True, overlaps=False)
+
+
+def lose_a_newcomer(
+    control: bool, replaces_witness: bool, overlaps: bool = True
+) -> None:
     ledger = Ledger()
     fleet, dispatcher = start(ledger=ledger)
     arrivals, departures, ends = (
@@ -34,6 +53,13 @@ def leaseless_backend_is_never_announced_gone(control: bool) -> None:
     need(served(), "the new backend gets no driver")
     arrival = served()[0]
     newcomer.kill()
+    if replaces_witness:
+        successor = add_backend(fleet)
+        if overlaps:
+            wait_ready(successor.start())
+        fleet.backends[0].kill()
+        if not overlaps:
+            successor.start()
     ledger.primary.start()
     need(
         dispatcher.settle("update.nobody", Sequence=1) == "offline", "there is no roll"

@@ -1,5 +1,6 @@
 //! Moves one part's events from the ledger to the queue, while it is this backend's turn.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use homing_courier::Name;
@@ -18,6 +19,8 @@ const WATCH_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How often it records its progress. Its successor repeats what was published since.
 const MARK_EVERY: Duration = Duration::from_millis(200);
+/// How long a driver's stuck events stay out of a queue that needed their room.
+const REST: Duration = Duration::from_secs(10);
 
 /// Returns once the backend is finishing, and has no more to do here.
 pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: impl Fn() -> bool) {
@@ -69,6 +72,8 @@ struct Turn {
     mark: Mark,
     epoch: u64,
     places: Places,
+    /// Until when each driver rests who is behind for being stuck.
+    rests: HashMap<Name, Instant>,
     /// Up to this number, events that found no room have been passed on to be shown early.
     shown: u64,
     /// How many events the next page may have.
@@ -131,6 +136,7 @@ impl<L: Parts> Relay<'_, L> {
         tracing::info!(part = self.part, "publishing photos' events");
         let mut turn = Turn {
             places: Places::at(mark.published()),
+            rests: HashMap::new(),
             shown: mark.shown,
             limit: PAGE,
             mark,
@@ -170,6 +176,7 @@ impl<L: Parts> Relay<'_, L> {
         if turn.waits_since.is_some() && is_finishing {
             turn.last_owed = Some(0);
         }
+        self.make_room(turn);
         let may_queue = self.events.room(Class::Photos) > 0 && turn.waits_since.is_none();
         let front = turn.places.front;
         let page = self.page(turn, front, may_queue, turn.is_busy).await?;
@@ -254,8 +261,10 @@ impl<L: Parts> Relay<'_, L> {
         let unpublished = turn.unpublished(page);
         turn.places
             .advance((place, end(page)), unpublished, |driver, event| {
-                let has_room = self.events.state.lock().queue.has_room_for_photo(&driver);
+                let has_room = turn.rests.get(&driver) < Some(&Instant::now())
+                    && self.events.state.lock().queue.has_room_for_photo(&driver);
                 if has_room {
+                    turn.rests.remove(&driver);
                     let source = Source::Ledger(self.part, event.number);
                     self.events.add(message(self.part, driver, event), source);
                 }
@@ -263,7 +272,22 @@ impl<L: Parts> Relay<'_, L> {
             });
     }
 
-    /// Reads a page for the hindmost driver whose line has emptied.
+    /// Any number of drivers may be stuck, so a crowded queue leaves their events to the ledger.
+    fn make_room(&self, turn: &mut Turn) {
+        let queue = &mut self.events.state.lock().queue;
+        if queue.room(Class::Photos) > Class::Photos.limit_bytes() / 8 {
+            return;
+        }
+        let is_own = |it: &Source| matches!(*it, Source::Ledger(part, _) if part == self.part);
+        for (driver, first) in queue.withdraw_stuck(is_own) {
+            if let Source::Ledger(_, number) = first {
+                turn.places.behind.insert(driver.clone(), number - 1);
+                turn.rests.insert(driver, Instant::now() + REST);
+            }
+        }
+    }
+
+    /// Reads a page for the hindmost driver whose line has emptied. Those who were stuck come last, in turn.
     async fn catch_up(&self, turn: &mut Turn) -> Result<(), Error> {
         let place = {
             let queue = &self.events.state.lock().queue;
@@ -272,10 +296,10 @@ impl<L: Parts> Relay<'_, L> {
                 .behind
                 .iter()
                 .filter(|it| is_due(it.0))
-                .map(|it| *it.1)
+                .map(|(driver, &place)| (turn.rests.get(driver).copied(), place))
                 .min()
         };
-        if let Some(place) = place {
+        if let Some((_, place)) = place.filter(|it| it.0 < Some(Instant::now())) {
             let page = self.page(turn, place, true, false).await?;
             if turn.fits(turn.places.front, &page.cursor) {
                 self.queue(turn, place, &page);

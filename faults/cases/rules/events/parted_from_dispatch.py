@@ -1,0 +1,66 @@
+"""What a cut between a backend and dispatch still costs."""
+
+import time
+
+from faults.cases.rules.events.split_nats import ROUTES, start_apart
+from faults.cases.rules.updates.released_app_loses_a_kept_update import ReleasedApp
+from faults.kit.dispatch import App, add_backend, start
+from rig.case import case, expect, until
+from rig.fleet import setting, wait_ready
+from rig.nats import Nats
+from rig.network import cut_tcp
+from rig.process import HOMING
+
+
+@case()
+def sent_ping_is_lost_in_a_cut(control: bool) -> None:
+    """No stream is named, and Ann pings while her backend's server is cut off. In the control it is not."""
+    fleet, dispatcher = start_apart(far_weight=1000)
+    pings, app = dispatcher.follow("ping.ann"), App(fleet)
+    if not control:
+        mend = cut_tcp(ROUTES)
+        time.sleep(12)
+    app.do("ping")
+    if not control:
+        mend()
+    expect(until(lambda: pings, 15), "the ping never reaches dispatch")
+
+
+@case()
+def backend_without_nats_hides_who_is_offline(control: bool) -> None:
+    """A backend with no phone is cut from NATS. In the control it is not."""
+    fleet, dispatcher = start()
+    wait_ready(add_backend(fleet).start())
+    if not control:
+        cut_tcp([4222], "127.0.2.2")
+
+    def is_offline() -> bool:
+        return bool(
+            dispatcher.ask("update.ann", "", 2, Sequence=1)["result"] == "offline"
+        )
+
+    expect(until(is_offline, 25, 0.5), "no answer is `offline` in 25 s")
+
+
+@case()
+def larger_side_takes_the_phones_from_dispatch(control: bool) -> None:
+    """No stream is named, and two backends of three are beyond a cut. In the control one of two is."""
+    fleet, dispatcher = start_apart(far_weight=0)
+    App(fleet).do("listen", "ping")
+    if not control:
+        table = setting('dispatch.nats="nats://127.0.0.1:4223"')
+        wait_ready(fleet.backend(*table, program=HOMING).start())
+    departures = dispatcher.follow("departed.ann")
+    cut_tcp(ROUTES)
+    expect(not until(lambda: departures, 35), "Ann is sent away from dispatch's side")
+
+
+@case()
+def released_app_confirms_an_unsaved_ping(control: bool) -> None:
+    """An app of 0.2 pings while the named stream does not exist. In the control it does."""
+    server = Nats(jetstream=True).start()
+    if control:
+        server.add_stream("E", "homing.ping.*")
+    fleet, _ = start(1, "dispatch.streams.ping=E", server=server)
+    is_confirmed = ReleasedApp(fleet).does("ping", 20)
+    expect(is_confirmed == control, "a ping is confirmed that no stream has")
