@@ -16,6 +16,9 @@
 
 **Elsewhere.** `homing.photos` gives the same bodies.
 
-**Fix.** List a photo's fields in the manual, without `lease`, and change this script to match. Or record the lease with the receipt.
+**Fix.** The lease follows the session in the note that a receipt commits with its event, so no column is new.
+A backend of 0.3.0 would publish the whole note as `session`. So leases now say whether their backends are newer, and nothing is added while one on the roll is not. Such events, and older ones, have a `lease` of 0.
 
-**Open.** The case `photo-event-lacks-its-lease` shows it, as an expected failure.
+**Cost.** After a return to 0.3.0, the events of receipts from meanwhile have their lease at the end of `session`.
+
+**Test.** `faults/run photo-event-lacks-its-lease`.

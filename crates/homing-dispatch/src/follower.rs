@@ -91,6 +91,7 @@ impl Follower {
                     _ => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
+                courier.set_lease(lease.number_for_events());
                 if let Some(at) = lease.prompt_read_at() {
                     courier.note_ledger_read(started + at);
                 }

@@ -17,6 +17,7 @@ use crate::backlog::{Backlog, Stage};
 use crate::deliveries::Settled;
 use crate::events::unix_micros;
 use crate::former::{FormerSubjects, GROUP};
+use crate::lease::Outcome;
 use crate::link::Link;
 use crate::lists::Lists;
 use crate::message::{self, Answer, BackendId, Purpose, Push, Verdict};
@@ -95,7 +96,7 @@ impl Switchboard {
                 // Taking a message in costs little. Updates come last, so that all waiting is in the backlog.
                 biased;
                 Some(settled) = link.deliveries.settled() => self.settle(settled),
-                Some(outcome) = link.queries.next() => self.agent.outcome(self.started.elapsed(), outcome),
+                Some(outcome) = link.queries.next() => self.outcome(outcome),
                 Some(message) = revocations.next() => self.request(&message),
                 Some(message) = mail.next() => drop(self.mail(&message)),
                 Some(driver) = moves.recv() => self.agent.moved(self.started.elapsed(), driver),
@@ -120,6 +121,14 @@ impl Switchboard {
 
     fn queue(&mut self, stage: Stage, push: Push) {
         self.backlog.put(self.started.elapsed(), stage, push);
+    }
+
+    fn outcome(&mut self, outcome: Outcome) {
+        let is_renewal = matches!(outcome, Outcome::Renewed(_));
+        self.agent.outcome(self.started.elapsed(), outcome);
+        if is_renewal {
+            (self.agent.host.courier).set_lease(self.agent.lease_for_events());
+        }
     }
 
     fn settle(&mut self, settled: Settled) {

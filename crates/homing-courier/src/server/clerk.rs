@@ -1,6 +1,7 @@
 //! Turns a revoked driver away, and hands one session's items to the store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use homing::{ConnectionId, StreamId};
@@ -145,7 +146,10 @@ impl Desk for Clerk {
         let sender = Sender {
             driver: driver.as_str().into(),
             token_expiry_s: self.token_expiry_s,
-            session: format!("{:?}", self.session),
+            session: match self.shared.lease.load(Relaxed) {
+                0 => format!("{:?}", self.session),
+                lease => format!("{:?} {lease}", self.session),
+            },
         };
         let item = Item {
             id: ItemId {

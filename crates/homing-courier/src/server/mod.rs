@@ -64,11 +64,17 @@ struct Shared {
     /// The sender and the next sequence number of the updates that this backend numbers itself.
     sender: u64,
     next_sequence: AtomicU64,
+    lease: AtomicU64,
 }
 
 impl Courier {
     /// A session is silent once nothing has come from its phone for this long after an update.
     pub const SILENCE: Duration = Duration::from_millis(1500);
+
+    /// Has each receipt's event name this lease after its session, unless it is 0.
+    pub fn set_lease(&self, lease: u64) {
+        self.0.lease.store(lease, Ordering::Relaxed);
+    }
 
     /// Without a store, every photo is refused, except test photos that `config.load` discards.
     pub fn new(config: Config, store: Option<PhotoStore>) -> Self {
@@ -88,6 +94,7 @@ impl Courier {
             vetting: vetting.clone(),
             valve: Valve::new(move || vetting.is_serving()),
             sender: crate::random_number(),
+            lease: 0.into(),
             next_sequence: AtomicU64::new(0),
         }))
     }

@@ -264,6 +264,10 @@ impl<H: Host> Agent<H> {
         self.lease.prompt_read_at()
     }
 
+    pub fn lease_for_events(&self) -> u64 {
+        self.lease.number_for_events()
+    }
+
     /// The backends whose `via` subjects this one should answer.
     pub fn gone(&mut self) -> Vec<BackendId> {
         let staying = BTreeSet::from_iter(self.roster.staying().chain([self.id]));

@@ -46,6 +46,8 @@ const MAX_MENDING: usize = 16;
 const GATEWAY: u16 = 0x200;
 /// It is added to the note of a backend that misses calls, and so takes no mailbox to be up to date.
 const DEAF: u16 = 0x100;
+/// It is added to the note of each other backend that is newer than 0.3.0.
+const RECENT: u16 = 0x4000;
 
 /// The backends of the roll that drivers' phones can reach.
 pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
@@ -174,6 +176,7 @@ impl Lease {
             } else if self.renew.publishes {
                 self.renew.note = self.reach.steady(now) as u16;
             }
+            self.renew.note |= RECENT * u16::from(self.renew.note != GATEWAY);
             return Some(Query::Renew(self.renew.clone()));
         }
         self.due.pop()
@@ -314,6 +317,12 @@ impl Lease {
     /// The number of the latest lease that this backend has held.
     pub fn number(&self) -> Option<u64> {
         self.joined
+    }
+
+    /// The lease that photos' events are to name, or 0. A backend of 0.3.0 would publish it as part of `session`.
+    pub fn number_for_events(&self) -> u64 {
+        let all_can_read = (self.roll.members.values()).all(|it| it.note & (RECENT | GATEWAY) != 0);
+        self.joined.filter(|_| all_can_read).unwrap_or(0)
     }
 
     pub fn last_roll(&self) -> &Roll {

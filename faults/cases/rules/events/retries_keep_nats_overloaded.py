@@ -51,4 +51,6 @@ def retries_keep_nats_overloaded(control: bool) -> None:
         return await asyncio.gather(*pushes)
 
     prompt = sum(dispatcher.call(story())[-200:])
-    expect(prompt > 150, f"NATS stays overloaded: {prompt} of the last 200 are answered")
+    expect(
+        prompt > 150, f"NATS stays overloaded: {prompt} of the last 200 are answered"
+    )

@@ -2,7 +2,6 @@ import json
 
 from faults.kit.dispatch import App, add_backend, start
 from rig.case import case, expect, need, until
-from rig.fleet import wait_ready
 from rig.postgres import Ledger
 
 
@@ -56,7 +55,9 @@ def lose_a_newcomer(
     if replaces_witness:
         successor = add_backend(fleet)
         if overlaps:
-            wait_ready(successor.start())
+            successor.start()
+            heard = "homing_dispatch_backends "
+            need(until(lambda: successor.metric(heard) >= 2, 30), "they do not meet")
         fleet.backends[0].kill()
         if not overlaps:
             successor.start()

@@ -69,8 +69,9 @@ impl Events {
 #[derive(Serialize)]
 struct Body<'a> {
     driver: &'a str,
-    session: std::borrow::Cow<'a, str>,
+    session: &'a str,
     backend: String,
+    lease: u64,
     time_ms: u64,
     number: u64,
     delivery: &'a str,
@@ -91,9 +92,12 @@ struct Body<'a> {
 fn body(part: usize, event: &Event) -> Body<'_> {
     let extras = event.extras.as_ref();
     let small_body = extras.and_then(|it| it.body.as_ref());
+    let note = str::from_utf8(&event.origin.note).unwrap_or_default();
+    let (session, lease) = note.split_once(' ').unwrap_or((note, ""));
     Body {
         driver: &event.driver,
-        session: String::from_utf8_lossy(&event.origin.note),
+        session,
+        lease: lease.parse().unwrap_or(0),
         backend: BackendId(event.origin.backend).to_string(),
         time_ms: event.at_us / 1000,
         number: event.backend_number,
