@@ -35,8 +35,18 @@ impl Uplink {
             self.route_for(server)
                 .is_some_and(|it| it.is_usable(server))
         };
-        let may_bypass_vpn = |&server| {
-            (self.route_for(server)).is_some_and(|it| it.bypasses_vpn(server).unwrap_or(true))
+        let may_bypass_vpn = |server: &SocketAddr| {
+            // A VPN may carry one family and bar the other.
+            let judges = match HostRoute::to(*server) {
+                Ok(Some(_)) => std::slice::from_ref(server),
+                _ => servers,
+            };
+            let bypasses = |route: HostRoute| {
+                judges
+                    .iter()
+                    .any(|&it| route.bypasses_vpn(it).unwrap_or(true))
+            };
+            self.route_for(*server).is_some_and(bypasses)
         };
         servers.iter().any(is_usable) && !servers.iter().any(may_bypass_vpn)
     }
