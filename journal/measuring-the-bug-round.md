@@ -24,6 +24,8 @@ Each cell has all three runs. They show the round's fixes together, and no fix w
 
 An upload of about 1 MB by any version of HTTP now takes 9 to 11 ms of the gateway's CPU, where it took 2.3 to 3.5.
 The likely cause is the search of bodies for forged requests, since those three routes share it and TCP has none. That was not profiled.
+The search now skips lines that can begin no request and no forged header. In one run each of development builds on a busy machine, 1 MB of random bytes by HTTP/1 cost the backend 1.1 ms more than by TCP,
+where it had cost 8.1 ms more, and at the release no more. The table was not measured again.
 
 ## Photos
 
