@@ -176,17 +176,19 @@ impl Worker {
         }
     }
 
-    /// Closes each session but those whose uploads advance, and says whether there are any.
+    /// Closes each session but those whose uploads advance, and says whether there are any. A closed session's
+    /// connection to a service counts as one, since it lasts only while the service is owed something.
     fn keep_only_uploads(&mut self, now: Time, drain: &mut Drain) -> bool {
         self.listener.set_accepting(false);
         let (kept, idle): (Vec<_>, _) = self
             .open_sessions()
             .partition(|&id| self.is_uploading(now, drain, id));
-        if !kept.is_empty() && !idle.is_empty() {
+        let goes_on = !kept.is_empty() || self.listener.sessions().any(|it| it.1.is_relaying());
+        if goes_on && !idle.is_empty() {
             self.close_all(now, idle);
         }
         kept.iter().for_each(|&id| self.send_away(now, id, false));
-        !kept.is_empty()
+        goes_on
     }
 
     fn is_uploading(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {

@@ -136,6 +136,18 @@ impl Connection {
         self.streams.relayed_bytes(is_gateway)
     }
 
+    /// Server: whether the application still has a connection to a service for this session, even if that has closed.
+    #[cfg(feature = "server")]
+    pub fn is_relaying(&self) -> bool {
+        /// A gateway reports at least this for each.
+        const CONNECTION_BYTES: usize = 4 << 10;
+        let bytes = match self.account() {
+            super::Account::Gateway(_) => self.application_bytes(),
+            _ => self.lasting_bytes(),
+        };
+        bytes >= CONNECTION_BYTES
+    }
+
     /// Client: the request has come, or its notice has run out.
     pub(super) fn on_asked_to_move(&mut self) {
         if self.drain.request.replace(Delivery::Acked).is_none() {
