@@ -181,7 +181,7 @@ impl Tab {
         }
     }
 
-    /// Whether an upload whose answer is unwanted is kept after standing still for so long. A gateway's
+    /// Whether an upload that was cut off, or has had [`STALL`], is kept after standing still for so long. A gateway's
     /// client can give up for itself. An app has closed its socket, and its phone needs the stream back.
     pub fn keeps_unanswered(&self, still: Duration) -> bool {
         let has_room = |it: &mut Connection| it.lasting_streams() < CROWDED_STREAMS;

@@ -305,10 +305,7 @@ impl Socket {
                 return Ok(());
             }
             let still = since.elapsed();
-            let is_kept = match is_arriving() {
-                true => self.keeps_unanswered(still),
-                false => still < STALL,
-            };
+            let is_kept = still < STALL || (is_arriving() && self.keeps_unanswered(still));
             if !is_kept {
                 return Err(io::Error::new(ErrorKind::TimedOut, "it reads no more"));
             } else if still >= STALL {

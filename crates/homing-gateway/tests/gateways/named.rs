@@ -331,3 +331,24 @@ async fn sockets_that_were_closed_on_a_stuck_service_leave_room_for_new_ones() {
     let _stuck = uploads.join_all().await;
     site.connect().await;
 }
+
+#[tokio::test]
+async fn closed_uploads_that_are_still_arriving_outlast_a_services_pause() {
+    let site = Site::with_small_sockets(8 * MEMORY).await;
+    let mut uploads = JoinSet::new();
+    for _ in 0..60 {
+        let (mut send, _, service) = site.connect().await;
+        uploads.spawn(async move {
+            flood(&mut send).await;
+            send.finish().unwrap();
+            service
+        });
+    }
+    let (paused, mut readers) = (uploads.join_all().await, JoinSet::new());
+    sleep(Duration::from_secs(5)).await;
+    for mut service in paused {
+        readers.spawn(async move { tokio::io::copy(&mut service, &mut tokio::io::sink()).await });
+    }
+    let ends = timeout(Duration::from_secs(120), readers.join_all()).await;
+    assert_eq!(ends.unwrap().iter().filter(|it| it.is_ok()).count(), 60);
+}

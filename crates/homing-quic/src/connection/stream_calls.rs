@@ -34,9 +34,10 @@ impl Connection {
         self.streams.mark_lasting(id);
     }
 
-    /// Whether another [lasting](Self::mark_lasting) stream would leave a few for other work. No event tells of a change.
-    pub fn may_open_lasting(&self) -> bool {
-        self.streams.may_open_lasting()
+    /// Whether another [lasting](Self::mark_lasting) stream would leave a few for other work, and make at `most` so many
+    /// in use. One that has only its last bytes to send is not. No event tells of a change.
+    pub fn may_open_lasting(&self, most: usize) -> bool {
+        self.streams.may_open_lasting(most)
     }
 
     /// How many of the open streams are [lasting](Self::mark_lasting).

@@ -4,6 +4,7 @@
 //! session's other streams need: it borrows no window, and its bytes never make memory short.
 //! When memory runs out, it is reset before any session is closed.
 
+use super::receive::ReceiveState;
 use super::{Dir, StreamId, Streams};
 
 /// Lasting streams leave so many for others. A peer that opens any is allowed that many more.
@@ -23,9 +24,13 @@ pub(super) enum Talk {
 
 impl Streams {
     /// A stream that is over here may still hold one of the peer's, whose reader has paused. So only the peer's limit shows what is left.
-    pub fn may_open_lasting(&self) -> bool {
+    pub fn may_open_lasting(&self, most: usize) -> bool {
         let ours = &self.ours[Dir::Bidi as usize];
-        ours.limit - ours.opened > SPARE_STREAMS.into()
+        let in_use = self.table.iter().filter(|it| {
+            it.is_lasting
+                && (it.owed() != super::Owed::Bytes || it.receive.state == ReceiveState::Open)
+        });
+        ours.limit - ours.opened > SPARE_STREAMS.into() && in_use.count() < most
     }
 
     pub fn mark_lasting(&mut self, id: StreamId) {

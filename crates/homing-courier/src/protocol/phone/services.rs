@@ -43,7 +43,7 @@ impl Phone {
 }
 
 fn open(session: &mut Connection) -> Option<StreamId> {
-    if session.lasting_streams() >= MOST_STREAMS || !session.may_open_lasting() {
+    if !session.may_open_lasting(MOST_STREAMS) {
         return None;
     }
     let stream = session.open(Dir::Bidi)?;
