@@ -72,7 +72,7 @@ A request that refuses more spreads before it is committed, so that a stolen pho
 Two of the faults are traps for an implementer. A backend that joins must take the lock that a revocation takes, or each can miss the other. And an answer must carry the lease's number, since a flag for "you have just joined" can be lost.
 
 The first version of `answers.pml` held in 35 million states and was worthless. An `else` in a nested `if` could never run, so hardly any backend admitted a driver. Only a planted fault that went uncaught showed it, and that was after the code had been written.
-The mended model found nothing wrong with the rules. Three serving backends were not explored.
+The mended model found nothing wrong with the rules. Three serving backends have been explored only in part. With hash compaction, `answers.pml` had no error in 375 million states, when it reached 20 GB, and its half for `offline` none in 301 million, when it reached 30 minutes. `leases.pml` had none in 7.6 million, breadth first, when it reached 16 GB. A whole search needs models that use the backends' symmetry.
 
 The simulation in `src/tests/` runs the real agent and lease, the ledger's real SQL and the phone's real memory, against a modelled NATS. It does not run the asynchronous shell, so the choice between a driver's sessions on one backend is tested only with real processes.
 
