@@ -129,6 +129,14 @@ impl Connection {
         self.active_port().filter(|_| is_answered)
     }
 
+    /// Client: whether it is answered, and has full packets to send or cannot pass them.
+    pub(crate) fn is_loaded(&self) -> bool {
+        let has_load = |it: &ClientPaths| it.meter.is_uploading() || it.is_narrow();
+        self.paths.as_client().is_some_and(has_load)
+            && self.closing.is_none()
+            && self.answered_port().is_some()
+    }
+
     pub(super) fn review_paths(&mut self, now: Time) {
         let change = self.with_paths(now, Paths::review);
         self.apply(now, change);

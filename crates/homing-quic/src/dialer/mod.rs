@@ -1,6 +1,7 @@
 //! A client that outlives its sessions: it remembers the paths, dials, and dials again.
 
 mod backoff;
+mod carrier;
 mod liveness;
 mod race;
 mod tally;
@@ -15,11 +16,13 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use self::backoff::Backoff;
+use self::carrier::Carrier;
 use self::race::Goal;
 use self::vigil::Vigil;
 use crate::paths::Choice;
 use crate::recovery::Networks;
 use crate::ways::Ways;
+use crate::wire::header::MIN_DATAGRAM;
 use crate::{
     ClientConfig, CloseReason, Connection, DropReason, Ecn, Event, MAX_DATAGRAM, Path, PathEvent,
     ResetToken, Route, Time, Transmit,
@@ -67,6 +70,7 @@ pub struct Dialer {
     goal: Goal,
     /// When the first race for that goal began, or never.
     dial_began: Time,
+    carrier: Carrier,
     /// Another session is wanted because the current one is silent, or there is none and an older one is.
     is_for_silence: bool,
     /// Moves put that dial off no further than this.
@@ -113,6 +117,7 @@ impl Dialer {
             backoff: Backoff::new(seed),
             goal: Goal::Satisfied,
             dial_began: Time::NEVER,
+            carrier: Carrier::default(),
             is_for_silence: false,
             put_off_until: Time::NEVER,
             is_doubt_heeded: false,
@@ -323,8 +328,11 @@ impl Dialer {
         let tail = datagram.last_chunk().copied();
         let index = self.offer(now, route, ecn, datagram);
         let index = index.or_else(|reason| self.offer_doubt(now, route, tail).ok_or(reason));
-        if index.is_ok() {
+        if let Ok(index) = index {
             self.ways.on_datagram(now, route.local, datagram.len());
+            if datagram.len() >= MIN_DATAGRAM && self.slots[index].is_held() {
+                self.carrier.on_load(now, self.slots[index].number);
+            }
         }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));
         if let Ok((number, true)) = slot {
@@ -464,7 +472,7 @@ impl Dialer {
             self.choice.on_carried(path, is_wide);
             self.ways.follow(&self.choice);
         }
-        leader.inspect(|slot| slot.connection.report_to(now, &mut self.ways));
+        self.report_carrier(now);
         self.tend_bridges(now);
     }
 

@@ -29,7 +29,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const BULK: u64 = 7000;
 const LONGEST_ACK: usize = 200;
 
-/// What the current session says of its active port.
+/// What the watched session says of its active port.
 pub(crate) struct Reading<'a> {
     pub path: Path,
     pub port: u32,

@@ -129,7 +129,12 @@ impl Ways {
         }
     }
 
-    /// The current session runs on this port, and is answered.
+    /// Another session is watched from now on, and its counts do not continue the last one's.
+    pub fn watch_afresh(&mut self) {
+        self.firewalls.flow = Default::default();
+    }
+
+    /// The watched session runs on this port, and is answered.
     pub fn on_carried(&mut self, now: Time, reading: &Reading<'_>) {
         self.begin_dials_at(reading.port);
         self.firewalls.on_carried(now, reading);
