@@ -24,7 +24,7 @@ They also killed a `create` whose schema was committed only after the next run h
 ## What cannot be fixed
 
 **Release 0.2's `create` can take back a bucket that allows neither a tab nor `//` in a key.** It is a released program with a key that may delete the label, and it asks no ledger. Only the bucket's contents can stop it, and
-[the one way that was found](bugs/earlier-create-takes-a-bucket-back.md) needs a key that it cannot parse. Its backends that are paused in a write can finish it for the same reason. Withdrawing its key ends both.
+[the one way that was found](bugs/earlier-create-takes-a-bucket-back.md) needs a key that it cannot parse. That does not prove that there is no other. Its backends that are paused in a write can finish it for the same reason. Withdrawing its key ends both.
 
 **That tab spoils listings of `v1/` by the crate `object_store`.** The old release is such a program, and makes the same request, so no bucket can fail the one and serve the other.
 Its only earlier request reads the label, as release 0.3 does with the same client, so that must succeed. The choice is between those listings and second receipts.

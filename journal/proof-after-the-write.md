@@ -43,13 +43,14 @@ So the ledger's record now says exactly what the store must and may hold, and a 
 
 - **A clone on another machine that has the latest mark and the newest photo, while nobody answers.** In one run the fleet's machine is dead, and a backend starts on its disk. In another it is paused, and the backend starts on a clone. Both read the same bytes, and the first must go on.
   Its first mark then makes the original the copy. The clone can lack only photos that were being written at that moment, which `verify` names and `import` brings over.
-- **Such a clone beside backends of the last release alone.** They read no ask, write no mark and hold no socket, so the joiner reads the same on the store and on the clone.
+- **Such a clone beside backends of the last release alone.** They read no ask, write no mark and hold no socket, so the joiner reads the same on the store and on the clone, until they store another photo.
+  The ledger then names a photo that the clone lacks. A backend looks for that only as it joins, so that part is an open bug.
 - **A bucket's address that is turned to such a clone.** A bucket has no device, so the backend reads what it would have read without the turn. Whichever side gets the next mark stays the store.
 - **An address that alternates between two buckets.** The write and the last read can reach one, and the label's read the other. Each answer is then the one that a single sound bucket gives.
 - **A ledger and a store that go back together,** once every backend that knew has lost its disk. What is left is exactly a fleet that stopped at the time of the backup.
 - **A lost small item that no mark followed,** once its backend has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
   Only a receipt that waited for a write to the store would differ, and small items get theirs while the store is full. A mark follows within about a second.
-- **The `fsync` of a standby that it has never reached.** With that on or off, the standby sends its primary the same words, and the backend none. Waiting for it would stop receipts whenever a listed host is down as a backend starts.
+- **The `fsync` of a standby that it has never reached.** With that on or off, the standby sends its primary the same words, and the backend none. Going on is a choice for availability, and not forced: waiting would stop receipts whenever a listed host is down as a backend starts.
 
 ## The ledger's side
 
@@ -67,4 +68,4 @@ The whole fleet writes about four marks a second while photos come, and one in 1
 A mark takes two commits and a reading of the clock, and one read of each later part. Small items are followed by marks as photos are. Neither adds a round trip to a receipt.
 
 **An independent reader's verdict.** The arguments for the clone that nobody answers, the turned and alternating addresses, and both unseen restores hold.
-The one beside the last release holds only until its backends store another photo, which the ledger names and the clone lacks, but a backend looks for that only as it joins; and the standby's `fsync` is a choice for availability, not an impossibility.
+Those for the last release and the standby claimed too much, and are narrowed above as that reader said.

@@ -19,7 +19,7 @@ An undecided delivery waits for the operator. A folder's backend reads the lease
 
 ## What cannot be fixed
 
-**What lived only in lost commits.** Take two runs from one backup. In one a driver is then revoked, or a small item stored, and in the other nothing happens. Neither writes a photo, so after the restore `recover` sees the same photos and rows in both.
+**What lived only in lost commits.** Take two runs from one backup. In one a driver is then revoked, or a small item stored, and in the other nothing happens. Neither writes a photo, so after the restore `recover` sees the same photos and rows in both. A stream of events may still have the small items and headers, but `recover` does not read one.
 It now says what to repeat in every case, `import` of a newer folder brings such things back, and a repeat fills in headers.
 
 **A lone orphan.** A backend that dies before its claim leaves the same object as one whose commit is lost, so `recover` gives both a receipt. It is a whole photo that the driver sent for that delivery.
@@ -27,4 +27,3 @@ It now says what to repeat in every case, `import` of a newer folder brings such
 **A photo that MinIO hides.** Release 0.2 made twins of such photos, and a migration finds those. With no twin, no listing of all drivers differs from that of a bucket without the photo. It is found once its driver is named or sends anything for that delivery.
 
 **An independent reader's verdict.** All three hold: on MinIO, listings of both versions of the API and of objects' versions, with and without a delimiter, show no trace of the photo.
-The first holds only for a `recover` that reads the store and the ledger, since a stream of events may still have the small items and headers.

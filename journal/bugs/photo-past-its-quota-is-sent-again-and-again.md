@@ -17,3 +17,8 @@ Cause: the quota is checked only after the write (crates/homing-store/src/upload
 Fix: refuse at the item's heading, by its size, unless that delivery has a row. Have the phone stop sending at that answer.
 
 **Open.** The case `photo-past-its-quota-is-sent-again-and-again` shows it, as an expected failure.
+
+**Tried and undone.** After a session's first such refusal, the backend asked the ledger about each item as its heading came, and refused one that could not fit.
+That took 1 to 13 ms on a busy machine, in which up to half of the photo came over loopback. The photo still crossed 2.1 and 3.3 times in two runs, so the outcome rested on a race.
+
+**What is left to try.** With that early refusal, the phone must also hold back the body of an item that was refused for room, until its heading has been judged.

@@ -76,5 +76,6 @@ pub use rules::receipts::{Claim, Claimed, Quota};
 pub use rules::remnants::{DropRemnant, ListRemnants};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
+pub use rules::room::TryRoom;
 pub use rules::witness::CountCommits;
 pub use script::Operation;

@@ -82,13 +82,13 @@ impl Ledger {
         let id @ LedgerId([a, b, c, ..]) = source.run(&ReadHead).await?.id;
         let named = u64::from(u32::from_be_bytes([1, a, b, c]));
         let has_no_others = counters.roll == 0 || (is_final && counters.roll == named);
-        if has_no_others {
+        if has_no_others && counters.roll > 0 {
             while self
                 .run_everywhere(&ClearRows(&KEPT))
                 .await?
                 .contains(&true)
             {}
-        } else if is_final {
+        } else if has_no_others || is_final {
             self.end_loans(id).await?;
         } else {
             return Ok(false);
@@ -142,6 +142,7 @@ impl Ledger {
     /// Takes the numbered events of `source` with their numbers, if it [can](Self::can_adopt_events).
     pub async fn adopt_events(&self, source: &Self) -> Result<(), Error> {
         let (mut goes_on, limit) = (self.can_adopt_events(source).await?, EVENTS_AT_ONCE);
+        let has_twins = goes_on && self.parts() > 1;
         while goes_on {
             let after = self
                 .run(&ReadEvents { after: 0, limit: 0 })
@@ -150,6 +151,25 @@ impl Ledger {
                 .numbered;
             let page = &source.run(&ReadEvents { after, limit }).await?;
             goes_on = self.run(&AdoptEvents { after, page }).await? && !page.events.is_empty();
+        }
+        match has_twins {
+            true => self.drop_waiting_twins().await,
+            false => Ok(()),
+        }
+    }
+
+    /// The first part adopts every driver's events, so they must not wait in a later part too.
+    async fn drop_waiting_twins(&self) -> Result<(), Error> {
+        let adopted = self.origins_of_events(true).await?;
+        for part in 1..self.parts() {
+            let mut after = Some(0);
+            while let Some(id) = after {
+                let page = self.run_on(part, &ReadPending(id)).await?;
+                after = page.last().map(|it| it.0);
+                let twins = page.iter().filter(|it| adopted.contains_key(&it.1));
+                self.run_on(part, &Vec::from_iter(twins.map(|it| DropPending(it.0))))
+                    .await?;
+            }
         }
         Ok(())
     }
@@ -259,4 +279,16 @@ impl Operation for ReadPending {
         });
         rows.collect()
     }
+}
+
+struct DropPending(u64);
+
+impl Operation for DropPending {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        sql!(script, "DELETE FROM pending WHERE id = :id", id = self.0);
+    }
+
+    fn read(&self, _: &mut Results) {}
 }

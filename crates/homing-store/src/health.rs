@@ -61,6 +61,10 @@ impl Cause {
         }
     }
 
+    pub(crate) fn is_a_failed_write(self) -> bool {
+        matches!(self, Self::Full | Self::Failed)
+    }
+
     pub(crate) fn because(self, detail: impl ToString) -> Trouble {
         Trouble {
             cause: self,
@@ -125,6 +129,8 @@ pub(crate) struct Health {
     pub label: watch::Sender<Option<String>>,
     /// What is wrong with the store. A failed trial shows here, and holds no photo back.
     pub trouble: watch::Sender<Option<Trouble>>,
+    /// That trouble is only a part's, and so concerns only its drivers.
+    pub is_a_parts_trouble: AtomicBool,
     /// Changes when a write has failed or is slow, so that the watch tests the store now.
     pub suspicion: watch::Sender<()>,
     /// The backend is sending its phones to others, so no photo should wait here.
@@ -171,6 +177,17 @@ impl Health {
             store = self.usable() => store.label,
             label = until_some(&self.label) => label,
         }
+    }
+
+    /// Waits until the store goes with the ledger, but fails writes.
+    pub async fn until_unwritable(&self) {
+        self.label().await;
+        let fails = |it: &Trouble| it.cause.is_a_failed_write();
+        _ = self
+            .trouble
+            .subscribe()
+            .wait_for(|it| it.iter().any(fails))
+            .await;
     }
 
     pub async fn until_well(&self) {

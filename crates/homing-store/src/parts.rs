@@ -1,9 +1,10 @@
 //! What a process knows of each part of its ledger. A part's trouble stops only its own drivers.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
-use homing_ledger::{Error, Head, ReadClock, ReadHead};
+use homing_ledger::{Error, Head, Part, ReadClock, ReadHead};
 use parking_lot::Mutex;
 
 use crate::health::{Cause, Trouble};
@@ -31,6 +32,16 @@ struct Known {
     full: Option<(Instant, Trouble)>,
 }
 
+impl Known {
+    fn trouble(&self) -> Option<Trouble> {
+        match (&self.reading, &self.full) {
+            (Some(Err(error)), _) => Some(error.clone().into()),
+            (_, Some((at, trouble))) if at.elapsed() < FULL_LASTS => Some(trouble.clone()),
+            _ => None,
+        }
+    }
+}
+
 /// A part's age and clock, as they were between two moments.
 #[derive(Clone, Copy, Debug)]
 struct Reading {
@@ -47,14 +58,7 @@ impl Parts {
 
     /// Why some drivers can get no receipt.
     pub fn trouble(&self) -> Option<Trouble> {
-        self.0
-            .lock()
-            .iter()
-            .find_map(|part| match (&part.reading, &part.full) {
-                (Some(Err(error)), _) => Some(error.clone().into()),
-                (_, Some((at, trouble))) if at.elapsed() < FULL_LASTS => Some(trouble.clone()),
-                _ => None,
-            })
+        self.0.lock().iter().find_map(Known::trouble)
     }
 
     /// Takes the outcome of a claim that needed a new row.
@@ -78,6 +82,15 @@ impl Parts {
 }
 
 impl Inner {
+    /// Whether the store is in trouble, or this driver's part of the ledger.
+    pub fn is_troubled_for(&self, driver: &str) -> bool {
+        let part = Part::of_driver(driver, self.ledger.parts()).index;
+        let is_any = self.health.trouble.borrow().is_some();
+        is_any
+            && (!self.health.is_a_parts_trouble.load(Relaxed)
+                || self.parts.0.lock()[part].trouble().is_some())
+    }
+
     /// A part's age and time now. This machine's clock serves as far as the ledger's bears it out.
     pub async fn age_and_time(&self, part: usize) -> Result<(u64, u64), Error> {
         let reading = match self.parts.reading(part) {

@@ -15,7 +15,7 @@ use crate::drafts::{self, Resumption};
 use crate::rules::{Request, Services};
 use crate::spool::SpoolReader;
 use crate::store::Inner;
-use crate::threads::{RUNTIME, blocking};
+use crate::threads::{blocking, chore};
 use crate::upload::Job;
 use crate::{StoreError, layout};
 
@@ -77,7 +77,7 @@ impl Job {
         part: Range<u64>,
     ) -> Result<bool, StoreError> {
         let store = &*self.store.0;
-        if self.store.trouble().is_some() || store.writer.is_strained() {
+        if store.is_troubled_for(&self.sender.driver) || store.writer.is_strained() {
             return Ok(false);
         }
         let (driver, item) = (&*self.sender.driver, &self.item.id);
@@ -147,7 +147,7 @@ impl Job {
         let store = self.store.0.clone();
         let pieces = store.run(&EndDraft(draft)).await.unwrap_or_default();
         let had_any = !pieces.is_empty();
-        RUNTIME.spawn(async move { drafts::delete(&*store, pieces).await });
+        chore(async move { drafts::delete(&*store, pieces).await });
         had_any
     }
 }

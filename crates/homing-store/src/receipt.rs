@@ -107,15 +107,9 @@ impl Services for Settling<'_> {
 }
 
 impl Inner {
-    /// Writes a photo, and gives the claim for it. Nothing new is begun once the sender of `unwanted` is dropped.
-    pub async fn write_photo(
-        &self,
-        sender: &Sender,
-        item: &Item,
-        photo: Vec<Bytes>,
-        unwanted: &mut oneshot::Receiver<()>,
-    ) -> io::Result<Claim> {
-        let mut claim = Claim {
+    /// A claim that lacks its key, digest and label.
+    pub fn claim_for(&self, sender: &Sender, item: &Item, photo: &[Bytes]) -> Claim {
+        Claim {
             driver: sender.driver.clone(),
             item: item.id.clone(),
             bytes: photo.iter().map(|it| it.len() as u64).sum(),
@@ -125,9 +119,20 @@ impl Inner {
                 backend: self.settings.backend,
                 note: sender.session.clone().into(),
             },
-            extras: item.extras(&photo),
+            extras: item.extras(photo),
             ..Claim::default()
-        };
+        }
+    }
+
+    /// Writes a photo, and gives the claim for it. Nothing new is begun once the sender of `unwanted` is dropped.
+    pub async fn write_photo(
+        &self,
+        sender: &Sender,
+        item: &Item,
+        photo: Vec<Bytes>,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> io::Result<Claim> {
+        let mut claim = self.claim_for(sender, item, &photo);
         if item.is_small {
             claim.digest = shelf::digest(&photo);
             claim.label = self.health.label().await;
@@ -303,7 +308,7 @@ impl Inner {
 
     /// It comes before the answer, so that a driver's spare copies count among its writes.
     pub async fn discard(&self, claim: &Claim) {
-        if claim.extras.body.is_some() {
+        if claim.extras.body.is_some() || claim.key == Claim::UNWRITTEN {
             return;
         }
         let spare = PhotoKey {

@@ -83,16 +83,22 @@ async fn repeat(services: &impl Services, claim: &Claim, row: Photo) -> io::Resu
         extras: Some(claim.extras.clone()),
         ..row.clone()
     };
-    let content = async { services.get(&claim.key).await };
+    let is_written = claim.key != Claim::UNWRITTEN;
+    let content = async {
+        match is_written {
+            true => services.get(&claim.key).await,
+            false => Ok(None),
+        }
+    };
     match reconcile(services, &row, &copy, Bearer::Phone(&claim.origin), content).await? {
         Verdict::Spare if row.erased || (row.digest.is_some() && row.extras.is_some()) => {
             Ok(Some(Answer::Receipt(row)))
         }
         Verdict::Spare | Verdict::Rewritten => Ok(None),
         Verdict::Different => Ok(Some(Answer::Conflict)),
-        Verdict::Mends if copy.body().is_some() || copy.key == row.key => Err(io::Error::other(
-            format!("{} is missing or damaged", row.key),
-        )),
+        Verdict::Mends if !is_written || copy.body().is_some() || copy.key == row.key => Err(
+            io::Error::other(format!("{} is missing or damaged", row.key)),
+        ),
         Verdict::Mends => {
             let mend = ReplaceKey {
                 old: row.photo_key(),
@@ -104,7 +110,9 @@ async fn repeat(services: &impl Services, claim: &Claim, row: Photo) -> io::Resu
         }
         Verdict::Unknown => {
             // The phone keeps the photo, and would leave another copy at each try.
-            discard(services, copy.photo_key()).await?;
+            if is_written {
+                discard(services, copy.photo_key()).await?;
+            }
             Err(io::Error::other(format!(
                 "nothing shows whether this is the delivery's photo, {}: run `homing photos verify`, and then `import` the photo or `delete --forget` it",
                 row.key

@@ -217,6 +217,6 @@ pub(crate) fn digest(pieces: &[Bytes]) -> Digest {
     finish(hash)
 }
 
-fn finish(hash: Context) -> Digest {
+pub(crate) fn finish(hash: Context) -> Digest {
     (hash.finish().as_ref().try_into()).expect("SHA-256 gives 32 bytes")
 }

@@ -30,10 +30,15 @@ impl Spool {
         })
     }
 
-    pub fn write(&mut self, piece: &[u8]) -> io::Result<()> {
-        self.written.update(piece);
-        self.bytes += piece.len() as u64;
-        (self.file.write_all(piece)).map_err(|error| blame(&self.directory, error))
+    /// If it fails, none of the pieces counts.
+    pub fn write(&mut self, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let written = (pieces.iter()).try_for_each(|it| self.file.write_all(it.as_ref()));
+        written.map_err(|error| blame(&self.directory, error))?;
+        for piece in pieces {
+            self.written.update(piece.as_ref());
+            self.bytes += piece.as_ref().len() as u64;
+        }
+        Ok(())
     }
 
     pub fn reader(&self) -> SpoolReader {
@@ -44,11 +49,16 @@ impl Spool {
     pub fn read(self) -> io::Result<Bytes> {
         let bytes = self.reader().read(0, self.bytes);
         let bytes = bytes.map_err(|error| blame(&self.directory, error))?;
-        if crc32fast::hash(&bytes) != self.written.finalize() {
+        self.expect(crc32fast::hash(&bytes)).map(|()| bytes)
+    }
+
+    /// Fails unless what was written has this CRC-32.
+    pub fn expect(self, checksum: u32) -> io::Result<()> {
+        if checksum != self.written.finalize() {
             let fault = io::Error::other("the disk gave back other bytes");
             return Err(blame(&self.directory, fault));
         }
-        Ok(bytes)
+        Ok(())
     }
 }
 
@@ -86,7 +96,7 @@ mod tests {
         let photo = Vec::from_iter((0..100_000).map(|it| (it % 251 + 1) as u8));
         let read_after = |fault: fn(&File) -> io::Result<()>| {
             let mut spool = Spool::new(None).unwrap();
-            photo.chunks(30_000).try_for_each(|it| spool.write(it))?;
+            photo.chunks(30_000).try_for_each(|it| spool.write(&[it]))?;
             fault(&spool.file).unwrap();
             spool.read()
         };

@@ -2,8 +2,16 @@
 
 use std::io;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+/// A store that hangs holds up a stop for no longer than this. A sweep does what is left.
+const CHORES_LIMIT: Duration = Duration::from_secs(3);
+
+/// Each chore holds a receiver.
+static CHORES: LazyLock<watch::Sender<()>> = LazyLock::new(watch::Sender::default);
 
 pub(crate) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -38,4 +46,18 @@ where
         .spawn_blocking(work)
         .await
         .map_err(io::Error::from)?
+}
+
+/// Runs work that no answer waits for, but a process's stop does.
+pub(crate) fn chore(work: impl Future + Send + 'static) {
+    let unfinished = CHORES.subscribe();
+    RUNTIME.spawn(async move {
+        work.await;
+        drop(unfinished);
+    });
+}
+
+/// Waits a little for the deletion of ended uploads' pieces. Call it before the process exits.
+pub async fn finish_chores() {
+    _ = tokio::time::timeout(CHORES_LIMIT, CHORES.closed()).await;
 }

@@ -47,11 +47,11 @@ pub(crate) async fn try_spool(spool: &FailedSpool) -> io::Result<()> {
     let size = size_to_try(failed, Instant::now());
     let tried = blocking(move || {
         let (piece, mut spool) = (vec![1; TRIAL_BYTES], Spool::new(None)?);
-        spool.write(&piece)?;
+        spool.write(&[&piece])?;
         spool.read()?;
         let mut spool = Spool::new(None)?;
         while spool.bytes < size {
-            spool.write(&piece)?;
+            spool.write(&[&piece])?;
         }
         io::Result::Ok(())
     });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use homing_host::Descriptor;
+use homing_ledger::Claim;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::{Sleep, sleep};
 
@@ -18,7 +19,8 @@ use crate::pieces::{MAX_PIECE_BYTES, OwnDraft, Resuming};
 use crate::rules::Answer;
 use crate::spool::Spool;
 use crate::threads::{RUNTIME, blocking, detached};
-use crate::{Item, ItemId, PhotoStore, Sender, StoreError, drafts};
+use crate::unwritten::Unwritten;
+use crate::{Cause, Item, ItemId, PhotoStore, Sender, StoreError, drafts};
 
 /// A photo of up to this many blocks reaches the store in one step, if it arrives quickly.
 const BATCH_BLOCKS: usize = 16;
@@ -79,10 +81,25 @@ struct Block {
 /// A spool, and its places among the driver's and among the process's open files.
 #[derive(Default)]
 struct Kept(
-    Option<Spool>,
+    Option<Start>,
     Option<OwnedSemaphorePermit>,
     Option<Descriptor>,
 );
+
+/// What has become of the bytes so far.
+enum Start {
+    Spooled(Spool),
+    Unwritten(Unwritten),
+}
+
+impl Start {
+    fn spooled_bytes(&self) -> u64 {
+        match self {
+            Self::Spooled(spool) => spool.bytes,
+            Self::Unwritten(_) => 0,
+        }
+    }
+}
 
 impl Upload {
     pub(crate) fn new(store: PhotoStore, sender: Sender, item: Item) -> Self {
@@ -209,7 +226,7 @@ impl Upload {
         if saving.is_due
             && saving.piece.is_none()
             && !self.whole
-            && let Some(Kept(Some(spool), ..)) = &self.kept
+            && let Some(Kept(Some(Start::Spooled(spool)), ..)) = &self.kept
         {
             let spooled = self.job.item.offset() + spool.bytes;
             let part = saving.saved..spooled.min(saving.saved + MAX_PIECE_BYTES);
@@ -272,7 +289,7 @@ impl Job {
                 .item
                 .resumption
                 .map_or(0, |it| it.offset.max(MAX_PIECE_BYTES));
-            let spooled = start + kept.0.as_ref().map_or(0, |it| it.bytes);
+            let spooled = start + kept.0.as_ref().map_or(0, Start::spooled_bytes);
             let room = self.share.room_to_send(spooled * u64::from(whole)).await;
             // A small item writes nothing, so it must not wait for those that do.
             let places = match self.item.is_small {
@@ -280,9 +297,11 @@ impl Job {
                 false => &self.share.writes,
             };
             let turn = (room, places.clone().take().await);
-            match self.item.is_small {
-                true => _ = health.label().await,
-                false => _ = health.usable().await,
+            match &kept.0 {
+                _ if self.item.is_small => _ = health.label().await,
+                Some(Start::Unwritten(_)) => _ = health.label().await,
+                Some(Start::Spooled(_)) => _ = health.usable().await,
+                None => kept.0 = self.begin().await?,
             }
             // A photo that waits for an earlier one is in the store, and under no quota.
             let will_wait = !self.item.is_small && !*self.may_commit.borrow();
@@ -299,8 +318,7 @@ impl Job {
                 let spool = kept.0.take();
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
                 if whole {
-                    let photo = job.unspool(spool, pieces).await?;
-                    let outcome = job.store(photo, turn, unwanted).await;
+                    let outcome = job.store(spool, pieces, turn, unwanted).await;
                     if !matches!(outcome, Err(StoreError::Io(_))) {
                         job.end_draft().await;
                     }
@@ -320,20 +338,74 @@ impl Job {
         health.patiently(in_turn).await
     }
 
-    async fn store(
+    /// Waits for the store. A backend that starts on a full one cannot join it, which a repeat does not need.
+    async fn begin(&self) -> Result<Option<Start>, StoreError> {
+        let health = &self.store.0.health;
+        let is_spared = async {
+            health.until_unwritable().await;
+            self.may_be_a_repeat().await
+        };
+        tokio::select! {
+            biased;
+            _ = health.usable() => Ok(None),
+            true = is_spared => self.without_room(None, &[]).await.map(Some),
+        }
+    }
+
+    async fn without_room(
         &self,
-        mut photo: Vec<Bytes>,
-        (room, write): (Grant, Grant),
-        mut unwanted: oneshot::Receiver<()>,
-    ) -> Result<(), StoreError> {
+        spool: Option<Spool>,
+        pieces: &[Bytes],
+    ) -> Result<Start, StoreError> {
+        match self.item.resumption {
+            // Its digest must be taken from its first byte.
+            Some(_) => Err(StoreError::PiecesLost),
+            None => Ok(Start::Unwritten(Unwritten::after(spool).await?.and(pieces))),
+        }
+    }
+
+    /// Writes a whole photo if it can, and gives the claim for it.
+    async fn claim(
+        &self,
+        start: Option<Start>,
+        pieces: Vec<Bytes>,
+        unwanted: &mut oneshot::Receiver<()>,
+    ) -> Result<Claim, StoreError> {
         let store = &self.store.0;
+        let mut photo = match start {
+            Some(Start::Unwritten(start)) => return Ok(start.and(&pieces).claim(self).await?),
+            Some(Start::Spooled(spool)) => self.unspool(spool, pieces).await?,
+            None => pieces,
+        };
         if let Some(resumption) = &self.item.resumption {
             let names = (&*self.sender.driver, &self.item.id);
             let whole = drafts::complete(&Resuming(store), names, resumption, photo).await?;
             photo = whole.ok_or(StoreError::PiecesLost)?;
         }
-        let claim = store.write_photo(&self.sender, &self.item, photo, &mut unwanted);
-        let (claim, mut may_commit) = (claim.await?, self.may_commit.subscribe());
+        match store
+            .write_photo(&self.sender, &self.item, photo.clone(), unwanted)
+            .await
+        {
+            Err(error) if Cause::of(&error).is_a_failed_write() && self.may_be_a_repeat().await => {
+                Ok(Unwritten::after(None)
+                    .await?
+                    .and(&photo)
+                    .claim(self)
+                    .await?)
+            }
+            written => Ok(written?),
+        }
+    }
+
+    async fn store(
+        &self,
+        start: Option<Start>,
+        pieces: Vec<Bytes>,
+        (room, write): (Grant, Grant),
+        mut unwanted: oneshot::Receiver<()>,
+    ) -> Result<(), StoreError> {
+        let claim = self.claim(start, pieces, &mut unwanted).await?;
+        let (store, mut may_commit) = (&self.store.0, self.may_commit.subscribe());
         drop(room);
         // The photo that it waits for may need its place.
         let write = may_commit.borrow().then_some(write);
@@ -365,23 +437,41 @@ impl Job {
         store.conclude(&claim, answer).await
     }
 
-    async fn append(&self, spool: Option<Spool>, pieces: Vec<Bytes>) -> io::Result<Spool> {
-        let added: usize = pieces.iter().map(Bytes::len).sum();
-        let size = spool.as_ref().map_or(0, |it| it.bytes) + added as u64;
+    async fn append(&self, start: Option<Start>, pieces: Vec<Bytes>) -> Result<Start, StoreError> {
+        let size = start.as_ref().map_or(0, Start::spooled_bytes)
+            + pieces.iter().map(|it| it.len() as u64).sum::<u64>();
+        let spool = match start {
+            Some(Start::Unwritten(start)) => return Ok(Start::Unwritten(start.and(&pieces))),
+            Some(Start::Spooled(spool)) => Some(spool),
+            None => None,
+        };
         let directory = self.store.0.shelf.folder().map(|it| it.root.join(INCOMING));
+        let added = pieces.clone();
         let append = blocking(move || {
-            let mut spool = spool.map_or_else(|| Spool::new(directory), Ok)?;
-            pieces.iter().try_for_each(|piece| spool.write(piece))?;
-            Ok(spool)
+            io::Result::Ok(match spool.map_or_else(|| Spool::new(directory), Ok) {
+                Ok(mut spool) => match spool.write(&added) {
+                    Ok(()) => Ok(spool),
+                    Err(error) => Err((error, Some(spool))),
+                },
+                Err(error) => Err((error, None)),
+            })
         });
-        append.await.inspect_err(|_| self.note_failed_spool(size))
+        let (error, spool) = match append.await? {
+            Ok(spool) => return Ok(Start::Spooled(spool)),
+            Err(failed) => failed,
+        };
+        self.note_failed_spool(size);
+        match self.may_be_a_repeat().await {
+            true => self.without_room(spool, &pieces).await,
+            false => {
+                RUNTIME.spawn_blocking(|| drop(spool));
+                Err(error.into())
+            }
+        }
     }
 
     /// Puts what was spooled before the last `pieces`, since a photo is written in one go.
-    async fn unspool(&self, spool: Option<Spool>, pieces: Vec<Bytes>) -> io::Result<Vec<Bytes>> {
-        let Some(spool) = spool else {
-            return Ok(pieces);
-        };
+    async fn unspool(&self, spool: Spool, pieces: Vec<Bytes>) -> io::Result<Vec<Bytes>> {
         let (size, first) = (spool.bytes, blocking(move || spool.read()));
         let first = first.await.inspect_err(|_| self.note_failed_spool(size))?;
         Ok([first].into_iter().chain(pieces).collect())

@@ -249,8 +249,10 @@ impl Watch {
         let found = findings.look.as_ref().and(findings.trial.as_ref()).err();
         let trouble = match found.filter(|it| it.cause != Cause::Unchecked) {
             None if is_stalled => Some(Cause::Stalled.because("the store does not answer")),
-            _ => found.cloned().or_else(|| self.store.parts.trouble()),
+            _ => found.cloned(),
         };
+        health.is_a_parts_trouble.store(trouble.is_none(), Relaxed);
+        let trouble = trouble.or_else(|| self.store.parts.trouble());
         let accepted = findings.look.clone().ok().filter(|_| !findings.has_garbled);
         health
             .accepted

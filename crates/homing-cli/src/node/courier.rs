@@ -202,6 +202,7 @@ impl CourierSlot {
         if let Some(warden) = self.warden.load_full() {
             warden.stop().await;
         }
+        homing_store::finish_chores().await;
     }
 
     pub fn dispatch(&self) -> Option<&Dispatch> {

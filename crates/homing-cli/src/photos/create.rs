@@ -62,6 +62,7 @@ pub async fn check(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     }
     store.accept().await.with_context(fault)?;
     store.check_rights().await.with_context(fault)?;
+    store.check_room().await.with_context(fault)?;
     let doubt = store.check_prefix().await.err();
     let lines = [
         format!("photos        {}", store.location()),

@@ -172,7 +172,14 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
                 .into()
             };
             let erased = store.delete(&selection, forget).await.with_context(fault)?;
-            crate::print(format!("{erased} photos erased"))
+            crate::print(format!("{erased} photos erased"))?;
+            let undated = store.undated(&selection).await.with_context(fault)?;
+            for photo in &undated {
+                crate::print(to_json(photo).to_string())?;
+            }
+            let doubt = "release 0.3 wrote these, so they may have the time of a copying: delete by --delivery those that should go";
+            anyhow::ensure!(undated.is_empty(), NotYet(doubt.into()));
+            Ok(())
         }
         PhotosCommand::Verify {
             photos,

@@ -16,6 +16,7 @@ pub(crate) mod receipts;
 pub(crate) mod remnants;
 pub(crate) mod revocations;
 pub(crate) mod roll;
+pub(crate) mod room;
 pub(crate) mod tables;
 pub(crate) mod witness;
 

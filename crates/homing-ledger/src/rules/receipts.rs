@@ -17,7 +17,7 @@ pub struct Claim {
     pub item: ItemId,
     pub digest: Digest,
     pub bytes: u64,
-    /// No other write has used it.
+    /// No other write has used it, or else it is [`Self::UNWRITTEN`].
     pub key: String,
     /// The label of the store that has the bytes.
     pub label: String,
@@ -74,6 +74,9 @@ pub enum Claimed {
 }
 
 impl Claim {
+    /// In place of a key, it says that nothing was written. Only a repeat then gets a receipt.
+    pub const UNWRITTEN: &str = "unwritten";
+
     fn repeats(&self, photo: &Photo) -> bool {
         let mut known = photo.extras.iter();
         photo.digest == Some(self.digest) && known.all(|it| it.headers == self.extras.headers)
@@ -101,6 +104,7 @@ impl Operation for Claim {
                                   WHERE driver = :driver AND until_s > :lifted AND until_s >= :expiry) THEN 3
                      WHEN age >= :barred_at OR EXISTS (SELECT 1 FROM barred WHERE id = :key_id) THEN 4
                      WHEN EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery) THEN 5
+                     WHEN :is_unwritten = 1 THEN 4
                      WHEN :bytes > :stored_limit - stored OR :bytes > :daily_limit - today THEN 6
                      ELSE 1 END AS verdict
                  FROM head, (
@@ -119,6 +123,7 @@ impl Operation for Claim {
             label = &self.label,
             key_id = &fingerprint(&self.key)[..],
             barred_at = barred_at(&self.key),
+            is_unwritten = self.key == Self::UNWRITTEN,
             lifted = wide(0),
             expiry = wide(self.token_expiry_s),
             stored_limit = self.quota.stored_bytes,

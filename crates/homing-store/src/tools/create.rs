@@ -72,12 +72,13 @@ impl PhotoStore {
                 store.expect_no_other_store(head.as_ref(), found).await?;
                 Some(Need::Import)
             }
-            Some(found @ Mismatch::OtherLedger(id)) => match store.take_over_own_ledger(*id).await?
-            {
-                Some(true) => Some(Need::Label),
-                Some(false) => Some(Need::Rebuild),
-                None => return Err(found.clone().into()),
-            },
+            Some(found @ Mismatch::OtherLedger(id)) => {
+                match store.take_over_own_ledger(*id, false).await? {
+                    Some(true) => Some(Need::Label),
+                    Some(false) => Some(Need::Rebuild),
+                    None => return Err(found.clone().into()),
+                }
+            }
             Some(mismatch) => return Err(mismatch.clone().into()),
         };
         if need == Some(Need::Label) {
@@ -109,8 +110,8 @@ impl PhotoStore {
                 ));
             }
             Some(Mismatch::OtherLedger(id))
-                if store.take_over_own_ledger(id).await?.is_none()
-                    && head.is_none_or(|it| !it.id.succeeds(id))
+                if store.take_over_own_ledger(id, true).await?.is_none()
+                    && head.is_some_and(|it| it.id != id && !it.id.succeeds(id))
                     && store.has_receipts().await?
                     && !(store.has_first_receipt_in(&store.shelf).await?
                         && store
@@ -161,17 +162,18 @@ impl Inner {
     }
 
     async fn has_receipts(&self) -> io::Result<bool> {
-        match self
-            .ledger
-            .run_everywhere(&List {
-                limit: 1,
-                ..List::default()
-            })
-            .await
-        {
-            Err(Error::Refused(Refusal::Missing(_))) => Ok(false),
-            pages => Ok(!pages?.iter().all(Vec::is_empty)),
+        let first = List {
+            limit: 1,
+            ..List::default()
+        };
+        for part in 0..self.ledger.parts() {
+            match self.ledger.run_on(part, &first).await {
+                Err(Error::Refused(Refusal::Missing(_))) => {}
+                Ok(page) if page.is_empty() => {}
+                page => return Ok(page.map(|_| true)?),
+            }
         }
+        Ok(false)
     }
 
     /// The ID of a ledger that the last release moved does not name its predecessor, but its folder has its keys.

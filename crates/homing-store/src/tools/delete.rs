@@ -4,9 +4,11 @@ use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use homing_ledger::{
-    Banish, Barred, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar, TrimEvents,
+    Banish, Barred, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar, ReadHead,
+    TrimEvents, key_times_us,
 };
 
+use super::rebuild::is_rebuilt;
 use super::{AT_ONCE, Selection, earlier, micros, places};
 use crate::layout::{self, NAMED};
 use crate::reconcile::{self, is_undecided, key_by_content};
@@ -71,6 +73,35 @@ impl PhotoStore {
             {}
         }
         Ok(erased)
+    }
+
+    /// The photos that this deletion may have missed, if it repeats one that a restored ledger has lost. The first release with
+    /// a ledger put no time in its keys, so a receipt that was rebuilt for one may have the time of a copying.
+    pub async fn undated(&self, selection: &Selection) -> io::Result<Vec<Photo>> {
+        let (store, Some(before)) = (&self.0, selection.before) else {
+            return Ok(Vec::new());
+        };
+        // An epoch is the second of a recovery.
+        let mut is_repeat = false;
+        for part in 0..store.ledger.parts() {
+            let epoch = store.ledger.run_on(part, &ReadHead).await?.epoch;
+            is_repeat |= micros(before) / 1_000_000 <= epoch
+                && store.ledger.last_receipt_us(part).await? < Some(micros(before));
+        }
+        if !is_repeat {
+            return Ok(Vec::new());
+        }
+        let spared = Selection {
+            since: Some(before),
+            before: None,
+            ..selection.clone()
+        };
+        let is_undated = |it: &Photo| is_rebuilt(it) && key_times_us(&it.key).is_none();
+        store
+            .rows(&spared)
+            .try_filter(|it| future::ready(is_undated(it)))
+            .try_collect()
+            .await
     }
 }
 

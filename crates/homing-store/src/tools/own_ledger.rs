@@ -26,18 +26,25 @@ impl Inner {
     }
 
     /// Seals the folder's own ledger, if that is `id`, and copies it into a database that no store has used.
-    /// If it did, it says whether that ledger was fit to give receipts.
-    pub(super) async fn take_over_own_ledger(&self, id: LedgerId) -> io::Result<Option<bool>> {
+    /// If it did, it says whether that ledger was fit to give receipts. If `id` `is_lost`, a backup of the one that moved into it will do.
+    pub(super) async fn take_over_own_ledger(
+        &self,
+        id: LedgerId,
+        is_lost: bool,
+    ) -> io::Result<Option<bool>> {
         let head = self.head().await?;
         let is_unused = (head.iter())
             .all(|it| it.id.succeeds(id) && it.site.is_none() && it.state == State::Importing);
         let Some(own) = self.with_own_ledger()?.filter(|_| is_unused) else {
             return Ok(None);
         };
-        if own.0.head().await?.is_none_or(|it| it.id != id) {
+        let own_id = own.0.head().await?.map(|it| it.id);
+        if !own_id.is_some_and(|it| it == id || (is_lost && id.succeeds(it))) {
             return Ok(None);
         }
-        let was_fit = own.0.compare(None).await?.is_ok();
+        let was_fit = own_id == Some(id)
+            && own.0.compare(None).await?.is_ok()
+            && own.0.lacks_commits().await?.is_none();
         self.expect_rights().await?;
         self.ledger.expect(head.map_or(id.successor(), |it| it.id));
         // Another run of this command may have been quicker to make it.
@@ -60,15 +67,15 @@ impl Inner {
         };
         // One with the database's ID was replaced and not moved, so it may hold what nothing else does.
         let id = self.head().await?.map(|it| it.id);
-        let has_moved = self.shelf.get(MOVED).await?.is_some()
-            || match own.0.head().await {
-                Ok(Some(head)) if head.state != State::Open => Some(head.id) != id,
-                // A backup from before the move has brought it back.
-                Ok(Some(head)) if id.is_some_and(|it| it.succeeds(head.id)) => {
-                    self.knows_receipts_of_own_ledger(head.id).await?
-                }
-                _ => false,
-            };
+        let has_moved = match own.0.head().await {
+            Ok(Some(head)) if head.state != State::Open => Some(head.id) != id,
+            // A backup from before the move has brought it back.
+            Ok(Some(head)) if id.is_some_and(|it| it.succeeds(head.id)) => {
+                self.knows_receipts_of_own_ledger(head.id).await?
+            }
+            // An earlier run was cut short as it deleted the files.
+            _ => self.shelf.get(MOVED).await?.is_some(),
+        };
         if !has_moved {
             return Ok(());
         }

@@ -3,6 +3,7 @@
 use std::io;
 
 use futures_util::TryStreamExt;
+use homing_ledger::TryRoom;
 
 use crate::layout::{self, PHOTOS};
 use crate::store::Inner;
@@ -42,6 +43,17 @@ impl PhotoStore {
         let unlisted = || io::Error::other("it does not list what was just written");
         (listed.and_then(|it| it.ok_or_else(unlisted))).map_err(lacks("list"))?;
         deleted.map_err(lacks("delete"))
+    }
+
+    /// Fails if a database has no room for a few hundred more receipts.
+    pub async fn check_room(&self) -> io::Result<()> {
+        if let Some(ledger) = &self.0.settings.ledger {
+            // PostgreSQL would compress any other.
+            let mut filler = vec![0; 256 << 10];
+            fastrand::fill(&mut filler);
+            ledger.run_everywhere(&TryRoom(filler)).await?;
+        }
+        Ok(())
     }
 
     /// Fails if a bucket's prefix leaves no room for the longest names. It works for all others.

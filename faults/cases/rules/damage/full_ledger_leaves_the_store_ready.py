@@ -8,8 +8,7 @@ from rig.postgres import Ledger
 from rig.process import sh
 
 
-@case()
-def full_ledger_leaves_the_store_ready(control: bool) -> None:
+def fill(control: bool) -> Site:
     """In the control, the disk has room."""
     ledger = Ledger()
     ledger.primary.stop()
@@ -20,6 +19,22 @@ def full_ledger_leaves_the_store_ready(control: bool) -> None:
     time.sleep(3)
     if not control:
         sh(f"cat /dev/zero >{base}/filler 2>/dev/null || true")
+    return site
+
+
+@case()
+def check_passes_a_full_ledger(control: bool) -> None:
+    checked = fill(control).fleet.homing("check", check=False)
+    is_named = checked.returncode != 0 and "disk is full" in checked.stderr
+    expect(
+        checked.returncode == 0 if control else is_named,
+        f"`check` exits with {checked.returncode}: {checked.stderr}",
+    )
+
+
+@case()
+def full_ledger_leaves_the_store_ready(control: bool) -> None:
+    site = fill(control)
     outcome = site.send("ann", "1", bytes(50_000), 20)
     gauges = []
     for _ in range(30):

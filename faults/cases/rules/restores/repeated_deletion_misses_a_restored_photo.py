@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from faults.kit.tools import Site
 from rig import photos
 from rig.case import case, expect, given, need
+from rig.service import Service
 
 
 @case()
@@ -38,4 +39,29 @@ def repeated_deletion_misses_a_restored_photo(control: bool) -> None:
     expect(
         site.read("ann", "parcel") is None,
         f"the erased photo is served after step 5, whose deletion said {again.stdout.strip()!r}",
+    )
+
+
+@case()
+def repeated_deletion_misses_an_undated_photo(control: bool) -> None:
+    """The photo's key has the form of release 0.3, and its file a new time. In the control it has this release's."""
+    service, site = Service(), Site(on_service=True)
+    site.store("bob", "parcel", b"shed")
+    backup = given(site.fleet.ledger).back_up()
+    site.store("ann", "parcel", b"porch")
+    site.stop()
+    [key] = [it for it in service.objects if "v2/photos/ann/" in it]
+    time.sleep(0.1)
+    ran_at = datetime.now(UTC).isoformat()
+    site.photos("delete", "--driver", "ann")
+    time.sleep(2)
+    given(site.fleet.ledger).restore(backup)
+    key = key if control else f"{key[:-24]}{0:08}{key[-16:]}"
+    service.objects[key] = b"porch", time.time()
+    site.photos("recover")
+    again = site.photos("delete", "--driver", "ann", "--before", ran_at, check=False)
+    is_served = site.read("ann", "parcel") is not None
+    expect(
+        again.returncode == is_served == (key in again.stdout),
+        f"the erased photo is served: {is_served}, and the deletion exits with {again.returncode}",
     )
