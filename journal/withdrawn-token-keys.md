@@ -9,7 +9,7 @@ A backend that was down while the token key was replaced [came back with the old
 | Put fingerprints in heartbeats | Not built. Balancers would carry them all the time, for a question that comes once. |
 | **Remember the keys that left the file, and ask at the start** | Chosen. It uses the question that `homing sessions` already puts to workers, and an earlier release answers it with a harmless error. |
 
-A key is stale if another backend has withdrawn it, and no settled one holds it. A backend is settled once it has had a courier's answer that spoke against none of its keys, or has been alone for 10 s. It then stops asking, so one that starts later with a wrong file cannot put it out of service.
+A key is stale if another backend has withdrawn it, and no settled one holds it. A backend is settled once it has had an answer that spoke against none of its keys from a courier that does not stay out, or has been alone for 10 s. It then stops asking, so one that starts later with a wrong file cannot put it out of service.
 It asks up to 16 others at a time, and keeps what they have withdrawn too. The last 32 fingerprints are in `token-keys` in its state directory, so a key that a restart drops counts as well.
 
 A backend that gets no answer serves 3 s after its first session comes, and goes on asking while balancers list others. One that is alone cannot tell a fleet whose other backends are down from a fleet of one, so it serves.

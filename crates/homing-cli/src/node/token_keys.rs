@@ -40,6 +40,9 @@ struct Account {
     withdrawn: Vec<u64>,
     /// It serves, and has stopped asking.
     is_settled: bool,
+    /// It holds a withdrawn key, so its answer is no reason to stop asking.
+    #[serde(default)]
+    stays_out: bool,
 }
 
 impl Account {
@@ -135,7 +138,8 @@ impl TokenKeys {
     pub fn answer(&self) -> Vec<u8> {
         let known = self.known();
         let mut account = known.account.clone();
-        if !known.stale.is_empty() {
+        account.stays_out = !known.stale.is_empty();
+        if account.stays_out {
             // Its file is wrong, so what has left it may be the fleet's key.
             account.withdrawn.clear();
         }
@@ -162,7 +166,7 @@ impl TokenKeys {
                 let since = first_listed.get_or_insert_with(Instant::now).elapsed();
                 let is_alone = answers.iter().all(Result::is_ok) && since >= ALONE;
                 let accounts = Vec::from_iter(answers.into_iter().filter_map(account));
-                let is_enough = is_alone || !accounts.is_empty();
+                let is_enough = is_alone || accounts.iter().any(|it| !it.stays_out);
                 let is_good = self.judge(accounts);
                 self.has_asked.send_replace(true);
                 if is_good && is_enough {
