@@ -8,8 +8,10 @@
 
 **Fix.** While its reads are slow, a backend answers `unknown` in place of a `revoked` that names others.
 
-**Not fixed.** The outage. Balancers could pass on the latest revision with the age of the read, or the answer could wait a term from when the lapsed backend was last heard. Neither was tried.
+For the outage, `revoked` waits until the ledger has been read a term after each backend that it would name was last heard with another list, and after any outage since. The first version forgot the outage, which the story showed. The balancers then know of a read that makes that backend hold, whatever the ledger does next.
 
-**Tests.** The case of this name, and the expected failure `outage-just-after-a-revocation-lets-a-backend-serve`.
+**What is left.** By the code, the answer can still come too soon if the backend that gives it has not heard the lapsed one in the last 30 s, and either another has or an outage has just ended.
 
-**Cost.** Within an hour of a lapse, a ledger whose answers take over 1.5 s gives no `revoked`. The revocation is still committed and enforced.
+**Tests.** The case of this name, `outage-just-after-a-revocation-lets-a-backend-serve`, and the story `an_outage_just_after_a_revocation_lets_no_backend_serve_on`.
+
+**Cost.** Within an hour of a lapse, a ledger whose answers take over 1.5 s gives no `revoked`. Nor is there one for about 9 s after a backend with no lease falls silent. The revocation is still committed and enforced.

@@ -156,7 +156,17 @@ impl<H: Host> Agent<H> {
         }));
     }
 
+    /// Whether a backend with no lease would serve on with an older list if the ledger failed now.
+    /// Its last word came through NATS, so no later than it was heard.
+    fn would_serve_on(&self, backend: BackendId) -> bool {
+        let heard_at = (self.roster).heard_without(backend, self.lease.revocations.digest());
+        heard_at.is_some_and(|at| !self.lease.has_outlasted_word(at))
+    }
+
     fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {
+        if lapsed.iter().any(|&it| self.would_serve_on(it)) {
+            return;
+        }
         // A backend that is cut off takes a slow ledger for an outage, and serves on.
         let do_others_hold = lapsed.is_empty() || self.lease.reads_promptly();
         for it in self.revoking.committed.extract_if(.., |it| is_enforced(it)) {

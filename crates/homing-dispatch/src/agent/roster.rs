@@ -24,6 +24,8 @@ pub struct Roster {
     /// their shards and drivers, since to move those would add to the load that may be the cause.
     late: BTreeMap<BackendId, Member>,
     keepers: [BackendId; SHARDS],
+    /// When each was last heard, if lately, and the digest of its revocations then.
+    last_heard: BTreeMap<BackendId, (Duration, u64)>,
 }
 
 struct Member {
@@ -42,11 +44,13 @@ impl Roster {
             members: BTreeMap::new(),
             late: BTreeMap::new(),
             keepers: [own; SHARDS],
+            last_heard: BTreeMap::new(),
         }
     }
 
     /// Says whether the backend is new.
     pub fn hear(&mut self, now: Duration, id: BackendId, heartbeat: &Heartbeat) -> bool {
+        self.last_heard.insert(id, (now, heartbeat.revocations));
         let member = Member {
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
@@ -78,6 +82,7 @@ impl Roster {
 
     /// `is_alive` says whether the ledger vouches for a backend.
     pub fn expire(&mut self, now: Duration, is_alive: impl Fn(BackendId) -> bool) {
+        self.last_heard.retain(|_, (at, _)| now < *at + SILENCE);
         let before = self.members.len() + self.late.len();
         (self.late).extend(self.members.extract_if(.., |_, it| now >= it.expires));
         (self.late).retain(|&id, it| is_alive(id) && now < it.expires + SILENCE);
@@ -109,6 +114,12 @@ impl Roster {
     /// Whether another backend says that the ledger answers it.
     pub fn hears_of_ledger(&self) -> bool {
         (self.members.iter()).any(|(&id, it)| id != self.own && it.has_roll)
+    }
+
+    /// When the backend was last heard, if that was lately and its revocations were not these.
+    pub fn heard_without(&self, id: BackendId, revocations: u64) -> Option<Duration> {
+        let &(at, digest) = self.last_heard.get(&id)?;
+        (digest != revocations).then_some(at)
     }
 
     pub fn keepers(&self) -> [BackendId; SHARDS] {

@@ -13,6 +13,8 @@ use super::{QUIET, RENEW_EVERY, RENEWAL_LIMIT, TERM};
 const IN_TOUCH: Duration = RENEWAL_LIMIT.saturating_add(QUIET);
 /// When an outage ends, a backend has time to give up one renewal and make the next.
 const RETURN: Duration = RENEWAL_LIMIT.saturating_add(RENEW_EVERY);
+/// Covers what the age of a read is shifted by on its way through the balancers.
+const SLACK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Word {
@@ -67,6 +69,13 @@ impl Word {
 }
 
 impl super::Lease {
+    /// Whether the balancers know of a read that makes a backend hold, whatever the ledger does next,
+    /// if its last word came `at` this time. An outage since then has kept it sure.
+    pub fn has_outlasted_word(&self, at: Duration) -> bool {
+        let sure_at = self.word.outage_at.max(Some(at));
+        self.word.prompt_read_at >= Some(after(sure_at, TERM + SLACK))
+    }
+
     /// Whether its latest read is one that makes a cut-off backend hold.
     pub fn reads_promptly(&self) -> bool {
         self.word.prompt_read_at == self.word.read_at

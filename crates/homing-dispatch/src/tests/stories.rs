@@ -195,8 +195,8 @@ fn an_outage_of_both_the_ledger_and_nats_holds_no_driver() {
     }
 }
 
-#[test]
-fn a_backend_that_never_had_a_lease_is_named_and_then_announced() {
+/// Ann's backend never had a lease, and has been cut off. Her revocation has just been confirmed.
+fn revoke_beyond_a_cut() -> (World, crate::message::BackendId) {
     let mut world = World::new(3, 2, None);
     world.is_ledger_up = false;
     let new = world.start();
@@ -204,6 +204,27 @@ fn a_backend_that_never_had_a_lease_is_named_and_then_announced() {
     assert!(world.connect("ann", 0, new));
     (world.backend(new).nats_part, world.backend(new).has_ledger) = (1, false);
     world.is_ledger_up = true;
+    let cut_at = world.now;
+    world.run(1);
+    while world.ask_to_revoke("ann", u64::MAX, Some(1)) != Some(Verdict::Revoked) {
+        assert!((world.now - cut_at).as_secs() < 15);
+    }
+    (world, new)
+}
+
+#[test]
+fn an_outage_just_after_a_revocation_lets_no_backend_serve_on() {
+    let (mut world, new) = revoke_beyond_a_cut();
+    world.is_ledger_up = false;
+    for _ in 0..20 {
+        assert!(!world.backends[&new].is_serving(world.now));
+        world.run(1);
+    }
+}
+
+#[test]
+fn a_backend_that_never_had_a_lease_is_named_and_then_announced() {
+    let (mut world, new) = revoke_beyond_a_cut();
     for sequence in 1..15 {
         world.run(1);
         assert_eq!(
