@@ -10,4 +10,8 @@
 
 **Cause.** Accepted tokens never narrow her claims to fewer than `staff` and `depot`, so [only a backend can judge his](colleagues-jwt-passes-as-a-renewal.md). After 5 s the app is believed.
 
-**Open.** A fix is possible here, unlike in a folder that never had a session: a backend could tell the phone which claim it reads. The case of this name shows it.
+**Fix.** A backend names its claim after each welcome and each verdict on a renewal, and the folder keeps that one claim. Released apps skip the message. With backends of 0.3.0 the phone still guesses from accepted tokens.
+
+**Test.** The case of this name.
+
+**Cost.** Five bytes and the claim's name in each session of a fleet that accepts JWTs.

@@ -6,6 +6,11 @@
 
 **Cause.** Each token is judged by a fetch that began before it came.
 
-**Not fixed.** No fix was tried. Telling each token to come again until a later fetch needs a record of each, and would delay every refusal under a withdrawn key.
+**Fix.** The record of what was sought is by token, and no longer by `kid`. A token whose signature fits no key is told to come again until a fetch has begun after it came. One that no key could mend, as with a wrong issuer under a good signature, is refused at once.
+All the tokens of a `kid` that the backend has seen leave the set count as one, or a withdrawal would make every phone wait for a fetch of its own.
 
-**Tests.** The expected failures of this name and `key-that-reuses-a-kid-is-called-invalid`.
+**What is left.** A token that was rightly refused is refused again for up to 5 s after its key is published. So are those of a withdrawn `kid` that is brought back.
+
+**Tests.** The case of this name, and `key-that-reuses-a-kid-is-called-invalid`.
+
+**Cost.** A JWT with a wrong signature is refused only once its phone returns to a backend that has fetched since, which takes longer in a large fleet. A backend records up to 16,384 such tokens for each fetch.

@@ -1,7 +1,7 @@
 //! Which claim of a JWT names its driver.
 //!
-//! Only the fleet's settings say, and any other claim may hold the driver's name by chance. But it is
-//! one of those that held the name in every token which a backend has accepted.
+//! Only the fleet's settings say, and any other claim may hold the driver's name by chance. So a backend
+//! tells the phone. With one that does not, it is one of those that held the name in every accepted token.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,7 +22,7 @@ pub(super) enum Bearer {
 }
 
 pub(super) struct Claims {
-    /// It is empty until a JWT has been accepted.
+    /// It is empty until a backend has named the claim, or accepted a JWT.
     candidates: BTreeSet<String>,
     folder: Option<Arc<Folder>>,
 }
@@ -61,7 +61,11 @@ impl Claims {
         };
         // If none is left, the fleet's setting has changed.
         let left = Some(&self.candidates & &naming).filter(|it| !it.is_empty());
-        let before = std::mem::replace(&mut self.candidates, left.unwrap_or(naming));
+        self.keep(left.unwrap_or(naming));
+    }
+
+    pub fn keep(&mut self, candidates: BTreeSet<String>) {
+        let before = std::mem::replace(&mut self.candidates, candidates);
         if let Some(folder) = self.folder.as_ref().filter(|_| before != self.candidates) {
             let text = serde_json::json!(self.candidates).to_string();
             _ = (folder.gate).pass(|| fs::write(folder.layout.join(FILE), text));

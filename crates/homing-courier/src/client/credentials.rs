@@ -214,6 +214,14 @@ impl Credentials {
         }
     }
 
+    /// A backend has said which claim names the driver, which settles whose the present token is.
+    pub fn take_claim(&mut self, claim: String) {
+        self.claims.keep([claim].into());
+        if let (Some(token), Some(_)) = (&self.token, self.doubt) {
+            self.doubt = (self.claims.judge(token) != Bearer::Driver).then_some(Doubt::Grave);
+        }
+    }
+
     pub fn refuse(&mut self, why: ClientError) {
         (self.token, self.refusal) = (None, Some(why));
         self.strikes = self.strikes.saturating_add(1);

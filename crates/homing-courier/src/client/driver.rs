@@ -366,6 +366,7 @@ impl Driver {
             PhoneEvent::Session(_, Event::TokenJudged(fingerprint, is_drivers)) => {
                 self.credentials.take_verdict(fingerprint, is_drivers)
             }
+            PhoneEvent::Session(_, Event::NamingClaim(claim)) => self.credentials.take_claim(claim),
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }

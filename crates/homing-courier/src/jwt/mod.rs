@@ -3,9 +3,11 @@
 mod numbers;
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
 use aws_lc_rs::digest::{SHA256, digest};
+use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
 use parking_lot::Mutex;
@@ -18,7 +20,8 @@ use crate::{Fault, Name, token};
 
 /// A token may say that it begins this much later than the backend's clock shows.
 const CLOCK_SKEW_S: u64 = 60;
-const MAX_UNKNOWN_KEYS: usize = 256;
+const MAX_UNKNOWN_KEYS: usize = 16_384;
+const MAX_RETIRED_IDS: usize = 256;
 /// A key that was sought in vain is sought in this many more fetches, and then forgotten.
 const FETCHES_FOR_AN_ABSENT_KEY: u8 = 24;
 
@@ -50,14 +53,17 @@ struct Key {
     key: DecodingKey,
 }
 
-/// The IDs of keys that tokens have named, and that the set lacks.
+/// The fingerprints of tokens whose keys the set lacks. A key may be published at any time and under
+/// any ID, so a fetch speaks only for the tokens that came before it.
 #[derive(Debug, Default)]
 struct Unknown {
-    new: HashSet<String>,
+    new: HashSet<u64>,
     /// Named before the latest fetch began.
-    sought: HashSet<String>,
+    sought: HashSet<u64>,
     /// Sought in vain, with the fetches that each has left.
-    absent: HashMap<String, u8>,
+    absent: HashMap<u64, u8>,
+    /// The IDs that have left the set. All their tokens count as one, so that their phones soon get others.
+    retired: Vec<String>,
     /// How many fetches have begun since one succeeded.
     tries: u32,
 }
@@ -100,21 +106,37 @@ impl JwtVerifier {
         let set: KeySet = serde_json::from_slice(jwks)?;
         let keys = Vec::from_iter(set.keys.iter().filter_map(|it| Key::read(it, self.terms)));
         let count = keys.len();
-        let ids = Vec::from_iter(keys.iter().map(|it| it.id.clone().unwrap_or_default()));
-        self.keys.store(Some(keys.into()));
+        let keys = Arc::new(keys);
+        let former = self.keys.swap(Some(keys.clone())).unwrap_or_default();
         let unknown = &mut *self.unknown.lock();
-        if unknown.absent.len() > MAX_UNKNOWN_KEYS {
+        let retired = &mut unknown.retired;
+        retired.splice(..0, former.iter().filter_map(|it| it.id.clone()));
+        retired.retain(|id| keys.iter().all(|it| it.id.as_ref() != Some(id)));
+        retired.truncate(MAX_RETIRED_IDS);
+        let is_new = |key: &Key| former.iter().all(|it| it.fingerprint != key.fingerprint);
+        // A new key may be the one that was sought. A token that still lacks its own asks again.
+        let has_news = keys.iter().any(is_new);
+        let fetches = if has_news {
+            1
+        } else {
+            FETCHES_FOR_AN_ABSENT_KEY
+        };
+        if has_news || unknown.absent.len() > MAX_UNKNOWN_KEYS {
             unknown.absent.clear();
         }
         unknown.tries = 0;
         unknown.absent.values_mut().for_each(|left| *left -= 1);
         let sought = unknown.sought.drain();
-        (unknown.absent).extend(sought.map(|id| (id, FETCHES_FOR_AN_ABSENT_KEY)));
-        (unknown.absent).retain(|id, left| *left > 0 && !ids.contains(id));
+        (unknown.absent).extend(sought.map(|id| (id, fetches)));
+        unknown.absent.retain(|_, left| *left > 0);
         if !unknown.absent.is_empty() {
             self.wanted.notify_one();
         }
         Ok(count)
+    }
+
+    pub(crate) fn claim(&self) -> &str {
+        &self.claim
     }
 
     /// Whether it has had a set, even an empty one.
@@ -140,30 +162,35 @@ impl JwtVerifier {
         let header = jsonwebtoken::decode_header(jwt).map_err(|_| Fault::InvalidToken)?;
         let keys = self.keys.load();
         let is_named = |it: &&Key| header.kid.is_none() || it.id.is_none() || it.id == header.kid;
-        let mut named = keys
-            .iter()
-            .flat_map(|it| it.iter())
-            .filter(is_named)
-            .peekable();
-        if named.peek().is_none() {
-            // No key would make it good, and its phone should get another.
-            let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
-            return Err(match expiry_s.is_some_and(|it| it as u64 <= now_s) {
-                true => Fault::ExpiredToken,
-                false => self.seek(header.kid.clone().unwrap_or_default()),
-            });
-        }
-        let signed = named.find_map(|key| {
+        let mut is_signed = false;
+        let named = keys.iter().flat_map(|it| it.iter());
+        let signed = named.filter(is_named).find_map(|key| {
             let mut validation = self.validation.clone();
             validation.algorithms.clone_from(&key.algorithms);
             let decoded = jsonwebtoken::decode::<Value>(jwt, &key.key, &validation);
-            let decoded = decoded.inspect_err(|error| tracing::debug!(%error, "refused a JWT"));
+            let decoded = decoded.inspect_err(|error| {
+                use ErrorKind::*;
+                is_signed |= matches!(
+                    error.kind(),
+                    InvalidIssuer
+                        | InvalidAudience
+                        | MissingRequiredClaim(_)
+                        | InvalidClaimFormat(_)
+                        | Json(_)
+                );
+                tracing::debug!(%error, "refused a JWT")
+            });
             Some((decoded.ok()?.claims, key.fingerprint))
         });
         let Some((claims, key)) = signed else {
-            // A new key may have its forerunner's ID, or none.
-            self.wanted.notify_one();
-            return Err(Fault::InvalidToken);
+            let is_hopeless = is_signed || AlgorithmFamily::Hmac.algorithms().contains(&header.alg);
+            // If no key would make it good, its phone should get another at once.
+            let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
+            return Err(match expiry_s.filter(|_| !is_hopeless) {
+                None => Fault::InvalidToken,
+                Some(expiry_s) if expiry_s as u64 <= now_s => Fault::ExpiredToken,
+                Some(_) => self.seek(jwt, header.kid.as_ref()),
+            });
         };
         let driver = token::name_in(&claims[&self.claim]).ok_or(Fault::InvalidToken)?;
         let time = |name: &str| match &claims[name] {
@@ -185,8 +212,10 @@ impl JwtVerifier {
     }
 
     /// A phone is asked to come again unless the latest fetch has shown that there is no such key.
-    fn seek(&self, id: String) -> Fault {
+    fn seek(&self, jwt: &str, key_id: Option<&String>) -> Fault {
         let mut unknown = self.unknown.lock();
+        let retired = key_id.filter(|it| unknown.retired.contains(it));
+        let id = token::fingerprint(retired.map_or(jwt, |it| it).as_bytes());
         self.wanted.notify_one();
         if unknown.absent.contains_key(&id) && unknown.tries <= 1 {
             return Fault::InvalidToken;
@@ -292,6 +321,12 @@ mod tests {
         let mut bad = Vec::from_iter(changed.iter().map(|it| sign(&key, "a", it)));
         bad.extend(forgers.iter().map(|it| sign(it, "a", &json!({}))));
         bad.extend([sent(None), good[..=good.rfind('.').unwrap()].into()]);
+        // A wrong signature may be a new key's, until the set has been fetched again.
+        for token in [&bad[changed.len()], bad.last().unwrap()] {
+            assert_eq!(verifier.verify(token, 1000), Err(Fault::Busy));
+        }
+        verifier.begin_fetch();
+        verifier.set_keys(&jwks).unwrap();
         for token in bad {
             assert_eq!(
                 verifier.verify(&token, 1000).map_err(Fault::code),
@@ -337,7 +372,10 @@ mod tests {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(_, old), (key, _)] = ["a", "a"].map(new_key);
         verifier.set_keys(&old).unwrap();
-        assert!(verifier.verify(&sign(&key, "a", &json!({})), 0).is_err());
+        assert_eq!(
+            verifier.verify(&sign(&key, "a", &json!({})), 0),
+            Err(Fault::Busy)
+        );
         let wanted = tokio::time::timeout(Default::default(), verifier.wants_keys());
         assert!(wanted.await.is_ok());
     }
@@ -356,6 +394,25 @@ mod tests {
             (0..count).for_each(|_| fetch(later));
             assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
         }
+    }
+
+    #[test]
+    fn one_fetch_refuses_all_the_tokens_of_a_withdrawn_key_but_not_of_an_unknown_one() {
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(key, old), (_, new)] = ["a", "b"].map(new_key);
+        let verify = |id, sub| verifier.verify(&sign(&key, id, &json!({"sub": sub})), 0);
+        verifier.set_keys(&old).unwrap();
+        verifier.set_keys(&new).unwrap();
+        assert_eq!(
+            ["a", "c"].map(|it| verify(it, "ann")),
+            [Fault::Busy; 2].map(Err)
+        );
+        verifier.begin_fetch();
+        verifier.set_keys(&new).unwrap();
+        assert_eq!(
+            ["a", "c"].map(|it| verify(it, "bob")),
+            [Fault::InvalidToken, Fault::Busy].map(Err)
+        );
     }
 
     #[test]
@@ -404,7 +461,8 @@ mod tests {
     fn a_key_is_called_unknown_only_after_a_fetch_that_began_after_its_token_came() {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(_, old), (key, new)] = ["a", "b"].map(new_key);
-        let verify = || verifier.verify(&sign(&key, "b", &json!({})), 0).map(drop);
+        let token = sign(&key, "b", &json!({}));
+        let verify = || verifier.verify(&token, 0).map(drop);
         for jwks in [&b"{}"[..], &old] {
             verifier.begin_fetch();
             verifier.begin_fetch();

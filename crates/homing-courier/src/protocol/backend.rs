@@ -123,6 +123,14 @@ impl Config {
         Err(Fault::InvalidToken)
     }
 
+    /// Lets a phone judge whose a JWT is while it has no coverage.
+    fn tell_claim(&self, _outbox: &mut Outbox) {
+        #[cfg(feature = "server")]
+        if let Some(jwt) = &self.jwt {
+            _outbox.push_message(kind::NAMING_CLAIM, jwt.claim().as_bytes());
+        }
+    }
+
     fn max_hello_bytes(&self) -> usize {
         #[cfg(feature = "server")]
         if self.jwt.is_some() {
@@ -753,6 +761,7 @@ impl BackendSession {
                 &[is_drivers.into()],
             ];
             self.outbox.push_message(kind::TOKEN_JUDGED, &body.concat());
+            config.tell_claim(&mut self.outbox);
         }
         match verified {
             Ok(Ok(((named, expiry_s), key)))
@@ -817,6 +826,7 @@ impl BackendSession {
             }));
         }
         self.outbox.push_message(kind::WELCOME, &welcome);
+        config.tell_claim(&mut self.outbox);
         self.started_us = now_us;
         self.lease.begin(expiry_s, now_us);
         self.key = Some(key);

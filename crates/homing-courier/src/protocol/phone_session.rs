@@ -68,6 +68,8 @@ pub enum Event {
     TokenWanted,
     /// Whether the fresh JWT with this fingerprint names the session's driver.
     TokenJudged(u64, bool),
+    /// The claim of a JWT from which the backend reads the driver's name.
+    NamingClaim(String),
     /// The item is stored, and its receipt has been checked. Outcomes come in the order of their items,
     /// but for one that passes those of a lower rank.
     Confirmed(ItemId),
@@ -343,6 +345,9 @@ impl PhoneSession {
                         bytes.try_get_u64()?,
                         bytes.try_get_u8()? == 1,
                     )),
+                    kind::NAMING_CLAIM => {
+                        emit(Event::NamingClaim(String::from_utf8_lossy(bytes).into()))
+                    }
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {
                         if let Err(offset) = self.updates.check(bytes) {

@@ -61,6 +61,7 @@ pub(super) mod kind {
     pub const WRONG_BYTE: u8 = 0x14;
     pub const WAITS: u8 = 0x15;
     pub const TOKEN_JUDGED: u8 = 0x16;
+    pub const NAMING_CLAIM: u8 = 0x17;
     /// Is skipped. It only draws an acknowledgement from the phone's transport.
     pub const NUDGE: u8 = 0x20;
 }
@@ -306,7 +307,8 @@ impl Deframer {
             let [kind, length @ ..] = self.header;
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
-            let streamed = !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::WAITS);
+            let streamed =
+                !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::NAMING_CLAIM);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }
@@ -363,7 +365,12 @@ mod tests {
             let mut draw = |below: u64| (draws.next().unwrap() % below) as usize;
             let mut message = |_| {
                 (
-                    [kind::PING, kind::TEST_PING][draw(2)],
+                    [
+                        kind::PING,
+                        kind::TEST_PING,
+                        kind::TOKEN_JUDGED,
+                        kind::NAMING_CLAIM,
+                    ][draw(4)],
                     (0..draw(20)).map(|_| draw(256) as u8).collect(),
                 )
             };
