@@ -10,6 +10,8 @@ use crate::message::{BackendId, Heartbeat, hash, mix};
 pub const SHARDS: usize = 64;
 /// A silent backend keeps its place for this long. By then NATS has given up a route that was only slow.
 const SILENCE: Duration = Duration::from_millis(4500);
+/// How long the last heartbeat of each is remembered. Revocations need it for well over a term.
+const MEMORY: Duration = Duration::from_secs(30);
 /// A backend is silent once two of its heartbeats are this late.
 const LATENESS: Duration = Duration::from_millis(1500);
 
@@ -82,7 +84,7 @@ impl Roster {
 
     /// `is_alive` says whether the ledger vouches for a backend.
     pub fn expire(&mut self, now: Duration, is_alive: impl Fn(BackendId) -> bool) {
-        self.last_heard.retain(|_, (at, _)| now < *at + SILENCE);
+        self.last_heard.retain(|_, (at, _)| now < *at + MEMORY);
         let before = self.members.len() + self.late.len();
         (self.late).extend(self.members.extract_if(.., |_, it| now >= it.expires));
         (self.late).retain(|&id, it| is_alive(id) && now < it.expires + SILENCE);
