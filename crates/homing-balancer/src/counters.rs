@@ -211,7 +211,7 @@ mod tests {
         let (mut shedding, tallies) = (Shedding::of_balancer(), [(); 2].map(|()| Tally::default()));
         let (mut queue, mut rng) = (VecDeque::new(), fastrand::Rng::with_seed(1));
         let flooder = SocketAddr::from(([192, 0, 2, 1], 9));
-        let datagram = [0x40; 1200];
+        let datagram = [0x50; 1200];
         let mut now = Duration::ZERO;
         // Each second gives the shares at its end. The thread takes `CAPACITY` in a millisecond.
         let mut second = |flood: usize| {

@@ -2,7 +2,7 @@
 //!
 //! The thread keeps its queue short by having the kernel turn senders away: those of photos first,
 //! then new clients, then handshakes under way, and those of moves and small messages last.
-//! Before all of them goes a sender that floods it, and it remembers no other.
+//! Before all of them go a balancer's junk and a sender that floods it. It remembers no other sender.
 //! `journal/balancer-overload.md` compares this with a short queue alone.
 
 use std::io;
@@ -13,7 +13,7 @@ use socket2::SockRef;
 
 use crate::hogs::Hogs;
 use crate::quota::Quota;
-use crate::sieve::{Rank, places};
+use crate::sieve::{Rank, is_junk, places};
 use crate::{Framing, Sender, Sieve, Socket};
 
 /// The thread measures for as long as its target before it decides, up to this.
@@ -87,6 +87,8 @@ pub struct Shedding {
     /// By rank, what would arrive if all were let in.
     demand: [Rate; RANKS],
     hogs: Hogs,
+    /// Only a balancer knows what every ID looks like.
+    knows_junk: bool,
     quota: Quota,
 }
 
@@ -146,6 +148,7 @@ impl Shedding {
             capacity: Rate::default(),
             demand: Default::default(),
             hogs: Hogs::default(),
+            knows_junk: false,
             quota: Quota::default(),
         }
     }
@@ -155,6 +158,7 @@ impl Shedding {
         Self {
             wait_after_stalls: WAIT_AFTER_STALLS,
             for_notices: FOR_NOTICES,
+            knows_junk: true,
             ..Self::new(Duration::from_millis(8))
         }
     }
@@ -193,23 +197,33 @@ impl Shedding {
             framing,
             self.hogs.senders(),
             self.shares[Rank::Hog as usize],
+            self.knows_junk,
         );
         SockRef::from(socket).attach_filter(&program)
     }
 
     /// What the kernel then decides, as in [`Sieve::lets_in`].
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
-        match self.hogs.senders().any(|it| it == sender.into()) {
+        match self.is_junk(datagram) || self.hogs.senders().any(|it| it == sender.into()) {
             true => u32::from(random) < places(self.shares[Rank::Hog as usize]),
             false => (self.sieve()).is_none_or(|it| it.lets_in(sender, datagram, random)),
         }
     }
 
-    /// The part of what flooding senders send that is let in.
+    #[inline]
+    fn is_junk(&self, datagram: &[u8]) -> bool {
+        self.knows_junk && is_junk(datagram)
+    }
+
+    fn is_flooded(&self) -> bool {
+        self.hogs.senders().len() > 0 || self.demand[Rank::Hog as usize].datagrams >= 1.0
+    }
+
+    /// The part of junk, and of what flooding senders send, that is let in.
     pub fn floods_share(&self) -> f32 {
-        match self.hogs.senders().len() {
-            0 => 1.0,
-            _ => self.shares[Rank::Hog as usize],
+        match self.is_flooded() {
+            false => 1.0,
+            true => self.shares[Rank::Hog as usize],
         }
     }
 
@@ -229,9 +243,14 @@ impl Shedding {
             let sender = sender();
             if self.is_hogs(rank, sender) {
                 rank = Rank::Hog;
-            } else if self.sieve().is_some_and(|it| it.tells(sender, datagram)) {
+            } else if !self.is_junk(datagram)
+                && self.sieve().is_some_and(|it| it.tells(sender, datagram))
+            {
                 self.period.told += 1;
             }
+        }
+        if self.is_junk(datagram) {
+            rank = Rank::Hog;
         }
         self.period.taken[rank as usize] += 1;
     }
@@ -416,7 +435,7 @@ impl Shedding {
         let mut left = room - kept_for_bulk;
         let total = small + handshake + newcomer + bulk + hog;
         let idle = f32::from(total > room.min(BEARABLE * self.capacity.get())) * KEPT_FROM_HOGS;
-        let kept_from_hogs = f32::from(self.hogs.senders().len() > 0) * idle * self.capacity.get();
+        let kept_from_hogs = f32::from(self.is_flooded()) * idle * self.capacity.get();
         let claims = [
             (small, 0.0),
             (handshake, 0.0),
@@ -446,7 +465,7 @@ mod tests {
     const TARGET: Duration = Duration::from_millis(20);
     /// Datagrams that the thread forwards in a millisecond.
     const CAPACITY: usize = 100;
-    const DATAGRAMS: [&[u8]; 3] = [&[0x40; 100], &[0xc0; 1200], &[0x40; 1200]];
+    const DATAGRAMS: [&[u8]; 3] = [&[0x50; 100], &[0xc0; 1200], &[0x50; 1200]];
 
     /// A thread and its socket, on a virtual clock.
     struct Model {
@@ -636,6 +655,28 @@ mod tests {
         heard.sort();
         expected.sort();
         assert_eq!(heard, expected);
+    }
+
+    #[test]
+    fn the_kernel_and_the_thread_agree_on_what_is_junk() {
+        let mut shedding = Shedding::of_balancer();
+        shedding.shares[Rank::Hog as usize] = 0.0;
+        let socket = Socket::bind(address(0), crate::Options::default()).unwrap();
+        let sender = UdpSocket::bind(address(0)).unwrap();
+        let (mut batch, mut random) = (crate::RecvBatch::new(1), fastrand::Rng::with_seed(1));
+        for framing in [Framing::Bare, Framing::Tunnel] {
+            shedding.apply(&socket, framing).unwrap();
+            for len in [1, 5, 6, 38, 999, 1000, 1199, 1200, 1400].repeat(100) {
+                let byte = |_| [17, 0x50, random.u8(..), random.u8(..)][random.usize(..4)];
+                let packet = Vec::from_iter((0..len).map(byte));
+                let datagram = [&vec![0; framing.packet_at()], &packet[..]].concat();
+                let drops = socket.kernel_drops().unwrap();
+                sender.send_to(&datagram, socket.local_addr()).unwrap();
+                while socket.recv(&mut batch).is_err() && socket.kernel_drops().unwrap() == drops {}
+                let is_dropped = socket.kernel_drops().unwrap() > drops;
+                assert_eq!(is_dropped, is_junk(&packet), "{packet:02x?}");
+            }
+        }
     }
 
     /// The thread runs for 1 ms in each 50, and takes half of what came meanwhile.

@@ -7,9 +7,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_LEN,
-    BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR, SKF_AD_OFF,
-    SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD,
+    BPF_LEN, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_TXA, BPF_W, BPF_X, BPF_XOR,
+    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
@@ -24,6 +24,10 @@ const LONG_HEADER: u8 = 0x80;
 /// Where a long header gives the length of its destination ID, and that of the IDs that we issue.
 const ID_LEN_AT: u32 = 5;
 const ISSUED_ID_LEN: u32 = 17;
+/// These bits of a fleet's ID's first byte give the length of the rest.
+const REST_LEN_BITS: u8 = 0x1f;
+/// A shorter datagram opens no session (RFC 9000 §14.1).
+const OPENING_LEN: usize = 1200;
 
 /// The parts of the tunnel's header that a sieve reads. These bits of the kind are 0 for a phone's datagram.
 const TUNNEL_HEADER_LEN: usize = 50;
@@ -61,7 +65,7 @@ pub(crate) enum Rank {
     Handshake,
     Newcomer,
     Bulk,
-    /// All that flooding senders send.
+    /// All that flooding senders send, and [junk](is_junk).
     Hog,
 }
 
@@ -76,6 +80,18 @@ impl Rank {
             Class::Handshake => Self::Newcomer,
             Class::Bulk => Self::Bulk,
         }
+    }
+}
+
+/// Whether a datagram plainly neither bears a fleet's ID nor opens a session. A balancer would drop it.
+#[inline]
+pub(crate) fn is_junk(datagram: &[u8]) -> bool {
+    match *datagram {
+        [first, id, _, _, _, id_len, ..] => match first & LONG_HEADER {
+            0 => u32::from(id & REST_LEN_BITS) != ISSUED_ID_LEN - 1,
+            _ => u32::from(id_len) != ISSUED_ID_LEN && datagram.len() < OPENING_LEN,
+        },
+        _ => true,
     }
 }
 
@@ -211,12 +227,13 @@ impl Sieve {
     }
 
     /// A classic BPF program, which sees a datagram from its UDP header on. The datagrams of
-    /// `hogs` have no arc, and `hogs_share` of them pass at random.
+    /// `hogs` have no arc, and `hogs_share` of them pass at random. So does junk, if it `knows_junk`.
     pub(crate) fn program(
         &self,
         framing: Framing,
         hogs: impl ExactSizeIterator<Item = Sender>,
         hogs_share: f32,
+        knows_junk: bool,
     ) -> Vec<SockFilter> {
         let op = |code: u32, value: u32| SockFilter::new(code as u16, 0, 0, value);
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
@@ -249,6 +266,25 @@ impl Sieve {
                 op(BPF_RET, 0),
             ]
         };
+        if knows_junk {
+            let thinning = thin(places(hogs_share));
+            let past = thinning.len() as u8;
+            let (load_len, load_byte) = (BPF_LD | BPF_W | BPF_LEN, BPF_LD | BPF_B | BPF_ABS);
+            program.extend([
+                op(load_len, 0),
+                branch(BPF_JGE, packet + ID_LEN_AT + 1, 0, 9),
+                op(load_byte, packet),
+                branch(BPF_JSET, LONG_HEADER.into(), 3, 0),
+                op(load_byte, packet + 1),
+                op(BPF_ALU | BPF_AND, REST_LEN_BITS.into()),
+                branch(BPF_JEQ, ISSUED_ID_LEN - 1, 4 + past, 4),
+                op(load_byte, packet + ID_LEN_AT),
+                branch(BPF_JEQ, ISSUED_ID_LEN, 2 + past, 0),
+                op(load_len, 0),
+                branch(BPF_JGE, packet + OPENING_LEN as u32, past, 0),
+            ]);
+            program.extend(thinning);
+        }
         let (load_ip, load_port) = (BPF_LD | BPF_W | BPF_ABS, BPF_LD | BPF_H | BPF_ABS);
         if let count @ 1.. = hogs.len() as u8 {
             let thinning = thin(places(hogs_share));
@@ -308,7 +344,7 @@ pub(crate) fn places(share: f32) -> u32 {
 impl Socket {
     /// Replaces the socket's sieve. What it drops counts among the [`kernel_drops`](Self::kernel_drops).
     pub fn set_sieve(&self, sieve: &Sieve, framing: Framing) -> io::Result<()> {
-        SockRef::from(self).attach_filter(&sieve.program(framing, std::iter::empty(), 1.0))
+        SockRef::from(self).attach_filter(&sieve.program(framing, std::iter::empty(), 1.0, false))
     }
 
     /// Takes every datagram again.
