@@ -43,6 +43,21 @@ So the gain is fairly clear only for handshakes, and photos at ten times may los
 - **A longer queue for the worker's credit** (35 ms for 12) gave 48 photos a second for 64. **Dropping a stale queue at 750 ms** in place of 150 gained nothing.
 - **24 runs at once on 32 quiet cores.** In 65 of 72 runs the load was offered late, so they are void. The other seven shared that machine, and did 2 to 67% of the peak. No session broke. Use a few `--nodes`.
 
+## Single changes under a quota
+
+A debug build with 0.04 cores was offered 6,000 pings a second for 10 s, three times for each row. Six runs shared six cores of a busy machine, and all but one offered their load late, so these are only leads.
+
+| Change | Longest wait in the socket, ms | Bystanders' p99, s |
+|---|---|---|
+| None | 684 to 820 | 2.8 to 5.8 |
+| A: the queue's measure ages between reads | 674 to 1,539 | 3.4 to 6.6 |
+| A, and small reads behind a queue | 1,182 to 1,318 | 3.6 to 9.0 |
+| A, and B: a pause of 100 ms does not hide the queue | 1,021 to 1,312 | 4.6 to 12.4 |
+| A and B, and a strained worker drops a stale queue before it has a sieve | 505 to 896 | 3.0 to 7.1 |
+
+None was kept. In two traces at 0.08 cores, the queue grew for 1.0 and 1.8 s before the worker counted as strained, and the sieve followed within 0.4 s. So the proof of strain is the next thing to change.
+Reading the code for this found [another fault](bugs/late-answers-wait-for-credit.md), which is mended.
+
 ## Estimated floors
 
 - A phone whose photo waits still costs a request and a keep-alive, about a twentieth of a photo. That leaves about 85% of the peak at four times, and 55% at ten.

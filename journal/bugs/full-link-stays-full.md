@@ -23,6 +23,10 @@ a second for its 2,400. Only a third are messages and their acknowledgements. Th
 | B: no follow-ups behind that queue | 9.0 to 9.5 |
 | A and B | 7.9 to 8.2 |
 | A, B from 64 ms on, and waits of six times the queue | 7.1 to 7.5 |
+| No follow-ups of repeats in a full fleet, on one seed | 11.9 |
+| No further ports for three rounds behind a long queue, on one seed | 13.3 |
 
 None meets the goal, and none was kept. B gives up P2's bound, and A gives up the way round a dead balancer. A phone believes the news of a queue for 30 s, so both would
 outlast the queue for a phone whose node has died.
+
+[Answering follow-ups](overload-outlasts-its-cause.md#follow-ups-that-drew-no-answer) does not help here: it gives 13.5 s.

@@ -61,6 +61,37 @@ Doing so after any load made it about 5 s quicker on three and slower on three. 
 A phone with no stream's bytes in flight was also made to search as patiently as in a full fleet. On the case's seed, recovery went from 21 s to 16 s, and to 19 s when such a phone also sent no copies.
 That misses the goal of 15 s, and would slow a quiet phone's way round a dead node, so it was not kept.
 
+## Follow-ups that drew no answer
+
+A trace of 200 quiet phones in that case showed that, from the flood's end on, a third to a half of their packets were the padding that follows a question up (P2). Those took the same room as pings, and drew no answer when they got through.
+So the phone went on searching, though its backend had just heard it.
+
+A backend now acknowledges a padding-only packet from our client if the packet before it is missing. That ends the silence and tells of the load. The change is only in the backend, and costs one small packet.
+RFC 9000 §13.2.1 forbids it so that acknowledgements cannot loop. They cannot here, since only a server does it, and never for a packet that holds an acknowledgement.
+The test is `a_follow_up_that_gets_through_is_answered_in_place_of_the_packet_that_was_shed`.
+
+These are from the case's seed. The run ends 27 s after the flood, and the goal is 15 s.
+
+| Change | Moves are slow for, s | Violations of P4 |
+|---|--:|--:|
+| None | Over 27 | 22,983 |
+| **A: such follow-ups are answered** | 21 | 17,924 |
+| No follow-ups once a session is silent | 24 | 18,703 |
+| No follow-ups of repeats in a full fleet | Over 27 | 19,678 |
+| B: balancers send sessions no notices | 20 | 14,677 |
+| C: an unanswered keep-alive tries no ports in the quick rounds, or in a full fleet | 21 | 14,968 |
+| A, and a notice makes a search patient | 21 | 11,658 |
+| A and B | 17 | 13,215 |
+| A and C | 16 | 12,043 |
+| A, B and C | 17 | 13,676 |
+| A and C, and no ports for three rounds after a notice | 15 | 12,059 |
+| **A, and [junk ranks last](floods-crowd-out-others.md#junk-from-many-senders),** as the code stands | 25 | 12,458 |
+
+On three more seeds A alone gave 23, 25 and 26 s, where none had recovered in 27. **So it helps, and the case still fails.**
+
+Only A was kept. Fewer follow-ups give up P2's bound. The row that meets the goal does so with no margin on one seed, and takes away a quiet phone's quick way round a dead balancer, whose cost was not measured.
+B was not tried under other loads. B and C are the best leads: a phone that changes port in a full fleet costs five packets where a keep-alive costs two, and changing port is how it gets through the sieve.
+
 ## Costs and what else is left
 
 A pile of messages takes up to half as many packets again while the fleet is loaded. It ranks with moves, so those stay slow until it has passed.

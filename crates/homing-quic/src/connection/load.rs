@@ -143,6 +143,11 @@ impl Connection {
         self.streams.take_backlog_credit(id, bytes)
     }
 
+    #[cfg(feature = "server")]
+    pub(crate) fn owes_ack(&self) -> bool {
+        self.data.received.has_unacked()
+    }
+
     /// The load may have passed, with no packet since to say so.
     #[cfg(feature = "server")]
     pub(crate) fn has_told_of_load(&self, now: Time) -> bool {

@@ -207,7 +207,8 @@ impl Connection {
                     return Ok(());
                 };
                 #[cfg(feature = "server")]
-                let eliciting = eliciting | self.takes_answer();
+                let eliciting = eliciting | self.takes_answer()
+                    || self.follows_up_a_loss(number, &packet[opened.payload.clone()]);
                 self.log_fresh(envelope, number..number + 1, eliciting);
                 if eliciting && arrival.non_probing && !self.paths.is_server() {
                     let patience = 2 * self.recovery.probe_timeout(Space::Data);

@@ -166,6 +166,15 @@ impl Connection {
         }
     }
 
+    /// Server: whether this is a client's follow-up of a packet that never came. It is acknowledged in
+    /// that one's place, since it may be all that a full node lets through. It holds only padding, so
+    /// no acknowledgement can draw another. See `journal/bugs/overload-outlasts-its-cause.md`.
+    #[cfg(feature = "server")]
+    pub(super) fn follows_up_a_loss(&self, number: u64, payload: &[u8]) -> bool {
+        let is_after_gap = number > self.data.received.expected();
+        is_after_gap && self.homing && self.paths.is_server() && payload.iter().all(|&it| it == 0)
+    }
+
     pub(super) fn read_load_in_challenge(&mut self, now: Time, data: u64) {
         if self.load.is_understood && !self.paths.is_server() {
             match data & FLEET_IS_FULL {

@@ -120,7 +120,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         } = &mut self.slots[key as usize];
         if !session.is_established() {
             standing.wanted = 0;
-        } else if self.gauge.is_full() && now >= standing.free_until && !standing.is_waiting() {
+        } else if self.gauge.is_full() && now >= standing.free_until && !standing.is_waiting()
+            // A worker that is behind, or that a CPU quota has paused, may not have answered in that time.
+            && !session.owes_ack()
+        {
             self.deferred.hold(now, key, standing, UNASKED_BYTES);
         }
         standing.is_waiting()

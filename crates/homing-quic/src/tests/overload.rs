@@ -514,8 +514,8 @@ fn a_driver_with_many_uploads_waiting_does_not_keep_a_later_one_behind_them() {
     assert!(crowd.stats().uploads_waiting >= 20);
 }
 
-#[test]
-fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() {
+/// A full worker, which has an update for each of its 40 phones.
+fn full_crowd_with_updates() -> Crowd {
     let mut crowd = Crowd::new();
     let phones: Vec<_> = (0..40).map(|_| crowd.join(Account::Own)).collect();
     // A delay counts for less while only large datagrams, such as handshakes, have come.
@@ -530,6 +530,46 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
         let id = crowd.served(phone).open(Dir::Uni).unwrap();
         crowd.served(phone).write(id, b"update").unwrap();
     }
+    crowd
+}
+
+#[test]
+fn an_answer_that_a_pause_has_made_late_does_not_wait_for_credit_too() {
+    let mut crowd = full_crowd_with_updates();
+    crowd.ping(39);
+    queue_for(&mut crowd, 120, 100);
+    let asked = crowd.now;
+    crowd.phones[39].0.ping();
+    crowd.run(1);
+    assert!(crowd.phones[39].0.last_answer() < asked);
+    crowd.now += Duration::from_millis(100);
+    crowd.run(1);
+    assert!(crowd.phones[39].0.last_answer() > asked);
+}
+
+#[test]
+fn a_follow_up_that_gets_through_is_answered_in_place_of_the_packet_that_was_shed() {
+    let mut crowd = full_crowd_with_updates();
+    crowd.ping(39);
+    queue_for(&mut crowd, 1000, 100);
+    crowd.ping(39);
+    let asked = crowd.now;
+    let phone = &mut crowd.phones[39].0;
+    phone.ping();
+    while phone
+        .poll_transmit(asked, &mut [0; crate::MAX_DATAGRAM])
+        .is_some()
+    {}
+    queue_for(&mut crowd, 1000, 1000);
+    assert!(crowd.phones[39].0.last_answer() > asked);
+    let sent = crowd.phones[39].0.stats().packets_sent;
+    queue_for(&mut crowd, 1000, 8000);
+    assert_eq!(crowd.phones[39].0.stats().packets_sent, sent);
+}
+
+#[test]
+fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() {
+    let mut crowd = full_crowd_with_updates();
     crowd.ping(39);
     queue_for(&mut crowd, 120, 200);
     let has_update = |crowd: &Crowd, phone: usize| crowd.phones[phone].0.open_streams() > 0;
