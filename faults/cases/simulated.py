@@ -177,7 +177,19 @@ def floods_crowd_out_others(control: bool) -> None:
 @case()
 def wide_flood_slows_moves(control: bool) -> None:
     """The same flood comes from 1,000 addresses. The control has no flood."""
-    report = flood_from_one_address(control, ("addresses = 1", "addresses = 1_000"))
+    expect_quick_moves(control, "junk")
+
+
+@case()
+def wide_flood_of_replays_slows_moves(control: bool) -> None:
+    """That flood is of phones' own packets, which the kernel cannot tell apart. The control has no flood."""
+    expect_quick_moves(control, "replay")
+
+
+def expect_quick_moves(control: bool, kind: str) -> None:
+    report = flood_from_one_address(
+        control, ("addresses = 1", "addresses = 1_000"), ('"junk"', f'"{kind}"')
+    )
     delay = report["handover"]["all"]["excess_ms"]["p99"]
     expect(delay <= 200, f"the handover delay is {delay:.0f} ms at p99")
 

@@ -29,9 +29,24 @@ and `a_fast_upload_that_meets_some_loss_is_no_flood`.
 
 **Cost.** One test for each datagram, and a search of up to 48 entries for each while a queue grows or is shed.
 
+## Junk from many senders
+
+The sieve ranked a datagram by its length, so short junk ranked with moves, though the balancer dropped it as soon as it had read it. A balancer now ranks with floods whatever plainly has no route:
+
+- a datagram of under six bytes;
+- a short header whose ID's first byte does not give our length, as 31 in 32 random ones do not;
+- a long header under 1,200 bytes whose ID is not of our length.
+
+Junk is thinned, and not dropped outright, so that the thread can measure it and knows when to lift the sieve. It costs two or three comparisons for each datagram. Workers do not do this, since a server that runs alone may have other IDs.
+
+`faults/run wide-flood-slows-moves` sends junk from 1,000 addresses at three times the thread's capacity. Moves took 10.7 s at p99, and now no promise is broken.
+`the_kernel_and_the_thread_agree_on_what_is_junk` compares the real filter with the thread's rule on random datagrams.
+
 ## What is left
 
-- **A flood from many addresses or ports** has no sender that stands out. `faults/run wide-flood-slows-moves many-senders-handshakes-crowd-out-phones` shows it.
-  The kernel's filter sees only a datagram's size and sender, so it cannot tell those from phones.
+- **A well-formed flood from many addresses or ports** has no sender that stands out, and an attacker who sets five bits escapes the rule for junk.
+  `faults/run wide-flood-of-replays-slows-moves many-senders-handshakes-crowd-out-phones` shows it. A replayed packet from a new address has the same bytes as a phone's packet after a rebinding,
+  so a filter with no memory must pass the same share of both. At 18,000 a second for a thread that reads 6,000, that is a third at most. This proves nothing about a filter that has a memory, or about a hundred steady senders,
+  which a longer list could hold. The brief's 500,000 replays a second come to 31,000 for each of 16 balancers, about a tenth of what one core forwards.
 - **One address can still take four fifths of a worker's handshakes or sessions.** That limit binds only at a worker that is nearly full, and leaves the rest to others.
   A carrier's NAT looks the same, so it was left as it is.
