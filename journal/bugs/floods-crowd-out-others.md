@@ -42,6 +42,16 @@ Junk is thinned, and not dropped outright, so that the thread can measure it and
 `faults/run wide-flood-slows-moves` sends junk from 1,000 addresses at three times the thread's capacity. Moves took 10.7 s at p99, and now no promise is broken.
 `the_kernel_and_the_thread_agree_on_what_is_junk` compares the real filter with the thread's rule on random datagrams.
 
+A real debug balancer under a quota of 0.12 cores, with 100 pings a second, gave these in one or two runs each on a busy machine.
+
+| Junk a second | Bystanders' p99, s, before; after | Pings a second, before; after |
+|--:|---|---|
+| 15,000 | 1.9; 0.5 | 99; 92 to 101 |
+| 60,000 | 8.2; 0.9 to 1.0 | 14; 98 to 100 |
+
+**It seems to cost something where even the rest of the flood is too much.** With 0.04 cores and 60,000 a second, next to nothing is served either way. Pings resumed within 6 s of the flood's end in all 8 runs without the rule, mostly within 2 s.
+With it they took up to 6 s in 12 runs of 15, mostly 3 s or more, and had not resumed in three, which ended 6 to 10 s after the flood. That was not traced. The rule was kept, since a far smaller flood used to stop moves for as long as it lasted.
+
 ## What is left
 
 - **A well-formed flood from many addresses or ports** has no sender that stands out, and an attacker who sets five bits escapes the rule for junk.
