@@ -171,3 +171,63 @@ fn moves_do_not_put_a_patient_phones_dial_off_again_and_again() {
     }
     assert!(fleet.dialer.current() > Some(SessionNumber(0)));
 }
+
+#[test]
+fn no_series_of_dead_paths_spends_the_last_id() {
+    const WORKING: u32 = 999;
+    for seed in seeds() {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|port, _| path_of(port) != WORKING);
+        let finished = fleet.write(200);
+        let mut names = vec![WIFI];
+        for name in 2..150 {
+            let (now, dialer) = (fleet.now, &mut fleet.dialer);
+            let place = rng.random_range(0..names.len());
+            match rng.random_range(0..if names.len() < 3 { 6 } else { 3 }) {
+                0 | 1 => dialer.replace_path(now, names.remove(place), path(name)),
+                2 => {
+                    dialer.path_lost(now, names.remove(place));
+                    dialer.migrate(now, path(name));
+                }
+                3 => dialer.migrate(now, path(name)),
+                _ => {
+                    dialer.set_standby(now, path(name));
+                    dialer.set_standby_warm(now, rng.random());
+                }
+            }
+            names.push(name);
+            fleet.run(rng.random_range(1..600));
+            assert_eq!(fleet.first().close_reason(), None, "seed {seed}");
+            assert!(fleet.first().stats().spare_ids > 0, "seed {seed}");
+        }
+        fleet.dialer.migrate(fleet.now, path(WORKING));
+        assert!(fleet.await_event(10_000, finished).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_last_id_may_go_to_a_port_that_is_found_on_the_standby_path() {
+    const STANDBY: u32 = 99;
+    for (is_hard, wait_ms) in [(true, 0), (true, 450), (false, 0), (false, 450)] {
+        let mut fleet = Fleet::connect();
+        fleet.loses = Box::new(|port, _| path_of(port) != STANDBY);
+        let finished = fleet.write(200);
+        let mut last = WIFI;
+        for name in 2..40 {
+            if is_hard {
+                fleet.dialer.path_lost(fleet.now, last);
+            }
+            fleet.dialer.migrate(fleet.now, path(name));
+            last = name;
+            fleet.run(200);
+        }
+        fleet.run(wait_ms);
+        // Each call has the session review its paths, as any timer may.
+        for _ in 0..1500 {
+            fleet.dialer.set_standby(fleet.now, path(STANDBY));
+            fleet.run(10);
+        }
+        assert!(fleet.has_raised(finished), "{is_hard} {wait_ms}");
+    }
+}

@@ -141,10 +141,11 @@ impl Leg {
     }
 
     /// Goes on trying from this port, under a fresh ID.
-    pub fn change_port(&mut self, local: u32, context: &mut Context<'_>) {
-        if let Some(id) = std::mem::replace(&mut self.id, context.ids.take_spare()) {
+    pub fn change_port(&mut self, local: u32, kept: u32, context: &mut Context<'_>) {
+        if let Some(id) = self.id.take() {
             context.ids.leave(id);
         }
+        self.acquire_id(kept, context);
         (self.local, self.rtt, self.challenged) = (local, None, None);
         self.open_challenge = None;
         self.tries = self.tries.min(TRIES_FROM_NEW_PORTS.end);
@@ -264,11 +265,15 @@ impl Leg {
     }
 
     /// Makes sure that it has a live ID, if one is spare. Returns whether it took one.
-    pub fn acquire_id(&mut self, context: &mut Context<'_>) -> bool {
+    /// It leaves the last `kept` spares alone.
+    pub fn acquire_id(&mut self, kept: u32, context: &mut Context<'_>) -> bool {
         if self.has_live_id(context) {
             return false;
         }
-        self.id = context.ids.take_spare();
+        self.id = match context.has_only(kept) {
+            true => None,
+            false => context.ids.take_spare(),
+        };
         self.id.is_some()
     }
 
@@ -280,7 +285,7 @@ impl Leg {
         }
         self.id = None;
         match self.rtt {
-            Some(_) => self.acquire_id(context),
+            Some(_) => self.acquire_id(0, context),
             None => self.open_challenge.is_some() && !self.is_called_off,
         }
     }

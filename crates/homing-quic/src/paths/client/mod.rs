@@ -213,10 +213,11 @@ impl ClientPaths {
         }
         let mut leg = Leg::new(context.now, path, path.name);
         leg.former_rtt = context.rtt;
-        match leg.acquire_id(context) {
-            true => self.switch(leg, context),
-            false => Change::default(),
+        if leg.acquire_id(self.kept_ids(), context) {
+            return self.switch(leg, context);
         }
+        self.next.get_or_insert(leg);
+        Change::default()
     }
 
     /// The active path, if it has answered and is not in doubt, and whether it has carried full packets.
@@ -415,15 +416,20 @@ impl ClientPaths {
             return Change::default();
         }
         let alone = self.active.is_none();
-        let keeps_ids = self.keeps_last_ids(context);
         let is_stuck = |next: &Leg| next.id.is_none() && context.ids.spare() == 0;
-        if alone
-            && self.next.as_ref().is_none_or(is_stuck)
-            && let Some(standby) = &self.standby
-        {
-            self.begin_move(standby.path, context);
+        if alone && self.next.as_ref().is_none_or(is_stuck) {
+            // The port that has taken the last ID is one that a handshake has found.
+            let is_way_out = |trial: &mut Leg| self.next.is_some() && trial.id.is_some();
+            self.trials.sort_by_key(|trial| trial.rtt.is_some());
+            if let Some(found) = self.trials.pop_if(is_way_out) {
+                return self.switch(found, context);
+            }
+            let standby = self.standby.as_ref().map(|leg| leg.path);
+            if let Some(path) = standby.or(self.choice.chosen) {
+                self.begin_move(path, context);
+            }
         }
-        self.assign_ids(keeps_ids, context);
+        self.assign_ids(context);
         self.change_standby_kind(context);
         let is_ready = |next: &mut Leg| next.id.is_some() && (alone || next.rtt.is_some());
         let winner = self.next.take_if(is_ready).or_else(|| {
@@ -439,7 +445,7 @@ impl ClientPaths {
             return self.switch(leg, context);
         }
         Change {
-            stranded: alone && self.next.is_some() && !keeps_ids,
+            stranded: alone && self.next.is_some() && !self.awaits_port,
             ..Change::default()
         }
     }
@@ -736,9 +742,8 @@ impl ClientPaths {
 
     /// No pool outlasts every series of dead paths, but handshakes cost no ID. So a session keeps its
     /// last for a port that they find, and one more for each such port that has failed.
-    fn keeps_last_ids(&self, context: &Context<'_>) -> bool {
-        let kept = 1..=1 + self.found_ports;
-        self.has_dialer && context.wants_ids() && kept.contains(&context.ids.spare())
+    fn kept_ids(&self) -> u32 {
+        u32::from(self.has_dialer) * (1 + self.found_ports)
     }
 
     /// An offered port of the standby path that has answered takes the standby's place, not the session.
@@ -753,13 +758,13 @@ impl ClientPaths {
         }
     }
 
-    fn assign_ids(&mut self, keeps_ids: bool, context: &mut Context<'_>) {
+    fn assign_ids(&mut self, context: &mut Context<'_>) {
         let now = context.now;
-        let may_move = self.may_move && !keeps_ids;
+        let (may_move, kept) = (self.may_move, self.kept_ids());
         self.trials
             .retain_mut(|trial| trial.outlasts_renewal(context));
         if let Some(active) = &mut self.active {
-            active.acquire_id(context);
+            active.acquire_id(0, context);
         }
         // A proof holds for one ID, so a path whose ID was replaced is validated again, unless
         // it has answered and the response that it owes will do that.
@@ -768,20 +773,22 @@ impl ClientPaths {
             .flatten()
             .filter(|_| may_move)
         {
-            if leg.acquire_id(context) && (leg.rtt.is_none() || leg.owed.is_empty()) {
+            if leg.acquire_id(kept, context) && (leg.rtt.is_none() || leg.owed.is_empty()) {
                 let owed = std::mem::take(&mut leg.owed);
                 leg.restart(leg.since, now);
                 leg.owed = owed;
             }
         }
         let lacks_id = self.lacks_id();
-        self.awaits_port = lacks_id && keeps_ids;
+        self.awaits_port = lacks_id && context.has_only(kept);
         if self.awaits_port {
             self.fall_silent(context);
         } else if lacks_id {
             self.id_waits += u32::from(!std::mem::replace(&mut self.waiting_for_id, true));
             // With a small pool, another leg may hold the ID that the move is waiting for.
-            self.end_trials(|_| true, context);
+            // A silent session gets none back for it, and may have no other way out.
+            let is_heard = !self.silent;
+            self.end_trials(|trial| is_heard && trial.rtt.is_none(), context);
             self.drop_set_aside(context);
             // Only a path that works can replace the standby path's, which may be the last way out.
             let works = self.is_answered() && !self.silent;
@@ -822,6 +829,13 @@ impl ClientPaths {
         } else {
             leg.abandon(context);
         }
+    }
+}
+
+impl Context<'_> {
+    /// Whether there are spare IDs, and all are among the last `kept`.
+    fn has_only(&self, kept: u32) -> bool {
+        self.wants_ids() && (1..=kept).contains(&self.ids.spare())
     }
 }
 

@@ -124,14 +124,14 @@ impl ClientPaths {
             // been given up spends its last IDs on more ports of a path that it already has.
             let is_given_up = self.superseded || context.ids.is_reserve_spent;
             let is_needed = is_given_up || self.next.as_mut().filter(waits).is_some();
-            let is_kept = self.keeps_last_ids(context) && !is_needed;
+            let is_kept = context.has_only(self.kept_ids()) && !is_needed;
             if !self.may_move || context.ids.spare() == 0 || is_kept {
                 return false;
             }
             // The IDs that other ports must leave are kept for finding a way that works.
             self.found_ports += u32::from(!has_spare_ids(context));
             match self.next.as_mut().filter(waits) {
-                Some(next) => next.change_port(local, context),
+                Some(next) => next.change_port(local, 0, context),
                 None => self.open_trial(path, local, context),
             }
         }
@@ -174,9 +174,10 @@ impl ClientPaths {
         let Some(path) = self.legs().find(|it| it.local == local).map(|it| it.path) else {
             return Change::default();
         };
-        let port = self.fresh_port(path, ways);
+        let (port, kept) = (self.fresh_port(path, ways), self.kept_ids());
         let others = [&mut self.next, &mut self.standby].into_iter().flatten();
-        (others.filter(|leg| leg.local == local)).for_each(|leg| leg.change_port(port, context));
+        (others.filter(|leg| leg.local == local))
+            .for_each(|leg| leg.change_port(port, kept, context));
         let lost = self.active.take_if(|leg| leg.local == local);
         let Some(lost) = lost.filter(|_| self.confirmed) else {
             return Change::default();
@@ -279,7 +280,7 @@ impl ClientPaths {
             && let port = self.fresh_port(path, ways)
             && let Some(standby) = &mut self.standby
         {
-            standby.change_port(port, context);
+            standby.change_port(port, 0, context);
             self.ports_tried += 1;
         }
     }
@@ -297,7 +298,9 @@ impl ClientPaths {
                 && let Some(trial) = self.trials.last_mut().filter(|it| it.local == port)
             {
                 (trial.is_offered, trial.width.is_on_trial) = (true, trial.kind() == Kind::Udp);
-                trial.is_bare = trial.kind() == Kind::Udp || is_on(&self.standby, trial.path);
+                // A bare challenge brings no IDs back.
+                let may_wait = is_on(&self.standby, trial.path) && !context.wants_ids();
+                trial.is_bare = trial.kind() == Kind::Udp || may_wait;
             }
         }
     }
@@ -336,7 +339,7 @@ impl ClientPaths {
             self.trials.remove(0).abandon(context);
         }
         let mut trial = Leg::new(context.now, path, port);
-        trial.acquire_id(context);
+        trial.acquire_id(0, context);
         self.trials.push(trial);
         self.ports_tried += 1;
     }

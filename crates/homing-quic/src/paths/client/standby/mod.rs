@@ -394,9 +394,10 @@ impl ClientPaths {
         let is_lossy = self.reserve.gaps.are_many() && !context.busy;
         if now >= self.reserve.wake_at || is_lossy || self.transfer().rate().is_some_and(is_slow) {
             self.reserve.warm_until = now + WARM_SPELL;
+            let kept = self.kept_ids();
             let leg = self.standby.get_or_insert_with(|| Leg::on_trial(now, path));
             if self.may_move {
-                leg.acquire_id(context);
+                leg.acquire_id(kept, context);
             }
         } else if let Some(leg) = self.standby.take_if(|_| may_cool) {
             leg.abandon(context);
