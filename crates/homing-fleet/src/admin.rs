@@ -33,6 +33,8 @@ pub enum Request {
     Version,
     /// Of any worker: a question for its backend's application.
     Ask(Vec<u8>),
+    /// Of a balancer: whether the last that it heard of this other one was that it was stopping.
+    Goodbye { of: SocketAddr },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,9 @@ pub enum Response {
         bytes: Vec<u8>,
     },
     Answer(Vec<u8>),
+    Goodbye {
+        millis_ago: Option<u32>,
+    },
 }
 
 impl Response {

@@ -3,11 +3,13 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use anyhow::Result;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
 use homing_fleet::Role;
-use homing_fleet::admin::NodeStatus;
+use homing_fleet::admin::{NodeStatus, Request, Response};
 
 use super::link::Link;
 
@@ -63,6 +65,8 @@ impl Roll {
             faults.retain(|(at, _)| heard_balancers(&nodes).any(|it| it == *at));
         }
         let mut nodes = freshest(nodes);
+        let drained = have_drained(link, &nodes).await;
+        nodes.retain(|it| !drained.contains(&it.address));
         // A balancer's own word does not show that the fleet hears it.
         apart.retain(|it| !heard.contains(it));
         for node in &mut nodes {
@@ -76,6 +80,22 @@ impl Roll {
             gaps: faults.into_iter().map(gap).collect(),
         })
     }
+}
+
+/// The silent balancers whose last word to the fleet was a goodbye, which some balancer has missed.
+async fn have_drained(link: &Link, nodes: &[NodeStatus]) -> Vec<SocketAddr> {
+    let listed = Instant::now();
+    let ask = async |node: &NodeStatus| {
+        let request = Request::Goodbye { of: node.address };
+        let is_last_word = async |(_, answer)| {
+            let silent_millis = u128::from(node.silent_millis) + listed.elapsed().as_millis();
+            matches!(answer, Ok(Response::Goodbye { millis_ago: Some(ago) }) if u128::from(ago) <= silent_millis)
+        };
+        let answers = link.answers(heard_balancers(nodes), &request);
+        answers.any(is_last_word).await.then_some(node.address)
+    };
+    let silent = nodes.iter().filter(|it| is_balancer(it) && it.suspect);
+    Vec::from_iter(join_all(silent.map(ask)).await.into_iter().flatten())
 }
 
 fn heard_balancers(list: &[NodeStatus]) -> impl Iterator<Item = SocketAddr> {

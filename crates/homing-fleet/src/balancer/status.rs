@@ -49,6 +49,11 @@ impl Balancer {
             }
             Request::Version => Response::version(),
             Request::Ask(_) => Response::NoApplication,
+            Request::Goodbye { of } => {
+                let drained = self.peers.get(of).filter(|it| it.has_drained(now));
+                let millis_ago = drained.and_then(|it| Some(whole_millis(now - it.contact.heard?)));
+                Response::Goodbye { millis_ago }
+            }
         };
         self.node
             .send(now, from, message.stamp, Body::Response(response));

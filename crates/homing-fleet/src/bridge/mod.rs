@@ -260,7 +260,9 @@ impl Bridge {
             }
             Request::Version => Response::version(),
             Request::Ask(_) => Response::NoApplication,
-            Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
+            Request::Nodes { .. } | Request::Rotate { .. } | Request::Goodbye { .. } => {
+                Response::NotABalancer
+            }
         };
         (self.node).send(now, from, message.stamp, Body::Response(response));
     }

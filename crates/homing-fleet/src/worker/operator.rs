@@ -65,7 +65,9 @@ impl Worker {
                 Some(pass_on) => return pass_on(Question { bytes, from, stamp }),
                 None => Response::NoApplication,
             },
-            Request::Nodes { .. } | Request::Rotate { .. } => Response::NotABalancer,
+            Request::Nodes { .. } | Request::Rotate { .. } | Request::Goodbye { .. } => {
+                Response::NotABalancer
+            }
         };
         node.send(now, from, stamp, Body::Response(response));
     }
