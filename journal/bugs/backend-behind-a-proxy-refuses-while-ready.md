@@ -14,7 +14,7 @@
 
 **Cause.** `is_spent` refuses one origin at four fifths (crates/homing-quic/src/listener/admission.rs:92), but `serving_state` says `Full` only at the limit (crates/homing-fleet/src/worker/control.rs:277). Being under its share, the worker is then favoured.
 
-**Fix.** A worker says `full` by the same rule that refuses, applied to the origin with the most sessions. Saying it at four fifths whatever the origins would have taken a fifth of every fleet's room.
+**Fix.** A worker says that it refuses some address by the same rule that refuses, applied to the origin with the most sessions, and balancers then [prefer the other ready ones](one-address-sends-the-others-to-a-cordoned-backend.md). Saying it at four fifths whatever the origins would have taken a fifth of every fleet's room.
 
 **Tests.** The case of this name.
 

@@ -8,6 +8,10 @@ The promise: a cordoned backend gets sessions only while no other is ready, and 
 
 Steps: one address holds 32 of a backend's 40 sessions, and four other addresses dial. Got: a cordoned backend takes all four, and the first answers `/ready` with 503. On a895c637 the first takes them and stays ready. By the code, an impaired backend is preferred too.
 
-Cause: [a worker says `full` once it refuses any address](backend-behind-a-proxy-refuses-while-ready.md), and balancers rank that below cordoned and impaired.
+**Cause.** [A worker said `full` once it refused any address](backend-behind-a-proxy-refuses-while-ready.md), and balancers rank that below cordoned and impaired.
 
-**Open.** The earlier bug was worse, since phones were refused beside a healthy backend. A fix needs a heartbeat that names the refused address, or a state between ready and cordoned. The case of this name shows it, as an expected failure.
+**Fix.** `full` again means that a worker refuses every address. Heartbeats have a bit for one that refuses some, and balancers rank it after the other ready workers and before the cordoned ones. A balancer of 0.3.0 ignores the bit.
+
+**Test.** The case of this name.
+
+**Cost.** If every ready worker refuses an address, it is refused and does not go to a cordoned backend, as in 0.3.0. Behind a proxy that rewrites addresses, that is every phone's.

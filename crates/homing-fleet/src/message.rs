@@ -89,6 +89,16 @@ pub(crate) struct BackendBeat {
     /// Its wall clock.
     #[serde(deserialize_with = "unless_absent")]
     pub unix_s: Option<u32>,
+    /// A bit for each of `workers`, from the lowest, which is set if it refuses some address.
+    #[serde(deserialize_with = "unless_absent")]
+    pub refusers: u32,
+}
+
+impl BackendBeat {
+    pub fn refuses_some(&self, port: u16) -> bool {
+        let mut places = self.workers.iter().zip(0..u32::BITS);
+        self.refusers != 0 && places.any(|(it, at)| it.port == port && self.refusers >> at & 1 == 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +162,8 @@ pub(crate) enum Offer {
     CordonedAndImpaired,
     Impaired,
     Cordoned,
+    /// It has room, but one address has its whole share. Behind a proxy, that is every phone's.
+    RefusesSome,
     Ready,
 }
 

@@ -197,6 +197,8 @@ impl Balancer {
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
         member.zone = beat.zone;
+        let refuses_some = beat.refuses_some(news.port);
+        self.changed |= std::mem::replace(&mut member.refuses_some, refuses_some) != refuses_some;
         self.changed |=
             std::mem::replace(&mut member.is_holding, beat.is_holding) != beat.is_holding;
         self.changed |=

@@ -85,6 +85,8 @@ pub(super) struct Member {
     pub report: Option<Report>,
     pub is_impaired: bool,
     pub is_holding: bool,
+    /// One address has its whole share of its sessions.
+    pub refuses_some: bool,
     pub takes_bundles: bool,
     pub zone: Option<Zone>,
     /// By that report, no other balancer answers it.

@@ -16,6 +16,8 @@ use crate::{Report, State};
 impl Member {
     fn offer(&self, report: &Report) -> Offer {
         match (self.is_direct(), report.state, report.weight) {
+            (true, State::Ready, 1..) if self.refuses_some => Offer::RefusesSome,
+            (true, State::Ready | State::Impaired, _) if self.refuses_some => Offer::Full,
             (true, State::Ready, 1..) => Offer::Ready,
             (true, State::Impaired, _) if self.is_holding => Offer::Holding,
             (true, State::Impaired, 1..) => Offer::Impaired,

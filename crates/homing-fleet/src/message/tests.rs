@@ -68,6 +68,7 @@ fn largest() -> Vec<Message> {
             ledger_unread_ms: Some(u32::MAX),
             is_holding: true,
             unix_s: Some(u32::MAX),
+            refusers: u32::MAX,
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -143,7 +144,7 @@ fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
 #[test]
 fn a_backend_of_a_release_that_did_not_speak_of_the_ledger_is_no_reader() {
     let sealed = largest()[0].seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 13]).unwrap();
+    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 18]).unwrap();
     let Body::Backend(beat) = earlier.body else {
         panic!("{earlier:?}")
     };

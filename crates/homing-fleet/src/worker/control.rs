@@ -201,6 +201,7 @@ impl Worker {
         };
         heartbeat.post(now, self.place, self.news(progress), self.secrets_of_ids());
         heartbeat.post_cuts(self.place, self.links.cut());
+        heartbeat.post_refusal(self.place, self.listener.lacks_room());
         if before != (self.state, self.listener.issuer().owner()) {
             heartbeat.next_beat = Time::ZERO;
         }
@@ -292,7 +293,7 @@ impl Worker {
     }
 
     fn serving_state(&self) -> State {
-        if self.listener.lacks_room() {
+        if self.listener.is_at_limit() {
             State::Full
         } else if self.impairment.is_on() {
             State::Impaired

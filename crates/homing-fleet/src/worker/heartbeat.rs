@@ -59,6 +59,7 @@ struct Post {
     at: Time,
     news: WorkerNews,
     secrets: Vec<Fingerprint>,
+    refuses_some: bool,
     /// The balancers that this worker is cut from, though a sibling may not be.
     cut_from: Vec<SocketAddr>,
 }
@@ -152,6 +153,7 @@ impl Heartbeat {
             at: now,
             news,
             secrets: Vec::new(),
+            refuses_some: false,
             cut_from: Vec::new(),
         });
         self.posts.len() - 1
@@ -173,6 +175,13 @@ impl Heartbeat {
 
     pub fn post_cuts(&mut self, place: usize, balancers: &[SocketAddr]) {
         balancers.clone_into(&mut self.posts[place].cut_from);
+    }
+
+    /// Says whether a worker refuses some address. Balancers hear of a change at once.
+    pub fn post_refusal(&mut self, place: usize, refuses_some: bool) {
+        if std::mem::replace(&mut self.posts[place].refuses_some, refuses_some) != refuses_some {
+            self.next_beat = Time::ZERO;
+        }
     }
 
     /// False while every balancer answers, and none has a quorum.
@@ -472,6 +481,7 @@ impl Heartbeat {
             ledger_unread_ms: self.reads.own.age_ms(now),
             is_holding: self.is_holding,
             unix_s: self.wall_clock.map(|it| it.unix_s(now)),
+            refusers: (posts.iter()).rfold(0, |bits, it| bits << 1 | u32::from(it.refuses_some)),
         };
         self.posts.chunks(PAGE).map(page).collect()
     }

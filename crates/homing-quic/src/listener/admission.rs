@@ -46,6 +46,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         is_spent(self.largest_share(), taken, self.config.max_sessions)
     }
 
+    /// Whether it has so many sessions that it refuses every address.
+    pub fn is_at_limit(&self) -> bool {
+        self.stats().sessions as usize >= self.config.max_sessions
+    }
+
     fn largest_share(&self) -> usize {
         self.largest.map_or(0, |it| self.sessions.held(it))
     }
