@@ -25,4 +25,6 @@
 
 **What is left.** A path that loses only the backend's answers still [hides a waking](../liveness.md#what-no-rule-can-do). Seed 465 still ends a session, was not traced, and is the expected failure `no_lossy_path_hides_a_waking`.
 
-**Independent reading.** adc6c57d turned a test's losses from the session's own port to the others, and the first form now ends a living session. It is back as the expected failure `a_path_that_has_lost_doubts_is_forgiven_no_round`.
+**Independent reading.** adc6c57d turned a test's losses from the session's own port to the others, and the first form then ended a living session. So a count now forgives no round on a path that has lost a check before, unless the second session shows that it is sound.
+`a_path_that_has_lost_doubts_is_forgiven_no_round` shows that. With it, 4,000 dense seeds from 4151001000 and 176 of the scenario broke no promise, and seed 465 still fails.
+By the code, a phone with no second session now begins its count again if two balancers fail in turn during it.

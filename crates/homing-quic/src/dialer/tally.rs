@@ -35,6 +35,11 @@ impl Tally {
         lost > doubted.count_ones()
     }
 
+    /// Whether any doubt that it expected has not come.
+    pub fn has_lost(&self) -> bool {
+        self.lost > 0
+    }
+
     /// Whether over a quarter of the doubts that it expected have not come, since it last said so.
     pub fn take_loss(&mut self) -> bool {
         let is_lossy = 4 * self.lost > self.expected;

@@ -99,10 +99,12 @@ impl Vigil {
     /// Counts the round that has ended, and says whether it is a strike.
     ///
     /// A round in which the fleet was not heard, or the process stood still, may hide a backend's
-    /// waking between two silences. A count forgives one, since a balancer may have caused it.
-    /// So may any round on a path that loses many checks, and a count over such a path begins again.
+    /// waking between two silences. A count forgives one, since a balancer may have caused it,
+    /// unless the path has lost checks before. Any round may hide one on a path that loses many, so
+    /// a count over such a path begins again.
     fn count_round(&mut self, now: Time, is_path_sound: bool) -> bool {
         let round = self.round.take();
+        let was_lossy = !is_path_sound && self.tally.has_lost();
         let have_doubts_failed = self.tally.end_round();
         let is_doubted =
             round.is_some_and(|it| self.last_doubt > Some(it.began)) && !have_doubts_failed;
@@ -111,7 +113,7 @@ impl Vigil {
             |it: Round| (it.was_prompt).is_some_and(|prompt| prompt || self.last_doubt.is_none());
         let is_heard = is_doubted || round.is_none_or(is_witnessed);
         let is_missed = !is_heard || now > self.due + LATE_CHECK;
-        let is_forgiven = self.rounds > 0 && !self.has_missed_a_round;
+        let is_forgiven = self.rounds > 0 && !self.has_missed_a_round && !was_lossy;
         let is_ripe = CHECK_EVERY * self.rounds >= LONGEST_PAUSE;
         if (is_missed && !is_forgiven)
             || now > self.due + CHECK_EVERY

@@ -230,7 +230,6 @@ fn a_round_in_which_most_checks_are_lost_is_no_evidence() {
 }
 
 #[test]
-#[should_panic = "P3"]
 fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
     hide_a_waking_after_losses(true);
 }
