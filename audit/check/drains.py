@@ -1,6 +1,7 @@
 """Planned restarts."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from types import SimpleNamespace as Event
 
 from ..record.plan import DRAIN_SECONDS
@@ -14,27 +15,45 @@ from .verdict import Verdict
 ROUND_TRIPS_TO_MOVE = 4
 FIRST_PHOTO_STREAM = 8
 DRAIN_LIMIT = 120
-# A stream to a service is an upload once it has brought this much.
-RELAYED_UPLOAD = 16 << 10
+# An upload advances while each step comes this soon after the last. A photo's step is any new byte.
+STANDSTILL = 10
+RELAYED_STEP = 16 << 10
 # For a signal to reach every worker, and a handshake that is under way to leave.
 SIGNALLED = 0.05
 
 
+def brought(session: Session, first_stream: int) -> Iterator[tuple[float, int]]:
+    """When new bytes came on a session's streams, and how many."""
+    ends = defaultdict[int, int](int)
+    for packet, frame in each(session.up, "STREAM"):
+        stream, offset = frame.numbers
+        new = offset + len(frame.data) - ends[stream]
+        if stream >= first_stream and new > 0:
+            ends[stream] += new
+            yield packet.event.t, new
+
+
+def advances_until(pieces: list[tuple[float, int]], step: int, since: float) -> float:
+    """When the last bytes came before the first standstill, or 0 if they made no step."""
+    last, stepped, owed = 0.0, since, step
+    for t, size in pieces:
+        if t > stepped + STANDSTILL:
+            break
+        last, owed = t, owed - size
+        if owed <= 0:
+            stepped, owed = t, step
+    return last if stepped > since else 0.0
+
+
 def last_upload(record: Record, fault: Event) -> float:
-    """When an upload's bytes last came for the process that drained. One that advances prolongs a drain."""
+    """Until when an upload advanced on the process that drained, which prolongs a drain."""
     gone, last = record.exit(fault).t, 0.0
     for session in (s for s in record.sessions if fault in record.faults(s)):
         end = min(gone, max((p.event.t for p in session.down), default=0))
-        pieces = [
-            (packet.event.t, *frame.numbers)
-            for packet, frame in each(session.up, "STREAM")
-            if fault.since < packet.event.t < end
-        ]
-        if record.phones[session.phone].app == "photos":
-            pieces = [it for it in pieces if it[1] >= FIRST_PHOTO_STREAM]
-        elif not pieces or pieces[-1][2] - pieces[0][2] < RELAYED_UPLOAD:
-            continue
-        last = max([last, *(it[0] for it in pieces)])
+        has_photos = record.phones[session.phone].app == "photos"
+        first, step = (FIRST_PHOTO_STREAM, 1) if has_photos else (0, RELAYED_STEP)
+        pieces = [it for it in brought(session, first) if fault.since < it[0] < end]
+        last = max(last, advances_until(pieces, step, fault.since))
     return last
 
 

@@ -42,17 +42,17 @@ def work_stays_near_its_peak(record: Record, verdict: Verdict) -> None:
 
 
 def median_wait(record: Record, kind: str) -> float:
-    """Of all that waited in the overload. Few photos both begin and end in it, and those are the quickest."""
+    """Only the part of each wait that lies in the overload counts. Few photos both begin and end in it."""
     span = phase(record, "throng")
-    waited = [e for e in record[kind] if span.since + ONSET < e.t and e.since < span.t]
-    return float(median([event.t - event.since for event in waited] or [NEVER]))
+    parts = (min(e.t, span.t) - max(e.since, span.since + ONSET) for e in record[kind])
+    return float(median([part for part in parts if part > 0] or [NEVER]))
 
 
 def photos_wait_first(record: Record, verdict: Verdict) -> None:
     """P11: under overload a typical ping waits under a tenth as long as a photo, and 500 ms at most"""
     pings, photos = median_wait(record, "pinged"), median_wait(record, "receipt")
     verdict.require(
-        pings < min(photos / 10, 0.5),
+        pings < min(photos / 10, 0.5) and photos < NEVER,
         f"pings took {pings:.3f} s, photos {photos:.3f} s",
     )
 
@@ -64,7 +64,9 @@ def sessions_pass_photos(record: Record, verdict: Verdict) -> None:
     ends = [e.t for e in during(record["eof"], span, ONSET) if e.phone == dialler]
     each = (span.t - span.since - ONSET) / max(len(ends), 1)
     photos = median_wait(record, "receipt")
-    verdict.require(each < photos, f"sessions took {each:.1f} s, photos {photos:.1f} s")
+    verdict.require(
+        each < photos < NEVER, f"sessions took {each:.1f} s, photos {photos:.1f} s"
+    )
 
 
 def overload_ends(record: Record, verdict: Verdict) -> None:

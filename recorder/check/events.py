@@ -94,10 +94,8 @@ def losses(r: Record) -> None:
 
 
 def died_holding(r: Record, backend: str, t: float) -> bool:
-    """Whether a backend was killed, or its drain ran out, before the stream could have acknowledged what it announced at `t`."""
-    node = r.node_of[backend]
-    stops = (r.logged(it) for it in r.logs[node] if "arrivals_and_departures" in it)
-    died = min([r.lives[backend][1], *(it for it in stops if it > t)])
+    """Whether a backend was killed before the stream could have acknowledged what it announced at `t`."""
+    node, died = r.node_of[backend], r.lives[backend][1]
     outages = r.during(t, died, {"cut-nats", "pause"}, node) + r.during(
         t - ELECTION, died, node="nats"
     )

@@ -108,19 +108,6 @@ def has_quorum(r: Record, a: float, b: float) -> bool:
     return all(2 * len(struck(t)) < r.plan["balancers"] for t in starts)
 
 
-def is_stranded(r: Record, t: float) -> bool:
-    """Whether the router had sent to a balancer that was cut off and said so, for as long as quinn waits."""
-    mask = [it["mask"] for it in r["route"] if it["t"] < t][-1]
-    said = {it["node"]: it["said"] for it in r["state"] if it["t"] < t}
-    cuts = (it for it in r.during(t, t, {"cut-fleet"}) if it.since < t - 29)
-    return any(
-        mask >> int(n[-1]) & 1 and said[n] != "ready"
-        for it in cuts
-        for n in it.nodes
-        if "balancer" in n
-    )
-
-
 def deaths(r: Record) -> None:
     moves = by(r["move"], "phone")
     for name, probes in by(r["probe"], "session").items():
@@ -167,7 +154,6 @@ def may_end(r: Record, s: Event, end: float) -> bool:
         or (why == "Reset" and re.search("revoked|expired", r.cause(s)))
         or r.silence(node, s["t"], end) > 8
         or (s["stock"] and r.during(end - 1, end, {"dark", "no-udp"}))
-        or (s["stock"] and why == "TimedOut" and is_stranded(r, end))
     )
 
 

@@ -146,6 +146,16 @@ def handshakes_starve(record: Record) -> None:
     record["eof"].clear()
 
 
+def photos_wait_only_afterwards(record: Record) -> None:
+    end = overload.phase(record, "throng").t
+    for event in record["receipt"]:
+        event.since, event.t = end - 0.01, end + 100
+
+
+caught_by(overload.photos_wait_first)(photos_wait_only_afterwards)
+caught_by(overload.sessions_pass_photos)(photos_wait_only_afterwards)
+
+
 @caught_by(overload.overload_ends)
 def queue_outlasts_its_cause(record: Record) -> None:
     record["pinged"][-1].t += 0.25

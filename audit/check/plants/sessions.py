@@ -165,6 +165,23 @@ def drain_breaks_streams(record: Record) -> None:
         events["broke"] += events["eof"]
 
 
+@caught_by(drains.draining)
+def trickle_prolongs_a_drain(record: Record) -> None:
+    """A stream to a service brings 15 KiB in every 10 s, and its backend stays for half a minute."""
+    fault, session = next(
+        (fault, session)
+        for fault in drains.backend_drains(record)
+        for session in record.echoes
+        if fault in record.faults(session)
+    )
+    for second in range(30):
+        for packets in session.up, session.down:
+            event = Event(**vars(packets[-1].event) | {"t": fault.since + second + 1})
+            frames = [Frame("STREAM", [400, 1536 * second], bytes(1536))]
+            packets.append(replace(packets[-1], event=event, frames=frames))
+    record.exit(fault).t = fault.since + 30
+
+
 @caught_by(drains.next_session_first)
 def closed_before_the_next_is_open(record: Record) -> None:
     for session in record.sessions:
