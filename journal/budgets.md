@@ -63,3 +63,5 @@ Only the wait before the reset is a choice, and it is 180 s. Smaller first windo
 **Checked by** the independent test of the fix for budgets. Steps 1, 2, 4 and 5 hold, but step 3 shows only that no worker can spare *every* such session, and not that it cannot spare the case's one:
 a reserve or a file could keep the unread bytes of a few. So the crawl cannot be ruled out, and the case is not proven beyond mending.
 The change to `stalled-service-fills-the-kernel` is as strict as before, since it dials again until it has the same 7,200 connections, and its bound is the same.
+
+The cases of `hostile_peers.py` are `hostile-pings`, `hostile-control-messages`, `hostile-headings` and `hostile-strangers`.

@@ -31,3 +31,5 @@ Its only earlier request reads the label, as release 0.3 does with the same clie
 
 **An independent reader's verdict.** The argument for the spoiled listings holds, since a listing of all `v1/` includes whatever the old release lists.
 The one for a bucket that allows neither key shows only that no third fence has been found.
+
+The cases `history-1-loses-nothing`, `history-22-loses-nothing` and `history-27-loses-nothing` play three of the seeded histories.

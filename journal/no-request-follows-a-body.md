@@ -44,3 +44,5 @@ Requests that an app pipelines behind a body wait for its answer.
 ## The independent reader's verdict
 
 The argument about a plain form holds. But behind a proxy, the rest of a partly read body [can have the next client's identity](bugs/lenient-servers.md). The changed tests are as strict as before.
+
+The cases `fuzzed-bodies-forge-identities-behind-nginx` and `fuzzed-bodies-forge-signatures-behind-nginx` send fuzzed bodies through nginx.

@@ -45,3 +45,5 @@ Two backends could pick the same microsecond for an update without a sequence, w
 
 The arguments about two phones and about updates with no sequence hold, since an update must go on to the next session, and since only a dispatcher knows the order in which it sent.
 The one about an app with no folder shows only that nothing gives exactly once: a record in the ledger could give at most once, and could stop a retry being called `superseded` after another phone had the first try, so those two are choices of cost.
+
+The expected failures `unnumbered-update-follows-a-later-one` and `superseded-update-is-shown-once-it-is-kept` show what neither a phone nor a backend remembers.

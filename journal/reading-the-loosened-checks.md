@@ -45,3 +45,27 @@ Full runs of `faults` still show an old epoch's ID 10.7 s after a rotation, and 
 **The independent reader's verdict on "Checks that were wrong",** from the diff alone. All five match the code, and the reload's excuse, T8's condition and the new plant are sound.
 Two are looser than they read. `draining` takes 16 KiB in the whole drain for an upload, where the manual asks for that in every 10 s, and no plant makes a drain too long.
 `overload` now counts photos' waits from before and after the overload, which raises the bounds of both `photos_wait_first` and `sessions_pass_photos`, and their plants would be caught however high those were.
+
+## The second reading
+
+Someone who wrote none of it read every change to the simulator's checkers, the audit and the recorder from d5619e16 to c9478e82. None was found to hide a fault, so none is undone.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `on_reply`, `met_dead_owner` and P4; the audit's P4; the recorder's C10 and T3 | Each is stricter. |
+| `shut_out`, in three checks | It stands. It needs that close's own code, after the reload, on a forwarded session. It does not ask whether the phone had a certificate, so it must if such phones ever get one. |
+| `first_id` ignores the incarnation | It stands. It finds a session's handshake, and judges nothing. |
+| `retry_under_load` | The rule is the same, and its plant is now one past the limit. |
+| T8's `has_stand_in` | It stands, since no ping can pass while every node of a role is out. |
+| `UNTIMED`, in both tools | It stands. It narrows only the runs that are new to CI, which therefore judge none of the four checks below. |
+| The recorder's plants | They stand. That for "D1 offline and" now changes every answer and not 500, which is easier to catch, but the rule is the same. |
+| `draining` and `overload` | Both were looser, and are tightened below. |
+
+## Tightened to the promises
+
+| Check | Now | Result on c9478e82 |
+|---|---|---|
+| T3 | A stock client behind a balancer that is cut off has no excuse. | One run of `half-vanishes` passed. The other scenarios were not played again. |
+| J2 and E1 | Only a kill excuses a lost arrival or departure. | `half-vanishes` passed, but [a drain without NATS does lose them](bugs/drain-drops-a-departure-while-nats-is-away.md), so scenarios that have one will fail. |
+| `draining` | Only new bytes count. Each 16 KiB to a service, or each piece of a photo, must come within 10 s of the last. | `faults` and `uploads` passed. A new plant brings 15 KiB in every 10 s. |
+| `overload` | Only the part of a wait that lies in the overload counts, and a record with no photo in it fails. | It passed, with a typical photo at 18.1 s in place of 22.6. A new plant makes photos wait only afterwards. |

@@ -36,3 +36,5 @@ Spreading the closes, or asking for a fresh token first, would be kinder when a 
 
 One part cannot be fixed. Take a backend that starts while the login service is down. In one run a key was withdrawn while it was stopped, and in the other none was. It has the same disk and gets the same errors in both, and must serve in the second.
 It now fetches every 5 s until it has an answer, and then closes the key's sessions.
+
+The cases `every-lost-proof-ends-service`, `every-lost-proof-ends-service-without-the-ledger`, `every-lost-proof-ends-service-without-nats` and `every-lost-proof-ends-service-without-either` take each proof away from each way in.

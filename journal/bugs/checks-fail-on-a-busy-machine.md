@@ -23,4 +23,7 @@ two cores. The case also polled for the photos from 400 threads, and every recei
 in memory, and takes the highest priority. Its bound, workload and three tries are the same. On six cores beside 18 spinning processes, the old form had a
 median of 0.49 s and failed, and the new one had 0.08 s and passed its three tries. It still needs about three cores.
 
-**What is left.** Three tests of dispatch can still fail if all 48 share one busy core.
+**Dispatch's tests on one core.** With all 52 started at once on one core of a busy machine, 33 failed in one run and 20 in another. Of those 53, 32 gave up after 60 s before their fleet had started.
+As a control, each ran alone on one core beside a spinning process, and all 52 passed. That is how Cargo runs them on one core, so the main cause is 52 fleets on a core.
+
+**What is left.** Two of the 53 were failed assertions and not timeouts, and neither was traced. One was in `a_backend_that_cannot_wait_for_nats_says_what_it_drops`, which reads the log as soon as the backend has exited.

@@ -21,3 +21,5 @@
 **Cost.** NATS 2.9 never pings a busy client, so it gives a hung backend its share of requests until the socket fills. Another backend on the same server fills it. Where there is none, the expected failure `old-nats-keeps-a-lone-hung-backend` shows the cost.
 
 **Test.** `faults/run filler-breaks-a-nats-route-and-loses-sent-pings`.
+
+The case `filler-reaches-a-far-watcher` pauses a backend while a program on another server watches `homing.>`.

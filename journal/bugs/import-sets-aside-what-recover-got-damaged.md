@@ -13,3 +13,5 @@ Then `recover` called all photos whole, `read` gave the half, and the true photo
 **Fix.** No two photos have one key. So a rebuilt row gives way to a source's receipt of that key, and to any longer bytes of that key that begin with its own. `recover` does the latter too, once a bucket's remains have been copied in. The photo is announced anew, and the wrong event is dropped if it still waits.
 
 **Test.** The case `import-sets-aside-what-recover-got-damaged`. In its control, the backup has none of that photo.
+
+The case `recover-keeps-the-digest-of-half-a-photo` covers a whole photo that is copied into a bucket over its start.

@@ -18,4 +18,4 @@ Cause: each backend trusts its own `token.key` (`courier_settings` in crates/hom
 
 **Still open.** A stale backend serves if it reaches none that remembers the key. The case `lone-backend-admits-a-withdrawn-token` shows that, as an expected failure.
 
-**Tests.** The case of this name, and the two `stale-token-key-is-mended` cases.
+**Tests.** The case of this name, `stale-token-key-is-mended-by-the-fleets-file` and `stale-token-key-is-mended-by-giving-it-back`.

@@ -23,3 +23,5 @@ Impairing it was the first plan. But it can now judge, and the fault model lets 
 **Tests.** The case of this name.
 
 **Cost.** A few bytes in each heartbeat. Where most clocks are behind, the others accept expired tokens too. Certificates are still judged by each backend's own clock.
+
+The case `stepped-clock-ends-open-sessions` steps one backend's clock under open sessions.

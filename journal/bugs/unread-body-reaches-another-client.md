@@ -9,3 +9,5 @@
 **Fix.** Each session has its own connections, and none is used again after a body. [No request follows a body](../no-request-follows-a-body.md) has the cost, and the options that were set aside.
 
 **Test.** The cases `unread-body-reaches-another-client` and `bodies-pass-for-requests-at-real-servers`.
+
+The cases `closing-service-loses-an-uploads-answer` and `honest-headers-fail-the-signature` check that honest requests to real servers still work.

@@ -101,7 +101,7 @@ impl Networks {
     }
 
     /// Says whether the phone is on a charger. A metered standby is then kept warm, which wakes its
-    /// radio every 15 s. On battery, as by default, it is left alone until the first network falters.
+    /// radio every 9 s. On battery, as by default, it is left alone until the first network falters.
     pub fn set_charging(&self, charging: bool) {
         self.change(|state| state.is_charging = charging);
     }

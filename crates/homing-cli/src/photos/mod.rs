@@ -54,7 +54,7 @@ pub enum PhotosCommand {
         #[arg(long = "final")]
         is_final: bool,
     },
-    /// Erase photos, other items and unfinished uploads. No other item can take an erased one's place.
+    /// Erase photos, other items and unfinished uploads. Without --forget, no other body can take an erased one's place.
     #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
     Delete {
         /// This driver's

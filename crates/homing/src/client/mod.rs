@@ -175,7 +175,7 @@ impl Client {
         self.act(|phone, now| phone.paths.switch_to(&mut phone.dialer, now, path))
     }
 
-    /// Says whether the standby path is kept validated, which wakes its radio every 15 s. A cold one
+    /// Says whether the standby path is kept validated, which wakes its radio every 9 s. A cold one
     /// is left alone until the active path falters. By default it is warm if [`has_mains_power`].
     pub fn set_standby_warm(&self, is_warm: bool) {
         self.0.is_warmth_set.store(true, Ordering::Relaxed);

@@ -1,0 +1,65 @@
+"""A backend drains while NATS hangs, so it still holds a departure when its workers have stopped."""
+
+import signal
+import time
+
+from faults.kit.dispatch import App, Dispatcher, start, wait_online
+from rig.case import case, expect, need, until
+from rig.fleet import Fleet
+from rig.nats import Nats
+
+DRAIN = 10
+ASKING = "drain", "127.0.1.1:5000"
+
+
+def serving(is_hung: bool) -> tuple[Fleet, Dispatcher, Nats, App]:
+    server = Nats().start()
+    fleet, dispatcher = start(1, f'backend.drain="{DRAIN}s"', server=server)
+    app = App(fleet)
+    app.do("ping")
+    wait_online(dispatcher)
+    if is_hung:
+        server.pause()
+    return fleet, dispatcher, server, app
+
+
+@case()
+def drain_by_command_counts_its_time_twice(control: bool) -> None:
+    """A phone that is away holds up the workers. The control drains by SIGTERM."""
+    fleet, _, _, app = serving(is_hung=True)
+    [backend] = fleet.backends
+    app.pause()
+    if control:
+        backend.signal(signal.SIGTERM)
+    else:
+        fleet.homing(*ASKING)
+    # A backend's last words to NATS take up to 2 s.
+    has_exited = until(lambda: not backend.process.is_running(), DRAIN + 4.5)
+    expect(has_exited, "the wait for NATS outlasts backend.drain")
+
+
+@case()
+def repeated_drain_misses_a_draining_backend(control: bool) -> None:
+    """The command is repeated until the backend exits. In the control NATS runs."""
+    fleet, *_ = serving(is_hung=not control)
+    [backend] = fleet.backends
+    while backend.process.is_running():
+        again = fleet.homing(*ASKING, check=False)
+        if again.returncode:
+            was_exiting = until(lambda: not backend.process.is_running(), 4)
+            expect(was_exiting, f"a draining backend is missed: {again.stderr.strip()}")
+        time.sleep(0.2)
+
+
+@case()
+def drain_drops_a_departure_while_nats_is_away(control: bool) -> None:
+    """NATS is down for longer than `backend.drain`, but far less than `backend.drain_limit`. In the control, for 2 s."""
+    fleet, _, server, _ = serving(is_hung=False)
+    [backend] = fleet.backends
+    server.kill()
+    backend.signal(signal.SIGTERM)
+    time.sleep(2 if control else DRAIN + 3)
+    server.start()
+    need(until(lambda: not backend.process.is_running(), 30), "it drains on")
+    has_dropped = "events that NATS has not taken" in backend.process.log()
+    expect(not has_dropped, "a planned stop dropped an event that nobody had taken")
