@@ -12,3 +12,6 @@ How fast the service reads is not judged, since the kernel's buffers hide that.
 **Cost.** A hung service that is owed a whole upload makes a drain last until `backend.drain_limit`.
 
 **Test.** The case of this name.
+
+**An independent reading.** Idle connections, feeds and unanswered small requests added at most 1.3 s to a drain. The cost is wider than stated, though it is only time.
+A drain also lasts until its limit for an unfinished upload to a hung `http://` service, and for a service that has read a large upload and does not close.

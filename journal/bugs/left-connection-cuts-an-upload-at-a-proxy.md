@@ -16,3 +16,7 @@ To reuse every port at once was not tried, since routers that track connections 
 **Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to 5 s. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
 
 **Tests.** The case of this name, the same by HTTP/3, `busy-gateway-cuts-an-upload-at-a-proxy` and `large-posts-use-up-the-backends-ports`.
+
+**An independent reading.** With 400 ports, 16,000 posts by 16 clients all succeeded, to Node and to gunicorn. But no port is won back without timestamps, or from a service that takes over 5 s to close.
+Posts then fail once a minute's worth have used every port, where c9478e82 served them all. The fix stays, since that failure is loud and the old loss was silent.
+`posts-without-timestamps-use-up-the-ports` and `late-closes-use-up-the-ports` are expected failures.

@@ -180,7 +180,7 @@ impl Line {
     pub fn leave(self) {
         let Self { tcp, grant } = self;
         _ = SockRef::from(&tcp).set_linger(None);
-        if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take) {
+        if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take_spare) {
             tokio::spawn(async move {
                 _ = timeout(CLOSE_PATIENCE, ports::reclaim(&tcp)).await;
                 drop((tcp, place));

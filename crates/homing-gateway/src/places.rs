@@ -26,7 +26,16 @@ pub(crate) struct Place {
 
 impl Place {
     pub fn take(client: Account) -> Option<Self> {
-        let _descriptor = Descriptor::for_socket(|free| PLACES.lock().take(client, free))?;
+        Self::within(client, 1)
+    }
+
+    /// For a socket that could be closed instead. It leaves half of the client's share for its streams.
+    pub fn take_spare(client: Account) -> Option<Self> {
+        Self::within(client, 2)
+    }
+
+    fn within(client: Account, part: usize) -> Option<Self> {
+        let _descriptor = Descriptor::for_socket(|free| PLACES.lock().take(client, free, part))?;
         Some(Self {
             client,
             _descriptor,
@@ -46,12 +55,12 @@ impl Drop for Place {
 
 impl Places {
     /// A client's share is of what is free, so the largest are refused first and some is left for newcomers.
-    fn take(&mut self, client: Account, free: usize) -> bool {
+    fn take(&mut self, client: Account, free: usize, part: usize) -> bool {
         let share = match client {
             // It may be thousands of phones behind one address.
             Account::Gateway(_) => free.saturating_mul(4).min(MOST_OF_A_CLIENT),
             _ => free.div_ceil(4).min(MOST_OF_A_DRIVER),
-        };
+        } / part;
         let held = self.clients.get(&client).copied().unwrap_or(0);
         if held < share {
             self.clients.insert(client, held + 1);
@@ -76,13 +85,13 @@ mod tests {
             let (mut places, mut held) = (Places::default(), Vec::new());
             let room = files - Descriptor::reserve(files);
             for client in (0..10).map(Account::Named).chain([Account::Gateway(0)]) {
-                while places.take(client, room - held.len()) {
+                while places.take(client, room - held.len(), 1) {
                     held.push(client);
                 }
             }
             assert!((files / 2).min(20_000) < held.len() && held.len() < 28_232);
             assert!(held.len() + 256 + files / 8 < files);
-            assert!(places.take(Account::Named(10), room - held.len()));
+            assert!(places.take(Account::Named(10), room - held.len(), 1));
             held.into_iter().for_each(|it| places.give_back(it));
             assert_eq!(places.clients.len(), 1);
         }

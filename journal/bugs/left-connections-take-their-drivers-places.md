@@ -1,0 +1,13 @@
+# Left connections take their driver's places
+
+**Found by** the independent test of [the reuse of ports](left-connection-cuts-an-upload-at-a-proxy.md), which brought it.
+
+**How it showed.** A backend could open 1,024 files, and its service worked on for 4 s after each answer. A driver posted 200 times on one stream, and her second stream was refused. Neither a895c637 nor c9478e82 refused it.
+
+**Cause.** Each left connection held one of her places until the service closed it, and they could take them all.
+
+**Fix.** One is kept only while its client has under half of its share. Otherwise it is closed in good order at once.
+
+**Cost.** The port of such a connection is not reused within its minute.
+
+**Test.** The case of this name.
