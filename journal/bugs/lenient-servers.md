@@ -24,3 +24,8 @@ So the last two cases pass, whatever the server reads. A server that skips lines
 nginx takes the whole body and gives the same answer in both runs, so the gateway cannot tell them apart. To pass it is right in the first, and lets `/inner` run as Bob in the second.
 With no proxy, the service's kernel takes the body in the same way. There `Connection: close` would help, but [it loses uploads at other servers](../no-request-follows-a-body.md), and to say it only for small bodies stops nobody who pads theirs.
 This shows only that no search of bodies can be both safe and pass every log. A key stops both cases, and so does reading every body. The first two cases are expected failures.
+
+**An independent reading.** The argument holds for what it claims: one body must pass in one run and be refused in the other, and a search sees only the body.
+It does not show that the bug has no fix. To demand a key, or to refuse such logs, would stop it at a cost.
+The claim about a key was too wide, since [Python's own server skips some lines too](body-gives-a-signed-request-a-body.md).
+The changed cases are as strict as before. The changed test of the search is weaker by one body, on purpose, and the signature now answers for that body.

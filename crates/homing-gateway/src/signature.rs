@@ -33,6 +33,13 @@ pub struct SigningKey(std::sync::Arc<hmac::Key>);
 )]
 pub struct InvalidKey;
 
+/// A signature that has yet to be told whether its request has a body.
+pub(crate) struct Signing {
+    time: u64,
+    signed: hmac::Context,
+    names: Vec<String>,
+}
+
 impl SigningKey {
     /// The key is the text itself, without the white space around it.
     pub fn new(text: &[u8]) -> Result<Self, InvalidKey> {
@@ -43,12 +50,12 @@ impl SigningKey {
     }
 
     /// It covers the whole head, since a body can put its own first line and headers before another client's.
-    pub(crate) fn sign<'a>(
+    pub(crate) fn begin<'a>(
         &self,
         method: &str,
         target: &str,
         headers: impl Iterator<Item = Field<'a>>,
-    ) -> Header {
+    ) -> Signing {
         let mut named = BTreeMap::<_, Vec<_>>::new();
         for (name, value) in headers {
             named
@@ -63,10 +70,30 @@ impl SigningKey {
         signed.update(format!("{time}\n{method}\n{target}").as_bytes());
         for (name, values) in &named {
             signed.update(format!("\n{name}:").as_bytes());
-            signed.update(&values.join(if name == "cookie" { b"; " } else { b", " }.as_slice()));
+            let mut joined = values.join(if name == "cookie" { b"; " } else { b", " }.as_slice());
+            // Some servers join values with a bare comma.
+            let mut last = 0;
+            joined.retain(|&it| [std::mem::replace(&mut last, it), it] != *b", ");
+            signed.update(&joined);
         }
-        let names = Vec::from_iter(named.into_keys()).join(" ");
-        let value = format!("{time} {} {names}", hex::encode(signed.sign()));
+        let names = named.into_keys().collect();
+        Signing {
+            time,
+            signed,
+            names,
+        }
+    }
+}
+
+impl Signing {
+    /// A request with no body is signed as one of no length, so that another's body cannot give it one.
+    pub fn finish(mut self, has_body: bool) -> Header {
+        if !has_body && !self.names.iter().any(|it| it == "content-length") {
+            self.signed.update(b"\ncontent-length:0");
+            self.names.push("content-length".into());
+        }
+        let mac = hex::encode(self.signed.sign());
+        let value = format!("{} {mac} {}", self.time, self.names.join(" "));
         let value = value.try_into().expect("it is printable ASCII");
         (HeaderName::from_static("homing-signature"), value)
     }

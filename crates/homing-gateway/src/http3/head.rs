@@ -8,6 +8,7 @@ use super::{Failure, MAX_HEADER_BYTES};
 use crate::SigningKey;
 use crate::caller::{Header, field, is_misspelt_framing, is_vouched};
 use crate::http1::{parse_length, write_header};
+use crate::signature::Signing;
 
 const BAD_REQUEST: Failure = Failure::Status(StatusCode::BAD_REQUEST);
 
@@ -28,6 +29,7 @@ pub(super) struct Head {
     pub length: Option<u64>,
     /// The client holds its body back until it gets a 100 (RFC 9110 §10.1.1).
     pub expects_100: bool,
+    signing: Option<Box<Signing>>,
 }
 
 impl Head {
@@ -63,8 +65,8 @@ impl Head {
         let cookie = crumbs.join(&b"; "[..]);
         fields.extend((!crumbs.is_empty()).then_some(("cookie", &cookie[..])));
         fields.extend(vouched.iter().map(field));
-        let signature = key.map(|it| it.sign(method.as_str(), path, fields.iter().copied()));
-        for (name, value) in fields.into_iter().chain(signature.iter().map(field)) {
+        let signing = key.map(|it| it.begin(method.as_str(), path, fields.iter().copied()));
+        for (name, value) in fields {
             write_header(&mut text, name, value);
         }
         text.extend(b"x-forwarded-proto: https\r\nvia: 3 homing\r\n");
@@ -72,6 +74,7 @@ impl Head {
         Ok(Self {
             text,
             method,
+            signing: signing.map(Box::new),
             length: content_length(&headers)?,
             expects_100: expected
                 .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue")),
@@ -80,6 +83,9 @@ impl Head {
 
     /// Says how a body whose length the client left open is framed.
     pub fn finish(&mut self, has_body: bool, closes: bool) {
+        if let Some((name, value)) = self.signing.take().map(|it| it.finish(has_body)) {
+            write_header(&mut self.text, name.as_str(), value.as_bytes());
+        }
         if closes {
             write_header(&mut self.text, "connection", b"close");
         }

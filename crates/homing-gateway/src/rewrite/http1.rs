@@ -221,7 +221,8 @@ fn write_head(
     }
     let [method, target] = [request.method, request.path].map(Option::unwrap_or_default);
     let all = request.headers.iter().map(|it| (it.name, it.value));
-    for (name, value) in stamp.headers(method, target, all.filter(|it| is_kept(it.0))) {
+    let kept = all.filter(|it| is_kept(it.0));
+    for (name, value) in stamp.headers(method, target, kept, asked == Asked::Last) {
         write(name.as_str(), value.as_bytes());
     }
     out.extend(b"\r\n");

@@ -146,6 +146,7 @@ fn vouch(headers: Headers, stamp: Stamp<'_>) -> Option<Frame> {
         method.as_str(),
         pseudo.path.as_deref().unwrap_or_default(),
         kept,
+        !is_last,
     );
     fields.extend(added);
     let mut headers = Headers::new(id, pseudo, fields);

@@ -66,9 +66,12 @@ impl<'a> Stamp<'a> {
         method: &str,
         target: &str,
         kept: impl Iterator<Item = Field<'a>>,
+        has_body: bool,
     ) -> Vec<Header> {
         let all = kept.chain(self.vouched.iter().map(field));
-        let signature = self.key.map(|it| it.sign(method, target, all));
+        let signature = self
+            .key
+            .map(|it| it.begin(method, target, all).finish(has_body));
         self.vouched.iter().cloned().chain(signature).collect()
     }
 }

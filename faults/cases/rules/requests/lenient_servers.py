@@ -81,3 +81,18 @@ def rest_of_a_body_joins_a_signed_request(control: bool) -> None:
     signed = [it[2] for it in web_servers.seen() if is_signed(*it)]
     need(signed, "no request was signed")
     expect("boss" not in str(signed), "Bob's signed request came with Ann's header")
+
+
+@case()
+def rest_of_a_body_gives_a_signed_request_a_body(control: bool) -> None:
+    """Python's own server skips a header with no name, which hides Bob's first line. In the control it reads none of the body."""
+    service = gateway.serve(web_servers.Site if control else Sniffer)
+    ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)}, True)["api"]
+    framing = {"content-length": "40", "transfer-encoding": "chunked"}
+    for name, value in framing.items():
+        ann("/ann", [f"{START}GET /bob HTTP/1.1\r\n{name}: {value}\r\n: "])
+        bob("/bob", [])
+    signed = [it for it in web_servers.seen() if is_signed(*it)]
+    need(signed, "no request was signed")
+    added = [framing.keys() & it[2] for it in signed if it[1] == "/bob"]
+    expect(not any(added), f"Bob's signed request came with Ann's {added}")

@@ -242,3 +242,15 @@ def honest_headers_fail_the_signature(control: bool) -> None:
     need(len(web_servers.seen()) >= 12, "not every request arrived")
     refused = [it for it in web_servers.seen() if not is_signed(*it)]
     expect(not refused, f"these fail the check: {refused}")
+
+
+@case()
+def repeated_header_fails_the_signature(control: bool) -> None:
+    """gunicorn joins its values with a bare comma, and Node adds a space. The control sends it once."""
+    clients(web_servers.start(), is_signed=True)
+    headers = ["-HAccept: a/b, c/d", *["-HAccept: e/f"] * (not control)]
+    for port in 8000, 8002, 8004:
+        run("curl", "-s", *headers, f"http://127.0.0.1:{port}/a")
+    need(len(web_servers.seen()) == 3, "not every request arrived")
+    refused = [it for it in web_servers.seen() if not is_signed(*it)]
+    expect(not refused, f"these fail the check: {refused}")
