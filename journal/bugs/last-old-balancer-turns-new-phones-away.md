@@ -21,3 +21,4 @@ Cause: the old balancer hears no new backend, and counts draining ones as heard.
 **Test.** The case of this name, which follows the changelog's step.
 
 **Checked by** the independent test of the fix for reloads. The final demand is unchanged, but it is now put to an upgraded balancer, so the case tests only that the new step works. The old balancer still turns phones away until it is restarted.
+The expected failure `last-old-balancer-is-ready-but-takes-no-session` shows that, by holding the step between its two signals.

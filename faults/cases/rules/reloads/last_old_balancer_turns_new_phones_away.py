@@ -10,9 +10,7 @@ from rig.fleet import Fleet, wait_ready
 from rig.process import EXAMPLES, HOMING, Process, release
 
 
-@case()
-def last_old_balancer_turns_new_phones_away(control: bool) -> None:
-    """In the control, the router's hash gives it a new balancer."""
+def dial_in_step_6(control: bool, is_over: bool) -> None:
     released = release("c18dcb62")
     fleet = Fleet(seeds=3, program=released)
     for _ in range(3):
@@ -47,7 +45,7 @@ def last_old_balancer_turns_new_phones_away(control: bool) -> None:
     wait_ready(new)
     old.signal(signal.SIGTERM)
     time.sleep(1)
-    if "second SIGTERM" in upgrade_step("all the old backends at once"):
+    if is_over and "second SIGTERM" in upgrade_step("all the old backends at once"):
         old.signal(signal.SIGTERM)
         expect(until(lambda: not old.process.is_running(), 10), "it drains on")
         last.stop()
@@ -64,3 +62,15 @@ def last_old_balancer_turns_new_phones_away(control: bool) -> None:
         is_served or not last.is_ready(),
         f"no session in 20 s at a balancer that says {last.grade()}",
     )
+
+
+@case()
+def last_old_balancer_turns_new_phones_away(control: bool) -> None:
+    """In the control, the router's hash gives it a new balancer."""
+    dial_in_step_6(control, is_over=True)
+
+
+@case()
+def last_old_balancer_is_ready_but_takes_no_session(control: bool) -> None:
+    """Step 6 is held between its two signals. In the control, the client dials a new balancer."""
+    dial_in_step_6(control, is_over=False)
