@@ -363,6 +363,8 @@ impl<H: Host> Agent<H> {
             // A gateway hears no call, and confirms a revocation by its next renewal.
             let has_gateways =
                 whole_roll(&call).is_some_and(|it| couriers(it).count() < it.members.len());
+            let told = (whole_roll(&call).filter(|_| has_gateways))
+                .map(|roll| self.beyond(roll, |it| !call.answered.contains(it)));
             let verdict = match is_spread(&call) {
                 true => Verdict::Kept,
                 false => Verdict::Unknown,
@@ -373,8 +375,9 @@ impl<H: Host> Agent<H> {
             match lapsed {
                 Some(lapsed) => {
                     pushes.for_each(|push| self.denied(push));
-                    if !has_gateways {
-                        self.confirm_call(call.number, &lapsed);
+                    match told {
+                        Some(told) => self.note_told(call.number, &told),
+                        None => self.confirm_call(call.number, &lapsed),
                     }
                 }
                 None => pushes.for_each(|push| self.answer(&push, Verdict::Unknown)),

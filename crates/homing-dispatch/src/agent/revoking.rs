@@ -31,6 +31,8 @@ struct Committed {
     at: Duration,
     /// The roll call that carries it.
     call: u64,
+    /// The backends with no lease that answered that call, and so have it whatever else they lack.
+    told: Vec<BackendId>,
 }
 
 impl<H: Host> Agent<H> {
@@ -95,6 +97,13 @@ impl<H: Host> Agent<H> {
         self.confirm(|it| it.call == call, lapsed);
     }
 
+    /// These backends with no lease have answered a call whose revocations still wait for a gateway.
+    pub(super) fn note_told(&mut self, call: u64, told: &[BackendId]) {
+        for it in (self.revoking.committed.iter_mut()).filter(|it| it.call == call) {
+            it.told = told.to_vec();
+        }
+    }
+
     pub(super) fn expire_revocations(&mut self, now: Duration) {
         let committed = &mut self.revoking.committed;
         let expired = committed.partition_point(|it| it.at + CONFIRM_LIMIT <= now);
@@ -153,6 +162,7 @@ impl<H: Host> Agent<H> {
             revision: revoked.revision,
             at: now,
             call,
+            told: Vec::new(),
         }));
     }
 
@@ -164,9 +174,9 @@ impl<H: Host> Agent<H> {
     }
 
     fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {
-        if lapsed.iter().any(|&it| self.would_serve_on(it)) {
-            return;
-        }
+        let behind = Vec::from_iter(lapsed.iter().filter(|&&it| self.would_serve_on(it)));
+        let is_enforced =
+            |it: &Committed| is_enforced(it) && behind.iter().all(|id| it.told.contains(id));
         // A backend that is cut off takes a slow ledger for an outage, and serves on.
         let do_others_hold = lapsed.is_empty() || self.lease.reads_promptly();
         for it in self.revoking.committed.extract_if(.., |it| is_enforced(it)) {
