@@ -15,3 +15,5 @@
 **Test.** The case of this name.
 
 **Cost.** Five bytes and the claim's name in each session of a fleet that accepts JWTs.
+
+**An independent reading.** `homing connect` of 0.3.0 skips the new message, and goes on working past its first token's expiry.

@@ -14,3 +14,5 @@ All the tokens of a `kid` that the backend has seen leave the set count as one, 
 **Tests.** The case of this name, and `key-that-reuses-a-kid-is-called-invalid`.
 
 **Cost.** A JWT with a wrong signature is refused only once its phone returns to a backend that has fetched since, which takes longer in a large fleet. A backend records up to 16,384 such tokens for each fetch.
+
+**An independent reading.** Both changed tests still demand every refusal, but no longer that it comes without a fetch for each token. That hid two regressions, [in an outage](replaced-keys-jwt-waits-out-a-key-outage.md) and [in a large fleet](large-fleet-is-slow-to-refuse-a-dead-jwt.md).

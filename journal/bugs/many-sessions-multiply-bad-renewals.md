@@ -11,3 +11,5 @@
 **Cost.** A stolen token can delay the true phone's renewal. It cannot end that session, since the newest token is verified at the expiry. So each session can still have one bad token tried as it ends, which costs less than its handshake did.
 
 **Tests.** The case of this name, and `a_drivers_debt_holds_up_only_its_own_tokens_and_ends_no_session`.
+
+**An independent reading.** The case's tokens have no expiry, so it missed [those that have one](unexpired-bad-renewals-escape-the-drivers-ration.md).

@@ -18,3 +18,5 @@ That remedy looks the same as a pause of over 10 s, so such a pause still lets b
 **Test.** The case of this name.
 
 **Cost.** The remedy takes 10 s or more to let the other backends in.
+
+**An independent reading.** The long pause is real, and the expected failure `long-pause-lets-two-stale-backends-in` shows it. The likeness to the remedy proves only that this remedy cannot stay. One in which the operator says that the others are gone would tell the two apart.

@@ -5,7 +5,7 @@ mod numbers;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use aws_lc_rs::digest::{SHA256, digest};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
@@ -22,6 +22,8 @@ use crate::{Fault, Name, token};
 const CLOCK_SKEW_S: u64 = 60;
 const MAX_UNKNOWN_KEYS: usize = 16_384;
 const MAX_RETIRED_IDS: usize = 256;
+/// Each may cost a bad token one more signature.
+const MAX_WITHDRAWN_KEYS: usize = 2;
 /// A key that was sought in vain is sought in this many more fetches, and then forgotten.
 const FETCHES_FOR_AN_ABSENT_KEY: u8 = 24;
 
@@ -34,6 +36,8 @@ pub struct JwtVerifier {
     terms: KeyId,
     /// `None` until a set has been read.
     keys: ArcSwapOption<Vec<Key>>,
+    /// The last keys to have left the set.
+    withdrawn: ArcSwap<Vec<Key>>,
     unknown: Mutex<Unknown>,
     wanted: Notify,
     pub(crate) debts: Debts,
@@ -44,7 +48,7 @@ struct KeySet {
     keys: Vec<Value>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Key {
     id: Option<String>,
     /// Stands for the key, and for the issuer, audience and claim that go with it.
@@ -82,6 +86,7 @@ impl JwtVerifier {
             claim: claim.into(),
             terms: fingerprint(&json!([issuer, audience, claim])),
             keys: ArcSwapOption::empty(),
+            withdrawn: ArcSwap::default(),
             debts: Debts::default(),
             unknown: Mutex::default(),
             wanted: Notify::new(),
@@ -109,6 +114,11 @@ impl JwtVerifier {
         let keys = Arc::new(keys);
         let former = self.keys.swap(Some(keys.clone())).unwrap_or_default();
         let unknown = &mut *self.unknown.lock();
+        let earlier = self.withdrawn.load_full();
+        let has_left = |key: &&Key| keys.iter().all(|it| it.fingerprint != key.fingerprint);
+        let withdrawn = former.iter().chain(earlier.iter()).filter(has_left);
+        let withdrawn = Vec::from_iter(withdrawn.take(MAX_WITHDRAWN_KEYS).cloned());
+        self.withdrawn.store(withdrawn.into());
         let retired = &mut unknown.retired;
         retired.splice(..0, former.iter().filter_map(|it| it.id.clone()));
         retired.retain(|id| keys.iter().all(|it| it.id.as_ref() != Some(id)));
@@ -163,12 +173,14 @@ impl JwtVerifier {
         let keys = self.keys.load();
         let is_named = |it: &&Key| header.kid.is_none() || it.id.is_none() || it.id == header.kid;
         let mut is_signed = false;
-        let named = keys.iter().flat_map(|it| it.iter());
-        let signed = named.filter(is_named).find_map(|key| {
+        let named = || keys.iter().flat_map(|it| it.iter()).filter(is_named);
+        let decode = |key: &Key| {
             let mut validation = self.validation.clone();
             validation.algorithms.clone_from(&key.algorithms);
-            let decoded = jsonwebtoken::decode::<Value>(jwt, &key.key, &validation);
-            let decoded = decoded.inspect_err(|error| {
+            jsonwebtoken::decode::<Value>(jwt, &key.key, &validation)
+        };
+        let signed = named().find_map(|key| {
+            let decoded = decode(key).inspect_err(|error| {
                 use ErrorKind::*;
                 is_signed |= matches!(
                     error.kind(),
@@ -186,9 +198,16 @@ impl JwtVerifier {
             let is_hopeless = is_signed || AlgorithmFamily::Hmac.algorithms().contains(&header.alg);
             // If no key would make it good, its phone should get another at once.
             let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
+            let withdrawn = self.withdrawn.load();
+            let mut former = withdrawn.iter().filter(is_named);
             return Err(match expiry_s.filter(|_| !is_hopeless) {
                 None => Fault::InvalidToken,
                 Some(expiry_s) if expiry_s as u64 <= now_s => Fault::ExpiredToken,
+                // Its key is not a new one, but the one whose place another has taken.
+                Some(_) if named().next().is_some() && former.any(|it| decode(it).is_ok()) => {
+                    self.wanted.notify_one();
+                    Fault::InvalidToken
+                }
                 Some(_) => self.seek(jwt, header.kid.as_ref()),
             });
         };
@@ -413,6 +432,20 @@ mod tests {
             ["a", "c"].map(|it| verify(it, "bob")),
             [Fault::InvalidToken, Fault::Busy].map(Err)
         );
+    }
+
+    #[test]
+    fn a_replaced_keys_token_is_refused_with_no_fetch_until_that_key_is_back() {
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(first, old), (_, new), (third, _)] = ["a", "a", "a"].map(new_key);
+        let verify = |key| verifier.verify(&sign(key, "a", &json!({})), 0).map(drop);
+        for jwks in [&old, &new, &new, &new, &new] {
+            verifier.set_keys(jwks).unwrap();
+        }
+        assert_eq!(verify(&first), Err(Fault::InvalidToken));
+        assert_eq!(verify(&third), Err(Fault::Busy));
+        verifier.set_keys(&old).unwrap();
+        assert_eq!(verify(&first), Ok(()));
     }
 
     #[test]

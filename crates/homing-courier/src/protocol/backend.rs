@@ -779,7 +779,6 @@ impl BackendSession {
         #[cfg(feature = "server")]
         if let Some((jwt, driver)) = debtor
             && !was_useful
-            && renewals.deadline_us().is_none()
         {
             jwt.debts.charge(driver, now_us);
         }

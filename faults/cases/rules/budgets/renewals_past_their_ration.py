@@ -1,5 +1,6 @@
 """Two ways for one driver to have more wrongly signed JWTs verified than a session's ration."""
 
+import itertools
 import json
 import struct
 import time
@@ -67,4 +68,16 @@ def many_sessions_multiply_bad_renewals(control: bool) -> None:
     for phone in phones:
         phone.quic.send_stream_data(0, trial.message * 8)
         phone.is_due = True
+    trial.judge(phones)
+
+
+@case()
+def unexpired_bad_renewals_escape_the_drivers_ration(control: bool) -> None:
+    """The same, but each token has an expiry of its own, so that a later key might make it good."""
+    trial, expiries = Trial(control, 32), itertools.count(int(time.time()) + 3600)
+    phones = [trial.dial() for _ in range(600)]
+    for phone in phones * 8:
+        claims = encode(json.dumps({"exp": next(expiries)}).encode())
+        token = trial.message[5:].replace(b"..", f".{claims}.".encode())
+        phone.tell(trial.message[0], token)
     trial.judge(phones)

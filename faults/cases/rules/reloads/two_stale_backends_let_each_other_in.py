@@ -9,9 +9,7 @@ from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING, Probe
 
 
-@case(tries=3)
-def two_stale_backends_let_each_other_in(control: bool) -> None:
-    """Two missed a replacement. One is back and stays out. The one that withdrew the key is paused for 4 s as the second starts, but not in the control."""
+def play(control: bool, seconds: float) -> None:
     fleet = Fleet().start(1, 3, PUBLIC, HOMING)
     witness, first, second = fleet.backends
     time.sleep(3)
@@ -23,7 +21,7 @@ def two_stale_backends_let_each_other_in(control: bool) -> None:
         witness.pause()
         time.sleep(1)
     second.start()
-    time.sleep(3)
+    time.sleep(seconds)
     witness.resume()
 
     def is_admitted() -> bool:
@@ -34,3 +32,15 @@ def two_stale_backends_let_each_other_in(control: bool) -> None:
         not until(is_admitted, 15, 1),
         f"a withdrawn token is admitted, and the two are {first.grade()} and {second.grade()}",
     )
+
+
+@case(tries=3)
+def two_stale_backends_let_each_other_in(control: bool) -> None:
+    """Two missed a replacement. One is back and stays out. The one that withdrew the key is paused for 4 s as the second starts, but not in the control."""
+    play(control, 3)
+
+
+@case(tries=2)
+def long_pause_lets_two_stale_backends_in(control: bool) -> None:
+    """The same, with a pause of 21 s."""
+    play(control, 20)

@@ -1,0 +1,51 @@
+"""A phone whose JWT's key is gone must be refused, or it never asks its source for the token that works."""
+
+import time
+from pathlib import Path
+
+from faults.kit.app import App
+from faults.kit.issuer import Issuer, Key, refusal, trust
+from rig.case import case, expect, need, say, until
+from rig.fleet import PUBLIC, Fleet
+from rig.process import HOMING
+
+
+def start(key: Key, backends: int) -> tuple[Issuer, Fleet]:
+    issuer, fleet = Issuer(key), Fleet()
+    trust(fleet.config, issuer.url if backends == 1 else issuer.file)
+    return issuer, fleet.start(1, backends, PUBLIC, HOMING)
+
+
+def expect_answers(fleet: Fleet, old: Key, new: Key, phones: int) -> None:
+    """Each phone starts with a token under `old`. From then on its source has one under `new`."""
+    apps = {it: App(fleet, token=Path(it)) for it in map(str, range(phones))}
+    for driver, app in apps.items():
+        Path(driver).write_text(old.sign(sub=driver))
+        app.do(f"open {driver} phone-{driver}")
+    time.sleep(1)
+    for driver in apps:
+        Path(driver).write_text(new.sign(sub=driver))
+    began = time.monotonic()
+    for app in apps.values():
+        app.tell("20 upload parcel normal 100 1")
+    # One that was refused twice before its source changed gives an error.
+    late = sum((it.line(40) or "timeout").startswith("timeout") for it in apps.values())
+    say(f"the last answer took {time.monotonic() - began:.1f} s")
+    expect(not late, f"{late} of {phones} phones keep a dead token for 20 s")
+
+
+@case()
+def replaced_keys_jwt_waits_out_a_key_outage(control: bool) -> None:
+    """The backend has seen a key replaced under its `kid`. Then the keys cannot be fetched, but in the control they can."""
+    issuer, fleet = start(old := Key("main"), 1)
+    issuer.publish(new := Key("main"))
+    need(until(lambda: not refusal(fleet, new.sign()), 30, 1), "the key is not taken")
+    issuer.is_down = not control
+    expect_answers(fleet, old, new, 1)
+
+
+@case(tries=2)
+def large_fleet_is_slow_to_refuse_a_dead_jwt(control: bool) -> None:
+    """The key was withdrawn before the 40 backends started. The control has one backend."""
+    _, fleet = start(new := Key("new"), 1 if control else 40)
+    expect_answers(fleet, Key("old"), new, 40)
