@@ -66,13 +66,13 @@ def install(folder: Path, *chain: Certificate) -> None:
 class Site:
     """Phones trust only the root."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_chain: bool = True) -> None:
         self.fleet = Fleet()
         root = Certificate("root", is_ca=True)
         self.intermediate = Certificate("intermediate", root, is_ca=True)
-        self.first = self.issue()
+        self.first = self.issue() if has_chain else Certificate("localhost", root)
         self.fleet.ca.write_bytes(root.pem)
-        install(self.fleet.home, self.first, self.intermediate)
+        install(self.fleet.home, self.first, *[self.intermediate] * has_chain)
         self.backend = self.fleet.start(1, 1).backends[0]
         need(self.shown() == self.first.serial, "the first chain is not served")
 

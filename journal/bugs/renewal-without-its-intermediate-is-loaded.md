@@ -16,9 +16,11 @@ Cause: `ensure_successor` (`homing-cli/src/pem.rs:157`) calls `ensure_linked`, w
 
 Elsewhere, untested: bridges use the same check.
 
-**Fix.** If the chain in force holds its issuer, so must the next, whatever its length. A lone leaf may still follow a lone leaf of another issuer, since that is how a private root is replaced.
+**Fix.** If the chain in force holds its issuer, so must the next, whatever its length. At first a lone leaf could still follow a lone leaf of any issuer, since that is how a private root is replaced, and that left the bug open for such nodes.
+A leaf does not show whether its issuer is a root. So it now needs the same issuer as the one in force, or its issuer in the file, or its root in a `ca.pem` beside the chain, as `homing init` leaves it.
+The case `lone-certificate-gives-way-to-one-without-its-intermediate` tests that.
 
-**Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file.
+**Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file. A new private root must be in the chain or in `ca.pem`, or it needs a restart too.
 
 **Tests.** The case of this name, and `a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does`, which had asserted the bug.
 
