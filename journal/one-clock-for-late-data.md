@@ -56,3 +56,14 @@ Only an overdue copy has a PING, so an early one moves nobody.
 
 We drew 50 new fades and edges with 20 phones each, and held the slowest photo to 1.2 times its cellular link's bare sending time + 2 s. With a warm standby 3 of 25 missed, against 6 before.
 With a cold one 7 of 25 missed, against 5. In an earlier draw such photos spent about 1.5 s waking and measuring the standby, or met the controller's own tail under jitter.
+
+## Copies by the standby's round trip alone
+
+A Wi-Fi with 25% loss and 150 ms of jitter broke P12 on 7 seeds of 500. In the three that we traced, a young session's first copy left after about 400 ms or more.
+The wait goes by the active path's least round trip, and such a session has probably had only slow samples of it.
+
+[This patch](copy-by-the-standbys-clock.patch) sends an update's first copy within two of the standby's round trips + 100 ms. The six failing seeds that we played again then passed, and so did
+`an_update_is_copied_in_time_though_every_round_trip_so_far_has_stalled`. It is not applied, for two reasons.
+
+- It copies updates beside a healthy slow path, which `a_path_that_works_leaves_the_standby_unused_however_slow_it_is` forbids. A backend cannot tell such a path from a quick one whose samples were all held up by as much, so P12 needs those copies.
+- Seed 1100007144 then fails at another update, after 722 ms where 305 are allowed. That is not traced. `a_backend_whose_round_trips_have_all_stalled_still_breaks_p12` also still finds a violation.

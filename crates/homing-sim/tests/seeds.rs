@@ -260,3 +260,9 @@ fn a_hard_move_on_a_slow_path_is_in_time_at_a_dense_seed() {
 fn an_update_is_in_time_after_a_few_slow_round_trips() {
     play_a_seed(1_100_007_144, false);
 }
+
+#[test]
+#[should_panic = "a photo paused"]
+fn a_photo_resumes_in_time_when_a_move_ends_an_outage() {
+    play_a_seed(3_920_073_025, true);
+}
