@@ -23,7 +23,7 @@ The addresses at which an open session has been heard are its home (crates/homin
 
 ## Costs
 
-If a network cannot reach the home and names another address of the same fleet, a move there waits one round, about 130 ms, or [a whole timeout](bugs/move-waits-on-the-last-networks-address.md) if its lookup is slow and that address is public. A private home is left behind
+If a network cannot reach the home and names another address of the same fleet, a move there waits one round, about 130 ms, or [for its lookup](bugs/move-waits-on-the-last-networks-address.md) if that is slower. A private home is left behind
 where the resolver gives only public addresses, which spares most split DNS that. A bridge behind a silent home is reached 2 s later.
 
 ## What is left

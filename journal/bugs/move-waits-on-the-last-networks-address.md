@@ -10,7 +10,11 @@
 
 **Cause.** A move's first two ports both went to [the home](../a-home-for-each-session.md) before the lookup ended. That no longer started the path afresh, so the third waited for a timeout.
 
-**Fixed** where the lookup gives only private addresses and the home is public: the path then starts afresh, if its second port is spent. The case of this name shows it.
+**What failed.** The first fix started the path afresh if the lookup gave only private addresses. A public one looks like the other region's,
+where starting afresh would throw away the home's answers, so that move stayed late.
 
-**Open** where the other address is public too, as `move-waits-on-the-last-networks-public-address` shows. That looks like a resolver that names the other region,
-where starting afresh would throw away the home's answers. The earlier bug, which ended those sessions, was worse.
+**Fix.** The client need not choose. If a lookup names a new address after a move's second port is spent, the session tries further ports at once, and keeps those that it has. The rule for private addresses is gone.
+
+**Cost.** Such a move spends up to two more IDs, though never those that are kept for moves.
+
+**Tests.** The case of this name, and `move-waits-on-the-last-networks-public-address`, whose data now takes 0.45 s.

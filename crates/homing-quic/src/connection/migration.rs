@@ -105,6 +105,12 @@ impl Connection {
         }
     }
 
+    pub(crate) fn try_more_ports(&mut self, name: u32) {
+        if let Some(paths) = self.paths.client() {
+            paths.try_more_ports(name);
+        }
+    }
+
     /// Client: whether bulk data may leave by this port.
     pub(crate) fn set_writable(&mut self, local: u32, is_writable: bool) {
         if let Some(paths) = self.paths.client() {

@@ -218,6 +218,14 @@ impl Dialer {
         self.advance(now);
     }
 
+    /// Has each session that is moving to the path of this name try further ports now, beside those
+    /// that it has. Call it when new ports would go to an address that has not been tried.
+    pub fn try_more_ports(&mut self, name: u32) {
+        for slot in &mut self.slots {
+            slot.connection.try_more_ports(name);
+        }
+    }
+
     /// Says that no datagram has left by the path of this name, as when it has no route. Nobody has
     /// seen its IDs then, so they serve again. Say false before the first datagram does leave.
     pub fn set_unsent(&mut self, name: u32, is_unsent: bool) {

@@ -89,11 +89,6 @@ impl Homes {
     }
 }
 
-/// Whether `home` is public, and a network names only private addresses, so that it may not reach it.
-pub(super) fn is_beyond(home: SocketAddr, listed: &[SocketAddr]) -> bool {
-    !is_private(&home) && listed.iter().all(is_private)
-}
-
 fn is_private(address: &SocketAddr) -> bool {
     match address.ip() {
         IpAddr::V4(ip) => ip.is_private(),

@@ -14,7 +14,7 @@ use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 use super::PathId;
 use super::addresses::{Addresses, look_up};
 use super::destination::{Destination, Host};
-use super::homes::{Homes, is_beyond};
+use super::homes::Homes;
 use super::memory::identify;
 use super::network::{Network, is_native, source_address};
 use super::socket::{PathSocket, Port};
@@ -463,17 +463,15 @@ impl PathSockets {
                 let kept = path.keep(&self.homes);
                 // What the dialer has sent here went nowhere, or to another network's address, and it
                 // should not wait for a timeout.
-                let is_wrong = |it: SocketAddr| {
-                    // Only a move's second port follows promptly.
-                    let is_unlikely = path.unanswered > 1 && is_beyond(it, path.addresses.listed());
-                    !path.addresses.lists(it) && (is_unlikely || !kept.contains(&it))
-                };
-                let is_misled = path.has_ports
-                    && path.heard_from.is_none()
-                    && path.sent_to.is_some_and(is_wrong);
+                let is_unheard = path.has_ports && path.heard_from.is_none();
+                let unlisted = (path.sent_to).filter(|it| is_unheard && !path.addresses.lists(*it));
+                let is_misled = unlisted.is_some_and(|it| !kept.contains(&it));
                 let has_route = || path.routed_address(path.addresses.listed()).is_ok();
                 if (path.is_stranded || is_misled) && has_route() {
                     self.start_afresh(dialer, now, index);
+                } else if unlisted.is_some() && path.unanswered > 1 {
+                    // The home may yet answer, so its ports stay. Only a move's second port follows unasked.
+                    dialer.try_more_ports(path.name);
                 }
             }
         }

@@ -146,6 +146,15 @@ impl ClientPaths {
         self.is_lossy
     }
 
+    /// Has the search on the path of this name try a round's ports now. Its rounds keep their times.
+    pub fn try_more_ports(&mut self, name: u32) {
+        let legs = [&mut self.active, &mut self.next].into_iter().flatten();
+        let here = legs.filter(|leg| leg.path.name == name);
+        for search in here.filter_map(|leg| leg.search.as_mut()) {
+            search.owes_ports = true;
+        }
+    }
+
     /// An acknowledgement that came to port `local` shows that more of the active port's packets have arrived.
     pub fn on_progress(&mut self, local: u32, context: &mut Context<'_>) {
         let works =
