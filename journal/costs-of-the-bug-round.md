@@ -12,27 +12,31 @@ Most costs below are counted from the code. Their figures are from single runs o
 | Fix | Cost | Measured |
 |---|---|---|
 | [Proof after the write](proof-after-the-write.md) | A receipt takes three more round trips: a shared read of the ledger, two shared GETs, and a HEAD. The fleet writes about 4 marks a second under load, and one in 15 s when idle. Each round trip to the ledger has a timer. | The median receipt on MinIO went from 13 to 19 ms. `e2e/slow.py` stored 46, 3,931 and 5,056 photos, against 48, 5,338 and 5,315. |
-| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | An upload of 1 MB to an `http://` service with no key took 7.2 ms of CPU, against 4.6. By `tcp://` it takes 2.2. |
+| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | An upload of 1 MB to an `http://` service with no key took 7.2 ms of CPU, against 4.6, and 2.2 by `tcp://`. That was before [the search skipped harmless lines](measuring-the-bug-round.md). |
 | [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. A lease's renewal takes each worker's lock once. | No |
 | [One identity for each update](one-identity-for-each-update.md) | An update with a key that is read at once takes a read and a commit of the ledger. `backed-up` takes a round trip to the phone. | No |
-| [Traces of replaced updates](bugs/superseded-update-is-shown-after-a-restart.md) | After an arrival, numbered plain updates wait for one reading of the ledger, for about a second at most. `superseded` takes a second commit. | No |
+| [Traces of replaced updates](bugs/superseded-update-is-shown-after-a-restart.md) | After an arrival, numbered plain updates wait for one reading of the ledger, for about a second at most. `superseded` takes a second commit. Each update with a key [leaves a row](bugs/replaced-routes-retry-has-no-trace.md) for a week past its expiry. A plain update at or below its sender's highest keyed sequence waits for one read of the ledger. | No |
 | [No filler](hung-backends.md#nats-29-with-no-filler) | NATS 2.9 needs very short pings to drop a hung backend. | An idle server then takes 11 to 14% of a core. |
 | [One order for items](one-order-for-items.md) | A photo that follows another has a long heading, and the phone sets priorities more often. | No |
-| [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. | No |
+| [Reconciling copies](reconciling-copies.md) | A repeat or refusal takes one more commit. `delete` lists the driver's objects or the whole store, and `import` reads all rows of its target. A folder's backend reads the leases every 5 s. `import` makes one more read of the source's ledger for each row, and `delete` reads a split's remnants. | No |
 | [Silent sessions](liveness.md) | The second session pings every 0.9 s while the first is silent. Without doubts, a close under loss can be slower. | On the virtual clock, the slowest of 60 took 34.8 s at 15% loss. |
 | Bytes before an end | A worker keeps up to 4,096 closed sessions, without buffers and outside its memory count. A relay's reset is a round trip later, or 1 s if its receiver is stalled. | No |
-| [Members beyond a cut](members-beyond-a-cut.md) | A handshake that is passed to another balancer takes one more hop. Commands ask every balancer, and wait up to 2 s for a silent one. | No |
+| [Members beyond a cut](members-beyond-a-cut.md) | A handshake that is passed to another balancer takes one more hop. Commands ask every balancer, and wait up to 2 s for a silent one. They take 2 s longer while a balancer of 0.3.0 runs and another is missing. | No |
 | [Silence is no proof](proof-after-the-write.md#silence-is-no-proof) | A mark takes two commits, and follows small items too. | No |
 | A fault of the store stops only what needs it | Each photo takes one more read of the ledger, beside its claim. A request that the bucket refuses may be sent twice. `recover` reads an item's spare writes once more. A backend has one more thread. | No |
-| [Budgets](budgets.md) | A connection to a service brings about 200 KiB in a round trip. Past a service's first 128, or 256 busy ones, it brings about 24 KiB and takes more system calls, and an HTTP/3 request counts for 32 KiB more. | No |
+| [Budgets](budgets.md) | A connection to a service brings about 200 KiB in a round trip. Past a service's first 128, or 256 busy ones, it brings about 24 KiB and takes more system calls, and an HTTP/3 request counts for 32 KiB more. After [a service's broadcast](bugs/broadcast-closes-drivers-sessions.md), the kernel may hold up to 32 KiB for each forwarded connection beyond the budget. | No |
 | [Bounded requests to the ledger](bugs/large-kept-updates-stop-the-ledger.md) | Updates of over 4 KiB are kept at 512 KiB in a round trip to each part. | No |
-| [A body that is itself a request](no-request-follows-a-body.md#a-body-that-is-itself-a-request) | With no key, a head waits up to 250 ms for a body of up to 4 KiB. With a key, bodies are read line by line too. | No |
-| Good tokens | A token with an unknown `kid` causes 24 fetches of the keys. Each courier event reads the monotonic clock once more, and each HTTP/3 request has one more wait. | No |
+| [A body that is itself a request](no-request-follows-a-body.md#a-body-that-is-itself-a-request) | With no key, a head waits up to 250 ms for a body of up to 4 KiB. With a key, the search ends at a body's first line, unless that is a request's. | No |
+| Good tokens | A token that fits no key causes fetches of the keys, and can cost two more signatures. Each courier event reads the monotonic clock once more, and each HTTP/3 request has one more wait. | No |
 | [Withdrawn token keys](withdrawn-token-keys.md) | A backend's first courier sessions wait up to 3 s for the other backends' answers. Until a fit balancer answers, it asks its seeds every 100 ms. | No |
-| [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached up to 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more. | No |
+| [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached up to 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more, or wait for its lookup and spend up to two more IDs. | No |
 | [Tries of UDP](bugs/quiet-phone-retries-udp-late.md) | A quiet phone on TCP wakes its radio every 16 s, as well as for its keep-alives. | No |
 | [Arrivals after a gap](bugs/arrival-is-lost-with-a-route.md), and [uploads in a drain](bugs/still-photo-prolongs-a-short-drain.md) | A session has about 88 more bytes, and each run of a stream's data takes one more comparison. | No |
-| [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | After an outage of the stream, such a driver's pings are saved up to 6 s later. | No |
+| [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | With a stream of pings, each run's first is published up to 100 ms later, or 5 ms for each backend of a large fleet. It is saved up to 8 s later beside a backend that has just fallen silent. | No |
+| [`kept` in a split of NATS](bugs/split-nats-never-answers-kept.md) | During a split, every update that may be kept goes by way of the ledger. | No |
+| [Checking for a full ledger](bugs/check-passes-a-full-ledger.md) | `homing check` writes and deletes 256 KiB in each part of a PostgreSQL ledger. | No |
+| [Shedding junk first](bugs/floods-crowd-out-others.md#junk-from-many-senders) | A balancer makes two or three more comparisons for each datagram. | At 0.04 cores, it seems to recover some seconds later from 60,000 junk packets a second. |
+| [Answering follow-ups](bugs/overload-outlasts-its-cause.md#follow-ups-that-drew-no-answer) | A follow-up after a loss draws one small packet. | No |
 
 The benchmarks that would show these are `bench/store`, `bench/gateway` with `--routes named-http,named-http2,http3`, `bench/dispatch`, `bench/uploads` and `scenarios/pelican-slice.toml`.
 
@@ -42,22 +46,31 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - A backend that is refused as a clone of a folder with its own ledger needs a restart. A standby that dies with `fsync` off must be unlisted, and a pooler in transaction mode is refused.
 - A backend with no `[dispatch]` that starts in an outage of the ledger admits nobody.
 - A cut-off backend holds its phones while no other is ready. A fleet that loses its quorum, a backend's machine and the ledger together holds its sessions. So does one of two regions that loses both the ledger and NATS.
-- While the ledger's answers take over 1.5 s, a `revoked` that would name lapsed backends is `unknown`.
+- While the ledger's answers take over 1.5 s, a `revoked` that would name lapsed backends is `unknown`. So is one for about 9 s after a backend with no lease falls silent, or after an outage if that backend was heard in the last 30 s.
 - The withdrawal of a JWT key ends open sessions. So does a clock that is wrongly stepped ahead, unless the fleet's other clocks outvote it.
-- After a split by a895c637, the first part's earlier events need the new part. While any part is away, no backend saves pieces of slow uploads.
+- A JWT with a wrong signature is refused only when its phone returns to a backend that has since fetched the keys, unless that backend saw its key replaced.
+- A stolen token's useless renewals can delay its driver's true renewal until the expiry. If over seven sessions of one driver renew under a key that has yet to be fetched, they can wait 5 s longer.
+- While the ledger is away, a plain update whose sequence lies among its sender's keyed ones is `unknown`.
+- After a split by a895c637, the first part's earlier events need the new part.
+- A dead repeat's copy from before a recovery stays as `unclaimed`, until a deletion selects it or `verify --clear-unclaimed` runs. A follower whose epoch began from another backup gets all kept events again.
 - A store that has lost its newest photo is refused until that is put back, or `homing photos create` is run.
 - An item that the store refuses holds up the later items of its delivery. A delivery with rival photos and no receipt waits for the operator's choice.
 - For a service with no key, the search refuses more bodies than before, and in HTTP/2 that ends the whole connection.
+- A proxy in front of a service with a key must pass the signed headers unchanged, and the service must list those that the proxy adds. A request fails the check if its server drops a header, as gunicorn does one with `_` in its name.
+- A session's 99th unread stream to a service waits. A phone of 0.3.0 keeps no streams back for items, which can wait 180 s behind a hung service, as at that release. With 64 closed uploads stuck there, it waits that long for a new stream, where it waited 3 s.
+- A drain lasts until `backend.drain_limit` for a hung service that is owed a whole upload, for an unfinished upload to a hung `http://` service, and for a service that has read a large upload and does not close. A stopping backend also waits up to 3 s for pieces to be deleted.
+- If every ready worker refuses an address, it is refused, as in 0.3.0, and does not go to a cordoned backend.
 - A lone balancer that is cut from all its backends for 12 s resets their sessions, and P3 now says so. A cordoned backend serves while every other is impaired, and the operator's machine must reach every balancer.
 - An app of 0.2 no longer loses a kept update when it is killed, but can be shown that one after its replacement.
 - The manual has two new limits. Only an open stream keeps a stock client's session in a drain, and the bytes before a reset are lost after 1 s without room.
-- A hung backend keeps its shards for about 7 s, where it kept them for 3.5. On NATS 2.9, a replicated stream's events are only *sent*.
-- A driver may have 1,024 connections to services on a backend, which holds an eighth fewer under one limit on open files. Connections that have carried a body hold up to a quarter of its local ports for a minute.
+- A hung backend keeps its shards for up to 8 s, where it kept them for 3.5. On NATS 2.9, a replicated stream's events are only *sent*.
+- A driver may have 1,024 connections to services on a backend, which holds an eighth fewer under one limit on open files. Under a limit of 1,024 open files, one driver may have 167 unfinished photos, in place of 256.
+- A connection that has carried a body holds a local port for a minute. Such ports are reused once they are an eighth of all, but not if the service lacks TCP timestamps or takes over 5 s to close, or if the client holds over half of its places.
 - Items are deferred once waiting ones take half of a worker's memory, or three eighths if their driver holds over a 256th.
 - On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
 - While a path loses over about 15% each way, doubts seldom close a dead session.
 - A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. The fix for [`--no-standby`](bugs/connect-stays-on-the-costly-link.md) was undone, since it could leave a user with no session.
-- A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart.
+- A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart. So does a lone certificate of a new private root, unless that root is in a `ca.pem` beside it.
 
 ## Bugs that the fixes brought
 
@@ -65,17 +78,13 @@ These are open, and a895c637 does not have them, or has them less.
 
 | Bug | What its fix mended |
 |---|---|
-| NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, or for up to 15 s with its own settings, where it took 5. | Filler broke routes, and lost pings. |
-| A busy gateway [can cut an upload at a proxy](bugs/left-connection-cuts-an-upload-at-a-proxy.md). [Some logs are refused](bugs/log-without-a-last-line-end-is-refused.md), and [an unusual answer drops a later request](bugs/sloppy-answer-drops-a-later-request.md). | Bodies passed for requests. |
-| A service that pauses [loses whole uploads](bugs/paused-service-loses-whole-uploads.md) past a session's 94th after 3 s, where it had 180. | A hung service blocked every item. |
-| A worker of 32 MiB [bears a broadcast](bugs/broadcast-closes-drivers-sessions.md) to about 1,000 forwarded connections, where it bore 1,600. It resets about half of 1,440 such streams of drivers, where it reset a seventh. | Sockets' buffers had no bound. |
-| With no `[dispatch]`, [a split holds sessions](bugs/split-stops-the-backends-that-wait.md) for about 10 s. [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds them throughout. | A cut-off backend served revoked drivers. |
+| NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, or for up to 15 s with its own settings, where it took 5. That is so if the backend is alone on its server, the ledger is down, or a program watches `homing.>`. | Filler broke routes, and lost pings. |
+| Past about 470 bodies a second, by arithmetic, requests to some services [fail for want of ports](bugs/left-connection-cuts-an-upload-at-a-proxy.md). With no key, [some logs are refused](bugs/log-without-a-last-line-end-is-refused.md). | Bodies passed for requests. |
+| [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds sessions. | A cut-off backend served revoked drivers. |
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
-| A move [waits on the last network's public address](bugs/move-waits-on-the-last-networks-address.md), and can miss P8. | Sessions went to the other region, and ended. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
-| One address can [make a backend `full` for all](bugs/one-address-sends-the-others-to-a-cordoned-backend.md). | A backend refused sessions while it was ready. |
-| A bucket's passing error can [change a photo's key](bugs/throttled-repeat-deletes-an-announced-key.md). | A repeat could not mend a rotten photo. |
-| A backend beyond a cut of NATS can [keep its shards for 33 s](bugs/backend-without-nats-keeps-its-shards.md). | Late heartbeats moved shards. |
+| A dead JWT is refused late [in a large fleet](bugs/large-fleet-is-slow-to-refuse-a-dead-jwt.md), or [in an outage of the keys](bugs/replaced-keys-jwt-waits-out-a-key-outage.md). | Good JWTs under a new key were called invalid. |
+| Under a tiny CPU quota, a balancer [seems to recover later from junk](bugs/floods-crowd-out-others.md#junk-from-many-senders). | Junk from many senders stopped moves. |
 
 ## Formats
 
@@ -83,14 +92,14 @@ The ledger's schema is unchanged. A backend of a895c637 ran beside a new one, an
 
 | Where | Change |
 |---|---|
-| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence is a further row of `kept`, with a negative `expires_us`, as are up to 64 traces for each driver. A forgotten photo leaves two rows. A split keeps one row for each moved receipt that has an event. |
+| The ledger | The mark is in the JSON of `head.label_written`, where a895c637 ignores it. Each key's highest sequence, and each keyed update's trace, is a further row of `kept` under a suffixed driver. A receipt's note has its lease, which a895c637 would publish at the end of `session` after a return to it. A forgotten photo leaves two rows. A split keeps one row for each moved receipt that has an event. |
 | The store | There are new objects under `v2/marks/`. A move into PostgreSQL deletes the folder's SQLite files. A folder with its own ledger gains `v1/commits` and `v2/ballast`. [A key holds its time](time-in-a-key.md), and has 32 bits to tell it from others of its sixteenth of a second, where it had 64 in all. |
 | The phone's folder | Its memory of updates has checksums. |
-| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Heartbeats are up to 26 bytes longer, for reads of the ledger and for clocks, and those over NATS about 9. A forwarded update has 4 more bytes. Each renewed JWT draws an answer of 14 bytes. |
+| Messages | A balancer's heartbeat has a further byte for its best sort of worker, which earlier nodes ignore. Heartbeats are up to 26 bytes longer, for reads of the ledger and for clocks, and those over NATS about 9. A forwarded update has 4 more bytes. A worker's grow by 1 to 5 more, to say that it refuses some address. Each renewed JWT draws an answer of 14 bytes, and a backend that accepts JWTs sends its claim's name with 5 more. |
 
 ## What was run
 
-The transport's and the items' long runs came before the last fixes.
+The transport's and the items' long runs came before the last fixes. A run that names a fix may lack others that were made at the same time.
 
 | Test | Seeds | Result |
 |---|---|---|
@@ -102,6 +111,10 @@ The transport's and the items' long runs came before the last fixes.
 | `rig/run faults/kit/history.py SEED` | 1 to 32 and 101 to 132 on earlier commits, and 201 to 216 on the last | 21 and 22 failed, and were fixed. The aim was 2,000. On a895c637, seeds 22, 23, 25, 26 and 28 fail. |
 | The same, with the later fixes to the store | 104 from 10001 | 100 pass. In 10020, 10022, 10035 and 10039 a command's ledger gave no answer in 5 s, on an overloaded machine. They passed when replayed, and were not traced further. |
 | The simulator, [with fewer excuses](reading-the-loosened-checks.md) | Plain 0 to 1,499, and 6,000 plain and 6,000 dense from 530000000 | All pass. |
+| The simulator, with [the fix for older sessions](bugs/older-session-never-takes-a-bridge.md) | 4,000 plain from 3100000000, and 3,000 dense from 3110000000 | All pass. |
+| The simulator, with [no forgiven round after losses](bugs/forgiven-round-hides-a-waking.md) | 4,000 dense from 4151001000 | All pass. |
+| The simulator, with the fixes for overload | 5,000 plain and 5,000 dense from 731000000 | Plain 731004483 breaks P8. It does on c9478e82 too. |
+| The simulator, with [the fix for a slow lookup](bugs/move-waits-on-the-last-networks-address.md) | 5,000 plain from 4152000000, and 5,000 dense from 4152100000 | All pass. |
 | `waking-lost-in-a-fade.toml` | 1,000 | [465 breaks P3](bugs/forgiven-round-hides-a-waking.md). |
 | `fuzz/requests.rs`, without `cargo-fuzz` | 1.5 million seeded inputs | No failure was reported. |
 | Real HTTP servers | 600 rounds on each of 8 ways | None of 6,784 requests was forged. |
@@ -122,11 +135,13 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | A lone orphan gets a receipt from `recover`, which cannot bring back what lived only in the ledger. | [Reconciling copies](reconciling-copies.md) | It holds, though a stream of events may still have small items and headers. |
 | The key that keeps release 0.2 out spoils some listings, and some buckets do not take it. | [Moving a ledger](moving-a-ledger.md) | The first holds. The second shows only that no other fence was found. |
 | A stock client's upload crawls beside its unread ones on a full worker. | [Budgets](budgets.md#what-is-left) | It holds in general, but not for the case's one session. |
-| A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It holds only for a pause that outlasts the lease. |
+| A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It held only for a long pause, and shorter ones have since been fixed. |
 | A failure reads as an end on Swift's detached descriptor. A TCP connection in its place was tried, and undone. | [Its bug](bugs/detached-descriptor-hides-a-failure.md) | It is likely, but untried on Apple's systems. |
-| A region that is cut off with its own NATS serves a revoked driver, and an outage that looks like a cut holds sessions. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | It holds. It does not cover a split's hold, or a revocation just before an outage. |
+| A region that is cut off with its own NATS serves a revoked driver, and an outage that looks like a cut holds sessions. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | It holds. It does not cover a revocation just before an outage. |
 | A backend cannot tell its own wrong clock from everyone else's. | [Its bug](bugs/one-slow-clock-accepts-expired-tokens.md) | None |
 | nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) | It holds for a plain form. [A partly read body is worse](bugs/lenient-servers.md). |
+| With no key, no search of bodies can both be safe and pass every log. | [Its bug](bugs/lenient-servers.md) | It holds, but to demand a key or refuse such logs would stop the forgery at a cost. |
+| After a restore with new file times, a deletion cannot date a photo of 0.3.0. | [Its bug](bugs/repeated-deletion-misses-an-undated-photo.md) | None |
 | A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) | None |
 | A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | The second holds. The first holds only in part, and only for today's doubts. |
 | An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) | The first holds. The second is a choice of cost, since a record in the ledger could give at most once. |
@@ -136,19 +151,16 @@ These have a likely fix, which was not built.
 
 | What remains | What it would take |
 |---|---|
-| [A second `recover` loses a resent photo](bugs/redated-receipts.md). | A ledger that records how far it went back |
 | [A lone backend trusts a withdrawn token key](withdrawn-token-keys.md). | A record in the ledger |
-| [Two stale backends let each other in](bugs/two-stale-backends-let-each-other-in.md). | An answer that names a backend's own stale keys |
+| [Two stale backends let each other in](bugs/two-stale-backends-let-each-other-in.md) after a pause of over 10 s. | A remedy in which the operator says that the other backends are gone |
 | [A region with no `[dispatch]` serves a revoked driver](bugs/cut-off-region-without-dispatch-serves-on.md). | A roll that names each backend's fleet |
 | [A lapsed backend serves a driver who was revoked just before an outage](bugs/slow-ledger-lets-a-lapsed-backend-serve.md). | Balancers that pass on the latest revision |
-| [A JWT is refused just after its key is published](bugs/just-published-key-is-called-invalid.md). | A record of each token that waits for a fetch |
-| [A split holds sessions](bugs/split-stops-the-backends-that-wait.md). | Letting the old setting renew in the first part |
-| [A colleague's JWT passes with no coverage](bugs/colleagues-jwt-passes-with-no-coverage.md) in a folder that has had a session. | A backend that tells the phone which claim it reads |
 | [A photo past its quota is sent at every try](bugs/photo-past-its-quota-is-sent-again-and-again.md). | A change in the phone, which may send 512 KiB before any refusal |
-| [A photo's event lacks its lease](bugs/photo-event-lacks-its-lease.md). | A new column in the ledger |
-| [HTTP/2 stays at a service's old address](bugs/unused-stream-stays-at-the-old-service.md). | A `GOAWAY` from the gateway |
+| [A large fleet is slow to refuse a dead JWT](bugs/large-fleet-is-slow-to-refuse-a-dead-jwt.md). | A backend that holds the hello until its next fetch has ended |
+| [A planned stop drops events while NATS is away](bugs/drain-drops-a-departure-while-nats-is-away.md). | Leaving them in the ledger |
+| [`homing drain` counts its time twice](bugs/drain-by-command-counts-its-time-twice.md). | One deadline for the whole drain |
 
-A replaced route's plain retry [can still show](bugs/superseded-update-is-shown-after-a-restart.md) once its trace is gone, and so can [four other kinds of retry](bugs/replaced-routes-retry-has-no-trace.md). A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
+A replaced route's retry with other headers [can still show](bugs/replaced-routes-retry-has-no-trace.md) if the ledger has no trace of it, or does not answer. A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
 The lasting collapse of NATS in the run at scale [was not reproduced](bugs/overloaded-nats-stays-collapsed.md) on one machine.
 A last search still spends the IDs that are kept for moves, since [keeping some back only moves the failure](liveness.md#what-is-still-open). The timeouts of quinn's sessions and one wait of 43.7 s were not traced.
 In one control run of `retry-with-keep-is-shown-twice`, an app showed nothing in the 40 s after a pause of 10 s. Neither 24 reruns nor 1,440 rounds of the same steps showed it again.

@@ -5,28 +5,23 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
 - [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
-- [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
-- [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
+- [Without NATS, `homing drain` takes twice its time, and a repeat cannot find the backend](drain-by-command-counts-its-time-twice.md)
+- [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
+- [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
-- [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
-- [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
+- [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
+- [A large fleet is slow to refuse a JWT whose key it never had](large-fleet-is-slow-to-refuse-a-dead-jwt.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [Some servers still take part of a body for a request](lenient-servers.md)
-- [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
-- [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
-- [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
-- [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
-- [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
-- [A resent photo can still be lost, or lose its key, in a restore](redated-receipts.md)
-- [Four kinds of retry still show a replaced route after its replacement](replaced-routes-retry-has-no-trace.md)
+- [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
+- [In an upgrade from c18dcb62, `homing sessions` misses the old backends and exits with 0](sessions-misses-the-old-backends-in-an-upgrade.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
-- [A backend that stays out for a withdrawn token key is let in by another stale one](two-stale-backends-let-each-other-in.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 - [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
@@ -35,12 +30,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
-- [A backend that has lost NATS keeps its shards, so other backends' drivers get no updates for 33 s](backend-without-nats-keeps-its-shards.md)
+- [One driver's body gives another's signed request a body](body-gives-a-signed-request-a-body.md)
 - [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
-- [A service's broadcast closes sessions](broadcast-closes-drivers-sessions.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
+- [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
 - [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
@@ -49,17 +44,23 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
 - [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
+- [A Wi-Fi that flapped during a gap in coverage ended living sessions](flapping-wifi-ends-a-living-session.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
 - [A round that the phone forgave hid its backend's waking](forgiven-round-hides-a-waking.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
-- [While PostgreSQL's data disk is full, no photo gets a receipt, but backends call their store ready and `check` passes](full-ledger-leaves-the-store-ready.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
+- [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
+- [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
+- [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
+- [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
 - [An accepted upload loses its end at HAProxy](left-connection-cuts-an-upload-at-a-proxy.md)
+- [Some servers still take part of a body for a request](lenient-servers.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
+- [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
-- [A move waits on the last network's address, though its lookup has named another](move-waits-on-the-last-networks-address.md)
+- [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
 - [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
@@ -67,23 +68,21 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Another driver's JWT passes for the owner's](other-drivers-jwt-passes-for-the-owners.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [An overloaded NATS loses arrivals, and may not recover](overloaded-nats-stays-collapsed.md)
-- [A service that pauses loses whole uploads](paused-service-loses-whole-uploads.md)
 - [`rebind()` sends the old ID on the new network](rebind-sends-the-old-id-on-the-new-network.md)
 - [An app of release 0.2 loses a kept update](released-app-loses-a-kept-update.md)
-- [A running backend loads a renewed certificate that lacks its intermediate, and no new phone can connect](renewal-without-its-intermediate-is-loaded.md)
 - [A repeated deletion misses a photo that was restored from a copy](repeated-deletion-misses-a-restored-photo.md)
+- [A repeated deletion silently missed photos of release 0.3](repeated-deletion-misses-an-undated-photo.md)
+- [A phone kept a replaced key's JWT for as long as the keys could not be fetched](replaced-keys-jwt-waits-out-a-key-outage.md)
+- [Four kinds of retry show a replaced route after its replacement](replaced-routes-retry-has-no-trace.md)
 - [If an app restarts while the stream is away, the stream keeps its newer pings before its older ones](restarted-apps-pings-are-saved-out-of-order.md)
 - [A restore by one mark goes unseen](restore-by-one-mark-goes-unseen.md)
 - [One driver adds headers to another's signed request and shortens its body, and the signature stays good](signed-request-carries-anothers-headers.md)
-- [After a sloppy answer, the request behind the next body is dropped](sloppy-answer-drops-a-later-request.md)
 - [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
-- [With no NATS, the first restart of a ledger's split stops every other backend's sessions](split-stops-the-backends-that-wait.md)
 - [In an upgrade, a stale snapshot is still taken for the store if the latest events are all small items](stale-clone-passes-behind-small-items.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 - [A replaced route's plain retry is shown once the backends have forgotten its key](superseded-update-is-shown-after-a-restart.md)
-- [A repeat deleted a sound photo's key while the bucket throttled reads](throttled-repeat-deletes-an-announced-key.md)
-- [A stream's first request goes to a service that a reload has moved](unused-stream-stays-at-the-old-service.md)
+- [A backend that stays out for a withdrawn token key is let in by another stale one](two-stale-backends-let-each-other-in.md)
 
 ## Proven impossible to fix
 
@@ -97,14 +96,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
-- [`homing connect --no-standby` cannot reach a proxy on its first link](no-standby-bars-a-proxy-on-the-first-link.md)
-- [`homing connect --no-standby` bars a sound Wi-Fi for a link that has only a link-local address](no-standby-bars-the-only-link-with-an-address.md)
-- [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [An absent part of the ledger stops all kept updates](absent-part-stops-all-kept-updates.md)
 - [While any one part of a split ledger is away, no driver of any part gets a receipt](absent-part-stops-every-drivers-photos.md)
+- [No backend saved pieces while any part of the ledger was away](absent-part-stops-every-drivers-pieces.md)
 - [`acceptStream` never gave an older session's streams, though the phone acknowledged them](accept-stream-forgets-the-older-session.md)
 - [`create` on a copy excused receipts that the fleet's store gave for two minutes afterwards](acceptance-excuses-later-receipts.md)
 - [After `create` on a backup, its copy gave receipts while half copied](accepted-backup-serves-half-copied.md)
@@ -125,6 +122,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend without a ledger hides an outage](backend-without-a-ledger-hides-an-outage.md)
 - [A backend without dispatch admitted a revoked driver](backend-without-dispatch-admits-a-revoked-driver.md)
 - [A backend that is unready for lack of JWT keys is still given new sessions, and turns each away](backend-without-jwt-keys-takes-sessions.md)
+- [A backend that has lost NATS keeps its shards, so other backends' drivers get no updates for 33 s](backend-without-nats-keeps-its-shards.md)
 - [A backend without NATS stops every `kept`](backend-without-nats-stops-kept.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
 - [Once 8,000 small items wait for their events, a ledger behind a link of 100 Mbit/s never publishes another photo's event](backlog-of-events-never-fits-one-request.md)
@@ -147,6 +145,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A full bridge whose admin port has idle connections runs out of descriptors, spins, and leaves new connections waiting](bridge-spins-without-descriptors.md)
 - [One refused listing made a backend forget its streams](brief-refusal-unguards-a-stream.md)
 - [A backend that dies in its first second with no lease is never `gone`](briefly-serving-backend-is-never-gone.md)
+- [A service's broadcast closes sessions](broadcast-closes-drivers-sessions.md)
 - [A chain that failed every session passed `homing check`, and some reloads](broken-chain-passes-check-again.md)
 - [A backend whose `$TMPDIR` was full refused large photos for ever, but stayed ready and kept its phones](broken-tmpdir-keeps-phones.md)
 - [After a bucket was copied to a folder, every user could read the photos in its claims](bucket-copied-to-a-folder-is-readable.md)
@@ -164,6 +163,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Behind a leaf node, `homing check` fails settings that work, and can advise a harmful change](check-asks-the-leafs-jetstream.md)
 - [`homing check` did not look at the state directory of the shipped unit](check-ignores-the-units-state.md)
 - [`homing check` passes a NATS account whose `max_payload` is too small, and backends then refuse large pings](check-misses-an-accounts-max-payload.md)
+- [`homing check` passed while PostgreSQL's data disk was full](check-passes-a-full-ledger.md)
 - [`homing check` passes a gateway whose ledger does not exist, and which then serves nobody](check-passes-a-gateway-with-no-ledger.md)
 - [`homing check` passed a bucket's key that cannot list marks](check-passes-a-key-that-cannot-list.md)
 - [`homing check` passes a bucket's key that cannot store photos, or cannot delete](check-passes-a-key-that-cannot-store.md)
@@ -179,6 +179,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A restore that copied `v1/checks/` last was accepted with no `create`](checks-last-accepts-itself.md)
 - [The remedy that `check` named discarded a folder's ledger](checks-remedy-discards-a-folders-ledger.md)
 - [A silent session can spend IDs that it keeps for moves on ports that then fail](checks-spend-kept-ids.md)
+- [A move's events lead nowhere if a killed import was cleared up](cleared-import-leaves-events-with-dead-keys.md)
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
@@ -192,11 +193,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [Closing the courier discards the rest of a finished stream](closing-the-courier-drops-finished-streams.md)
 - [A colleague's JWT passes as a renewal, and his photos are stored as the owner's](colleagues-jwt-passes-as-a-renewal.md)
+- [Three commands trusted a source that they had not checked](commands-leave-their-sources-unchecked.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
 - [A confirmed ping was lost if its backend or NATS server died](confirmed-ping-dies-with-a-node.md)
 - [32 photos of one byte took a backend from 82 to 1,000 MiB](conflicts-read-outside-the-budget.md)
 - [`homing connect` bypassed a new VPN](connect-bypasses-a-new-vpn.md)
+- [`homing connect` bypasses a VPN that bars IPv6](connect-bypasses-a-vpn-that-blocks-ipv6.md)
 - [`homing connect --service` calls a good JWT invalid if `courier.jwt.claim` is not `sub`](connect-cannot-use-a-jwts-claim.md)
 - [Stopping `homing connect` left the service's connections open for three minutes](connect-exit-leaves-connections.md)
 - [`homing connect NAME:PORT` exited if it started before DNS was up](connect-exits-without-dns.md)
@@ -214,6 +217,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
 - [`photos create` as root made a store that the folder's owner could not open](create-as-root-locks-out-the-owner.md)
 - [`create` could date a restored copy at the present](create-dates-a-copy-too-late.md)
+- [After a restore, `homing check` advises `create`, which hides the ledger's losses](create-hides-a-restored-ledger.md)
 - [`create` took back an abandoned ledger](create-takes-back-an-abandoned-ledger.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A cut hid a standby without fsync](cut-hides-a-standby-without-fsync.md)
@@ -259,9 +263,11 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With no token source, `enqueue` hangs for good after another driver's JWT](doubted-token-hangs-enqueue.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
 - [A drain at once closes a session that its handler holds](drain-closes-a-held-session-at-once.md)
+- [A drain cuts a whole upload that its service is reading](drain-cuts-a-whole-upload-that-is-being-read.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A drain cuts an advancing upload through a gateway](drain-cuts-an-advancing-gateway-upload.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
+- [A draining backend left its last photo's pieces](drain-leaves-the-last-photos-pieces.md)
 - [Once a draining backend's first worker was empty, every receipt took 3.9 s](drain-slows-receipts.md)
 - [A drained worker stopped before the clients that it had sent a Retry returned](drain-strands-retried-dials.md)
 - [A balancer that has drained and gone blocks the verdict on lost backends](drained-balancer-blocks-verdict.md)
@@ -299,6 +305,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A far region never reached the ledger](far-region-never-reaches-the-ledger.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [While the photos' stream is away, `homing.photos` says that a program has caught up when hundreds of receipts' events are missing](fetch-is-caught-up-without-the-latest-photos.md)
+- [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [When an idle backend pauses beyond a slow link, another's filler breaks the NATS route, and a healthy driver's confirmed pings are lost](filler-breaks-a-nats-route-and-loses-sent-pings.md)
 - [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
 - [An app that names no driver waited without end to queue its first photo offline](first-photo-waits-for-a-token.md)
@@ -311,6 +318,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A short outage of a folder store shuffles the queue](folder-outage-shuffles-the-queue.md)
 - [Ann's folder took Bob's photos without an error, and stored them as Ann's](folder-takes-another-drivers-photos.md)
 - [A follower skipped events after a move](follower-skips-events-after-a-move.md)
+- [A follower skips events if a later backup is restored after an earlier one](follower-skips-events-of-a-second-restore.md)
 - [A follower skipped what a restore imported](follower-skips-what-a-restore-imports.md)
 - [`homing forget-absent` stops at a balancer of release 0.2](forget-absent-stops-at-an-old-balancer.md)
 - [A backend that was not allowed to go first held up the one that was](founder-that-may-not-found.md)
@@ -322,6 +330,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A full disk shows a read update again](full-disk-shows-a-read-update-again.md)
 - [An update that was read on a full disk was shown again by a later run](full-disk-shows-update-twice.md)
 - [Once phones have filled a folder's disk, `homing photos delete` fails, so no command can free any space](full-folder-refuses-to-delete.md)
+- [While PostgreSQL's data disk is full, no photo gets a receipt, but backends call their store ready and `check` passes](full-ledger-leaves-the-store-ready.md)
+- [A full store gave a repeat no receipt](full-store-gives-a-repeat-no-receipt.md)
 - [A full store stopped small items after a restart](full-store-stops-small-items-after-a-restart.md)
 - [A gap in coverage joins two short cuts into one](gap-in-coverage-joins-two-short-cuts.md)
 - [On Garage, a prefix that the manual allows made `photos create` fail](garage-prefix-of-the-manual-fails.md)
@@ -348,7 +358,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [The histogram of handovers had no `+Inf` bucket](histogram-lacks-inf.md)
 - [In an outage of the ledger, a backend that admits nobody gets its full share of new phones, and keeps them, while another serves](holding-backend-takes-new-phones-in-an-outage.md)
 - [Photos that wait behind an unfinished one escape their driver's share of the store](hostile-items.md)
-- [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
+- [An HTTP/2 connection stays at a service's old address](http2-stays-at-the-old-service.md)
 - [The HTTP/3 gateway resets targets that services take](http3-refuses-what-a-service-takes.md)
 - [The HTTP/3 gateway refused some requests and responses that its manual did not list](http3-resets-ordinary-urls.md)
 - [An update without a sequence that waited in a hung backend was shown after a newer one](hung-backend-shows-old-update-last.md)
@@ -369,8 +379,10 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
 - [A photo that was erased during a move was served again](import-serves-an-erased-photo.md)
+- [`import` sets the true photo aside, after `recover` has given its receipt to half of it](import-sets-aside-what-recover-got-damaged.md)
 - [A move kept a forgotten photo in place of its replacement](import-sets-the-receipts-photo-aside.md)
 - [`import` skipped a shared folder's named items](import-skips-a-shared-folders-items.md)
+- [`import` silently skips the items that a damaged ledger lacks](import-skips-what-a-damaged-ledger-lacks.md)
 - [`photos import` and `list` left out what they could not stat, and exited with 0](import-skips-what-it-cannot-stat.md)
 - [`import` trusted a ledger that had moved](import-trusts-a-ledger-that-has-moved.md)
 - [An interrupted move could not be finished](interrupted-move-can-never-be-finished.md)
@@ -399,7 +411,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [On a very slow link to NATS, one driver's large ping stops every driver's pings for as long as the link is slow](large-ping-on-a-slow-link-stops-all-events.md)
 - [After the last driver's session is refused, the next driver's courier takes up no second session](last-drivers-refusal-stalls-the-next-in-a-drain.md)
-- [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
+- [Under a CPU quota, a full worker holds back answers for up to 5 s](late-answers-wait-for-credit.md)
 - [One backend's stall makes every backend announce its arrivals again](late-backend-makes-all-announce-again.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
 - [A balancer that was told to drop reserved networks stayed isolated with its default route back](late-bogon-route-isolates-a-balancer.md)
@@ -410,8 +422,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A stream of the same name in another domain makes the phone discard a ping that the named stream would take](leafs-namesake-stream-discards-a-ping.md)
 - [A backend with no lease escaped a revocation](leaseless-backend-escapes-a-revocation.md)
-- [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
 - [The ledger's `password_file` is accepted though every user can read it](ledgers-password-file-may-be-open-to-all.md)
+- [Left connections take their driver's places](left-connections-take-their-drivers-places.md)
 - [A service's `Content-Length` trailer ended an HTTP/3 client's session](length-in-a-trailer-ends-a-session.md)
 - [A lift never reached an absent part of the ledger](lift-never-reaches-an-absent-part.md)
 - [Healthy balancers under a light load sometimes lose packets](light-load-loses-packets.md)
@@ -430,19 +442,23 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
+- [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
 - [A marker passes a photo that never failed](marker-passes-a-photo-that-never-failed.md)
 - [`buffered-photos-jam-a-slow-link` failed if its fleet was slow to start](marks-jam-the-narrow-links-imitation.md)
 - [A photo that one import missed and the next mended outlives its deletion, and displaces its successor](mended-photo-outlives-its-deletion-in-a-move.md)
 - [A backend heard nothing more after NATS had refused its subscriptions for a while](mended-right-leaves-a-backend-deaf.md)
+- [Importing a backup to mend a move drops the move's kept updates](mending-a-move-drops-its-kept-updates.md)
 - [An import that mended one photo revived forgotten ones](mending-import-revives-forgotten-photos.md)
 - [MinIO hid photos whose names end in `__XLDIR__` from `photos list`](minio-hides-xldir-names.md)
 - [Doubts that come and go hold up a close](missed-doubts-hold-up-a-close.md)
+- [`homing status` failed for ten minutes after a drain that one balancer had missed](missed-goodbye-fails-status.md)
 - [A balancer that missed a new secret and starts behind a cut is ready, and drops packets](missed-secret-behind-a-cut.md)
 - [A balancer that missed a new secret is ready if the nodes that it hears hold the secret but do not use it](missed-secret-is-held-but-unused.md)
 - [A folder that was away for a moment turned queued photos into lasting refusals](missing-folder-refuses-queued-photos.md)
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A move dropped the receipt of a lost photo](move-drops-the-receipt-of-a-lost-photo.md)
 - [A move dropped unpublished events](move-drops-unpublished-events.md)
+- [A move into a ledger of two parts gives items two events](move-into-two-parts-doubles-events.md)
 - [A move into two parts stopped the second's events](move-into-two-parts-stops-the-seconds-events.md)
 - [A move between MinIO buckets lost the photos that MinIO does not list](move-loses-hidden-photos.md)
 - [A move into a bucket dropped kept updates](move-to-a-bucket-drops-kept-updates.md)
@@ -451,6 +467,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [One move ends a living session if the new network's resolver names the other region](move-to-another-regions-resolver-ends-the-session.md)
 - [A move to an IPv6-only interface misses P8, and takes 5.5 s to reach a bridge](move-to-nat64-waits-on-ipv4.md)
 - [A move into PostgreSQL dropped kept updates](move-to-postgres-drops-kept-updates.md)
+- [A move waits on the last network's address, though its lookup has named another](move-waits-on-the-last-networks-address.md)
 - [A store that was copied to another kind of service could never be used](moved-bucket-is-never-usable.md)
 - [In a move between buckets, a backend gave receipts before the last copy was done](moved-bucket-is-used-before-create.md)
 - [A moved folder revived a forgotten photo](moved-folder-revives-a-forgotten-photo.md)
@@ -483,6 +500,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [The next driver's courier has no session while the last driver's closed one owes bytes](next-driver-waits-for-the-last-ones-upload.md)
 - [A backend with no `[dispatch]` table admitted revoked drivers](no-dispatch-ignores-revocations.md)
 - [Having no route cost an ID, so ten Wi-Fi drops in a dead zone ended a session](no-route-burns-ids.md)
+- [`homing connect --no-standby` cannot reach a proxy on its first link](no-standby-bars-a-proxy-on-the-first-link.md)
+- [`homing connect --no-standby` bars a sound Wi-Fi for a link that has only a link-local address](no-standby-bars-the-only-link-with-an-address.md)
 - [A node stayed ready after a lasting task had panicked](node-stays-ready-after-a-panic.md)
 - [A service's odd `Content-Length` made a client end its session](odd-content-length-closes-session.md)
 - [On Garage, one odd key among a driver's photos stopped that driver's new photos](odd-key-stops-a-drivers-photos.md)
@@ -501,6 +520,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
 - [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
+- [After a backend's pause of 3 s, open connections no longer go to TCP on a narrow, policed or cutting network](older-session-never-takes-a-bridge.md)
+- [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
 - [One driver's large photos held another's for 28 s](one-driver-takes-all-sending-memory.md)
@@ -528,11 +549,14 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
+- [A passing read error made a repeat delete an announced key](passing-read-error-deletes-an-announced-key.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
+- [A service that pauses loses whole uploads](paused-service-loses-whole-uploads.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby](phone-returns-to-a-wifi-that-is-seconds-late.md)
+- [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [A photo that fits the quota is refused again and again, because the pieces of its own interrupted upload are counted too](photo-within-quota-is-refused-for-its-own-pieces.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
@@ -560,16 +584,20 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
 - [Receipts skipped a newly named standby](receipts-skip-a-newly-named-standby.md)
+- [`recover` deletes a restored SQLite ledger without reading it](recover-deletes-a-restored-own-ledger.md)
 - [`recover` gave no events from a plain copy](recover-from-a-plain-copy-gives-no-events.md)
 - [`recover` hid what a lost ledger had held](recover-from-an-empty-database-hides-its-losses.md)
 - [`recover` misdated a restored part](recover-misdates-a-restored-part.md)
 - [`recover` preferred a damaged copy](recover-prefers-a-damaged-copy.md)
 - [`recover` refused a backup from before the last release's move](recover-refuses-a-backup-from-before-an-old-move.md)
 - [`recover` refused a backup from before a move](recover-refuses-a-backup-from-before-the-move.md)
+- [`recover` gives a resent item the headers of the one that was erased](recover-revives-a-forgotten-items-headers.md)
 - [`recover` took the headers off an item's event](recover-strips-an-events-headers.md)
+- [When a split's new part is lost, `recover` destroys the small items that the first part still has](recover-strips-the-sound-parts-events.md)
 - [`recover` took an empty mount point for the store](recover-takes-an-empty-mount-point.md)
 - [`recover` joins a fleet's ledger to another store's folder, if the fleet once imported that folder](recover-takes-an-imported-folder.md)
 - [After `recover` from a store's backup, backends call the recovered store a copy, and give no receipts](recovered-store-is-called-a-copy.md)
+- [A resent photo was lost, or lost its key, in a restore](redated-receipts.md)
 - [A maintenance page in front of the bucket gave false conflicts and false receipts](redirect-gives-false-conflict.md)
 - [A refusal is skipped behind a held stream](refusal-is-skipped-behind-a-held-stream.md)
 - [A refused clone took over at a restart](refused-clone-takes-over-at-a-restart.md)
@@ -600,6 +628,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A certificate's renewal reloads every other key file, and is lost if one of them is wrong](renewal-loads-an-unsignalled-token-key.md)
 - [`homing check` and SIGHUP take a chain that does not chain, or that drops the server's name](renewal-takes-a-broken-chain.md)
 - [A JWT under a new key that `set_token` gives in good time is ignored, so the session and its streams end when the old one expires](renewal-under-a-new-key-is-lost.md)
+- [A running backend loads a renewed certificate that lacks its intermediate, and no new phone can connect](renewal-without-its-intermediate-is-loaded.md)
 - [A renewed `.creds` file is never read, so backends lose NATS when the old JWT expires, while `homing check` passes](renewed-nats-credentials-are-never-read.md)
 - [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
@@ -607,6 +636,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A repeat in a wrong bucket hid a stored photo](repeat-in-a-wrong-bucket-hides-a-stored-photo.md)
 - [The manual's repeated deletion erased too much](repeated-deletion-by-age-erases-every-photo.md)
 - [A repeated deletion erased a photo that was sent again](repeated-deletion-erases-a-resent-photo.md)
+- [A repeated header fails the signature at a WSGI service](repeated-header-fails-the-signature.md)
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
 - [A repeated revocation was dropped in an outage](repeated-revocation-is-dropped-in-an-outage.md)
 - [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
@@ -638,6 +668,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A restore lost the receipt of a photo that had replaced another](restore-loses-a-replaced-photos-receipt.md)
 - [Backends gave receipts from a bucket that was still being restored](restore-under-way-gives-receipts.md)
 - [A restore into a new folder gave receipts before its photos came, if it got the old inode number](restored-folder-accepts-itself.md)
+- [A restored store keeps erased bytes, some beyond any `delete`](restored-store-keeps-erased-bytes.md)
 - [A resumed item is passed by the next](resumed-item-is-passed.md)
 - [A ticket kept a client certificate alive after its issuer had expired](resumption-ignores-issuers.md)
 - [After a store outage, a retaken photo was stored in place of the first](retake-overtakes-first-photo.md)
@@ -702,6 +733,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After a SIGHUP during an outage of DNS, a node ignores SIGTERM for 10 s for each name in `fleet.balancers`](silent-resolver-holds-up-a-stop.md)
 - [`photos list --since` ignored a time's offset](since-ignores-the-offset.md)
 - [`photos list --since` missed a photo whose receipt came late](since-misses-a-late-receipt.md)
+- [After a sloppy answer, the request behind the next body is dropped](sloppy-answer-drops-a-later-request.md)
 - [A backend behind a queue of over 3 s is reset as silent while the balancer is passing on its answers](slow-backend-is-reset-while-it-serves.md)
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
 - [On an IPv6-only network whose DNS64 answers AAAA over 50 ms after A, the client never connects](slow-dns64-keeps-a-phone-off-nat64.md)
@@ -722,8 +754,11 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
 - [A silent session with no ID left was never closed](spent-session-is-never-closed.md)
 - [A split from a lagging copy went unseen](split-from-a-lagging-copy-goes-unseen.md)
+- [While NATS is split, no update is answered `kept`](split-nats-never-answers-kept.md)
 - [A split put a driver's events out of order](split-saves-a-drivers-events-out-of-order.md)
+- [With no NATS, the first restart of a ledger's split stops every other backend's sessions](split-stops-the-backends-that-wait.md)
 - [A split stripped events of their bodies](split-strips-events-of-their-bodies.md)
+- [A verdict on a renewal broke its session if it came in two packets](split-verdict-breaks-a-session.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
 - [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
@@ -741,6 +776,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A standby without fsync was accepted](standby-without-fsync-is-accepted.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
+- [Steady revocations were answered `unknown` beside a gateway and a lapsed backend](steady-revocations-are-never-confirmed.md)
 - [A full gateway resets streams that are read slowly](steady-slow-readers-are-reset.md)
 - [An upload that had long stood still made a short drain last 10 s](still-photo-prolongs-a-short-drain.md)
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
@@ -764,6 +800,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An update was `superseded`, and a driver's older phone then showed it](superseded-while-older-holds-it.md)
 - [Balancers that start beside a silent one reset no phone of a backend that they have not heard](survivors-reset-no-stranger.md)
 - [A suspended app with an unread update is never woken](suspended-app-with-an-unread-update-is-never-woken.md)
+- [A repeat deleted a sound photo's key while the bucket throttled reads](throttled-repeat-deletes-an-announced-key.md)
 - [A service that read an upload steadily was called stalled](timeout-while-service-reads.md)
 - [With 9 kB of requests, one driver makes a backend hold a gigabyte, by resuming a large stored photo with a size of one byte](tiny-resumptions-take-gigabytes.md)
 - [A NATS server with `handshake_first` cannot be reached](tls-first-nats-is-unreachable.md)
@@ -773,6 +810,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A token outlived a corrected clock](token-outlives-a-corrected-clock.md)
 - [A response in `Transfer-Encoding: gzip, chunked` reached the client as unlabelled gzip](transfer-coding-label-dropped.md)
 - [A trial of the bucket dropped a move's events](trial-of-the-bucket-drops-a-moves-events.md)
+- [After a trial of the bucket, a move revives a route that was read and replaced](trial-of-the-bucket-revives-a-replaced-route.md)
 - [A phone that was turned away is late for its reset](turned-away-phone-follows-up-late.md)
 - [Two balancers that are cut off together stay ready, and drop all their traffic](two-balancers-cut-off.md)
 - [Balancers that started together could take the same tunnel port](two-balancers-take-one-port.md)
@@ -787,6 +825,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
 - [With no stream at all, a backend kept every event if JetStream never answered its listing](unanswered-listing-keeps-every-event.md)
 - [Putting the old secret file back during the second step stopped every balancer](undoing-step-2-stops-every-balancer.md)
+- [Wrongly signed renewals escaped their driver's ration if they had an expiry](unexpired-bad-renewals-escape-the-drivers-ration.md)
 - [An update was `unknown` just after a drain, though the phone was there](unknown-just-after-a-drain.md)
 - [A control message of kind 0x10, or an unknown one over 65,536 bytes, closed the session](unknown-kind-closes-session.md)
 - [One draining backend turned `offline` and `revoked` into `unknown` for the whole fleet](unknown-while-draining.md)
@@ -803,6 +842,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [One backend that could not read its state file stopped every backend's receipts](unreadable-state-stops-the-fleet.md)
 - [`check` and `status` passed over a balancer whose name did not resolve](unresolved-balancer-is-not-missed.md)
 - [A healthy balancer stood aside when an IPv6 route that no phone used went](unused-ipv6-route-isolates-a-balancer.md)
+- [A stream's first request goes to a service that a reload has moved](unused-stream-stays-at-the-old-service.md)
 - [`homing up` accepted a missing store that `homing check` refused](up-accepts-a-missing-store.md)
 - [`homing up` made a new store where its volume was not mounted](up-creates-an-unmounted-store.md)
 - [`homing up` replaced a missing store](up-replaces-a-missing-store.md)
