@@ -13,3 +13,5 @@ That fails with `no_advertise`, behind one advertised address, and across leaf n
 **Cost.** About 80 bytes for each session, and some arrivals with `"again": true` after a backend's pause.
 
 **Tests.** `faults/run arrival-is-lost-with-a-route arrival-is-lost-beyond-every-backend`. The expected failure `arrival-is-lost-beyond-an-unadvertised-server` shows the rest.
+
+**An independent reading** of the unadvertised server. The argument shows that a backend cannot notice that cut. It does not show that only a stream helps, since backends could repeat every arrival at intervals, at a cost in traffic.

@@ -15,3 +15,5 @@ The manual now says so, and no longer sends a first retry by the plain subject, 
 **Cost.** None of its own.
 
 **Test.** `faults/run overloaded-nats-stays-collapsed`.
+
+**An independent reading** of the retries. The arithmetic holds for a dispatcher that retries every second across the full route. It says nothing of one that backs off.

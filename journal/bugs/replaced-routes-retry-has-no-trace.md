@@ -36,3 +36,7 @@ or if no backend remembers that try and the ledger missed it or has not answered
 One that changes its key is shown if the ledger has yet to learn that this phone has the replacement.
 
 **Tests.** The four cases above, `superseded-update-is-shown-after-many-routes`, `plain-updates-below-a-key-keep-their-order`, and the ledger's `a_key_keeps_its_highest_sequence`.
+
+**An independent reading.** The ledger's changed test is as strict as before, since its three bodies under one sequence must each find their own key. The argument about a lost first try holds.
+The list of what is left lacks one case. A backend of 0.3.0 that has the phone shows such a retry, whichever backend handled the first try. The expected failure `released-backend-shows-a-replaced-route` shows that.
+The fix also [stops some plain updates while the ledger is away](ledger-outage-stops-a-plain-update.md).

@@ -18,3 +18,5 @@ stops its updates while the ledger is away, and needs apps to say that they have
 **Later.** The manual now counts an app without its folder as another phone, and the case checks an app that has one.
 
 The expected failure `app-with-no-folder-shows-an-update-again` shows the bug as it was found.
+
+**A second independent reading.** The two histories do rule out exactly once, and the file now claims no more.

@@ -33,3 +33,7 @@ The first could keep the order when it wakes only by dropping its pings, which n
 Each backend hears at most 200 such questions a second.
 
 **Tests.** `restarted-apps-pings-are-saved-out-of-order`, `paused-backends-pings-are-saved-out-of-order`, `app-restarts-as-its-stream-returns`, `app-restarts-during-a-short-pause` and `app-restarts-while-nats-is-away`.
+
+**An independent reading.** The argument about a long pause holds for the second backend. For the first it shows a choice between order and unconfirmed pings, and not that order is impossible.
+The fix [failed on a crowded backend](crowded-backend-drops-a-restarted-apps-pings.md). A backend whose drain ends while it holds a run leaves those pings to their phone, and omits them from the count that it logs.
+While a program watches `homing.>`, a backend that stops in good order delays new runs too, by about 3 s.

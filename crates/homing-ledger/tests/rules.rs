@@ -925,6 +925,18 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
     let spans = ledger.run(collect(Vec::new())).await.spans;
     assert!(spans.iter().map(|it| (it.lowest, it.highest)).eq([(1, 79)]));
 
+    // A span is its group's only once a second sender there has a key.
+    assert!(spans[0].is_of(u64::MAX) && !spans[0].is_of(0xff));
+    let second = Retire {
+        driver: driver(),
+        id: id(8, 5),
+        trace: Trace::new(0xff, 5, &[]),
+        for_us: 0,
+    };
+    ledger.run(vec![second.clone(), second]).await;
+    let spans = ledger.run(collect(Vec::new())).await.spans;
+    assert!(spans[0].is_of(u64::MAX) && spans[0].is_of(0xff));
+
     // One that found no room replaces nothing.
     let large = Keep {
         body: vec![0; 4 << 20],

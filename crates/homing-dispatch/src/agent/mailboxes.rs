@@ -103,7 +103,7 @@ impl Mailboxes {
     /// The sequences of those of its sender's updates that had keys.
     pub fn span(&self, push: &Push) -> Option<Span> {
         let mut spans = self.drivers.get(&push.driver)?.spans.iter().copied();
-        spans.find(|it| it.group == Span::group_of(push.sender))
+        spans.find(|it| it.is_of(push.sender))
     }
 
     /// Takes an update with a key, before it goes to the phone.
@@ -112,6 +112,7 @@ impl Mailboxes {
         {
             mailbox.cover(Span {
                 group: Span::group_of(push.sender),
+                sender: Some(push.sender),
                 lowest: sequence,
                 highest: sequence,
             });
@@ -257,6 +258,7 @@ impl Mailbox {
     fn cover(&mut self, span: Span) {
         match self.spans.iter_mut().find(|it| it.group == span.group) {
             Some(own) => {
+                own.sender = own.sender.filter(|&it| Some(it) == span.sender);
                 own.lowest = own.lowest.min(span.lowest);
                 own.highest = own.highest.max(span.highest);
             }

@@ -13,6 +13,8 @@ use crate::message::{Run, Stranded};
 
 /// Subscribers are shown a ping that has been held for this long.
 const SHOW_AFTER: Duration = Duration::from_millis(600);
+/// A run whose earlier pings found no room is asked about again after this long.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 /// By driver and run.
 #[derive(Default)]
@@ -29,7 +31,9 @@ struct Hold {
     earlier: BTreeMap<u64, BTreeMap<u64, (Duration, Message)>>,
     bytes: usize,
     shown: usize,
-    is_asked_about: bool,
+    /// It is `Duration::MAX` while the backends are being asked.
+    ask_at: Duration,
+    lacks_a_copy: bool,
 }
 
 impl Holds {
@@ -81,7 +85,8 @@ impl Events {
                 hold.shown += 1;
                 self.added.notify_one();
             }
-            if new.len() < most && !std::mem::replace(&mut hold.is_asked_about, true) {
+            if new.len() < most && now >= hold.ask_at {
+                hold.ask_at = Duration::MAX;
                 let driver = driver.as_str().into();
                 new.push(Run { driver, instance });
             }
@@ -124,9 +129,7 @@ impl Events {
             return;
         };
         let (state, came_at) = (&mut *self.state.lock(), self.now().saturating_sub(copy.age));
-        if !state.has_room_for_ping(&driver) {
-            return;
-        }
+        let has_room = state.has_room_for_ping(&driver);
         let Stranded {
             instance, sequence, ..
         } = copy;
@@ -135,6 +138,10 @@ impl Events {
         for ((_, run), hold) in state.holds.runs.range_mut(runs_of(&driver)) {
             if *run != instance && hold.pings.first().is_some_and(|it| came_at < it.0) {
                 let pings = hold.earlier.entry(instance).or_default();
+                if !has_room {
+                    hold.lacks_a_copy |= !pings.contains_key(&sequence);
+                    continue;
+                }
                 pings.entry(sequence).or_insert_with(|| {
                     hold.bytes += ping.weight();
                     state.holds.bytes += ping.weight();
@@ -144,10 +151,16 @@ impl Events {
         }
     }
 
-    /// Queues the run's pings, behind the earlier ones that it has been sent.
+    /// Queues the run's pings, behind the earlier ones that it has been sent. If one of those found no room, it stays held.
     pub fn release_pings(&self, run: &Run) -> Option<()> {
         let (state, driver) = (&mut *self.state.lock(), run.driver.parse::<Name>().ok()?);
-        let hold = state.holds.runs.remove(&(driver.clone(), run.instance))?;
+        let key = (driver.clone(), run.instance);
+        let hold = state.holds.runs.get_mut(&key)?;
+        if std::mem::take(&mut hold.lacks_a_copy) {
+            hold.ask_at = self.now() + ASK_AGAIN_AFTER;
+            return None;
+        }
+        let hold = state.holds.runs.remove(&key)?;
         state.holds.bytes -= hold.bytes;
         let marks = state
             .queue

@@ -61,6 +61,8 @@ impl Trace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
     pub group: u8,
+    /// The group's only sender with traces, unless it has several.
+    pub sender: Option<u64>,
     pub lowest: u64,
     pub highest: u64,
 }
@@ -69,6 +71,10 @@ impl Span {
     /// Senders share 256 groups, which bounds a driver's spans.
     pub fn group_of(sender: u64) -> u8 {
         sender as u8
+    }
+
+    pub fn is_of(&self, sender: u64) -> bool {
+        self.group == Self::group_of(sender) && self.sender.is_none_or(|it| it == sender)
     }
 }
 
@@ -155,13 +161,15 @@ fn leave_trace(script: &mut Script, driver: &str, id: KeptId, trace: Trace, kept
          ON CONFLICT (driver, slot) DO UPDATE SET expires_us = excluded.expires_us
          WHERE excluded.expires_us > kept.expires_us",
         "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
-         VALUES (:spans, :group, :sequence, :sequence, :nothing, :now + :for_us)
+         VALUES (:spans, :group, :sequence, :sequence, :sender, :now + :for_us)
          ON CONFLICT (driver, slot) DO UPDATE SET
+             body = CASE WHEN kept.body = excluded.body THEN kept.body ELSE :nothing END,
              has_key = CASE WHEN kept.has_key < :sequence THEN kept.has_key ELSE :sequence END,
              sequence = CASE WHEN kept.sequence > :sequence THEN kept.sequence ELSE :sequence END,
              expires_us = CASE WHEN kept.expires_us > excluded.expires_us THEN kept.expires_us ELSE excluded.expires_us END",
         trace = shelf(driver, &trace.name),
         spans = shelf(driver, SPANS),
+        sender = &trace.sender.to_be_bytes()[..],
         group = u64::from(Span::group_of(trace.sender)),
         slot = wide(id.slot),
         sequence = wide(id.sequence),
@@ -307,7 +315,7 @@ impl Operation for Collect {
                  SELECT *, sum(length(body)) OVER (ORDER BY sequence, slot) AS bytes FROM kept
                  WHERE driver = :driver AND expires_us > :now) AS waiting
              WHERE bytes - length(body) <= :page ORDER BY sequence, slot",
-            "SELECT slot, has_key, sequence FROM kept WHERE driver = :spans ORDER BY slot",
+            "SELECT slot, has_key, sequence, body FROM kept WHERE driver = :spans ORDER BY slot",
             marks = shelf(&self.driver, MARKS),
             spans = shelf(&self.driver, SPANS),
             driver = &fingerprint(&self.driver)[..],
@@ -330,6 +338,7 @@ impl Operation for Collect {
             group: row.count() as u8,
             lowest: row.wide(),
             highest: row.wide(),
+            sender: row.bytes().try_into().ok().map(u64::from_be_bytes),
         });
         KeptPage {
             spans: spans.collect(),

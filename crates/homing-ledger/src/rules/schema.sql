@@ -117,6 +117,7 @@ CREATE INDEX revocations_by_revision ON revocations (revision);
 -- A row is an update unless its driver has a suffix. Backends of 0.3.0 never read those that do.
 --   "marks": a key's highest sequence that was kept or read. The body is its sender, and expires_us is its time plus 2^62.
 --   "spans": the slot is a group of senders, and their traces' sequences lie from has_key (wide) to sequence.
+--            The body is the sender, if only one of them has traces.
 --   A hash of a sender, sequence and body: a trace, whose slot is that of a key which this update had.
 CREATE TABLE kept (
     driver BYTEA NOT NULL, -- as in drivers
