@@ -9,3 +9,5 @@
 **What it cannot show.** Room that a vacuum has freed in the table of receipts can take that row, while another table cannot grow. Backends report that at the first claim that fails.
 
 **Test.** The case of this name.
+
+**An independent reading.** `full-ledger-leaves-the-store-ready` now shares its setup with this case, and is as strict as before.

@@ -15,3 +15,5 @@ It first reads the copy, so a store that fails for every object is left alone. A
 **Cost.** On Garage an interrupted write can erase what its key held. The phone then gets no receipt and its copy stays, so its next try or `verify` mends the photo.
 
 **Tests.** The case of this name, `import-cannot-mend-a-rotten-photo` and `verify-cannot-mend-a-rotten-photo`.
+
+**An independent reading.** If a bucket fails to serve a key even after it is written again, the repeat waits, and each try leaves a copy for `verify`. That was 8 copies in 40 s.

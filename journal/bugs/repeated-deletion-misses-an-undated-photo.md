@@ -9,3 +9,5 @@
 **Fix.** `delete` says that it does not know. If its `--before` lies between the ledger's last receipt and a recovery, it names each such photo that it spares, and exits with 1.
 
 **Test.** The case of this name.
+
+**An independent reading.** The proof holds. Such a key names the ledger's age, but a deletion need not change that.

@@ -10,6 +10,7 @@ use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, Registry, fmt, reload};
@@ -74,6 +75,15 @@ impl Logger {
         metrics.counter("log_errors", "Errors logged", errors);
         metrics.add("log_warnings", "Warnings logged", budgets.warnings.clone());
     }
+}
+
+/// Prints what the store's commands leave undone. No line is dropped, since each may name a photo.
+pub fn print_store_warnings() {
+    let output = fmt::layer().with_writer(std::io::stderr);
+    Registry::default()
+        .with(Targets::new().with_target("homing_store::tools", LevelFilter::WARN))
+        .with(output.with_target(false).without_time())
+        .init();
 }
 
 /// Limits each logging statement apart, so that a storm of one kind of line hides no other.

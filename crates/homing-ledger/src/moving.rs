@@ -7,7 +7,7 @@ use crate::rules::moves::{
     AdoptEvents, EndLoan, HoldCopy, Inherit, LastReceipts, ReadCounters, TakeCopy, note_of_loan,
 };
 use crate::rules::tables::{
-    ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, TABLES, Table, WriteRows,
+    ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, SKIPPED_EPOCHS, TABLES, Table, WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
 use crate::{Error, Event, Ledger, LedgerId, Origin, Part, ReadEvents, ReadHead};
@@ -143,6 +143,10 @@ impl Ledger {
     pub async fn adopt_events(&self, source: &Self) -> Result<(), Error> {
         let (mut goes_on, limit) = (self.can_adopt_events(source).await?, EVENTS_AT_ONCE);
         let has_twins = goes_on && self.parts() > 1;
+        // A ledger with events of its own may have had the epochs that the source skipped.
+        if goes_on {
+            self.copy(source, &SKIPPED_EPOCHS).await?;
+        }
         while goes_on {
             let after = self
                 .run(&ReadEvents { after: 0, limit: 0 })

@@ -157,6 +157,14 @@ impl Folder {
         self.in_parent(link, |parent, name| parent.link(&file, name))
     }
 
+    /// Removes `link` if it is only another name of the file at `key`.
+    pub fn unlink(&self, key: &str, link: &str) -> io::Result<()> {
+        match [key, link].map(|it| fs::metadata(self.root.join(it))) {
+            [Ok(file), Ok(named)] if key != link && file.ino() == named.ino() => self.delete(link),
+            _ => Ok(()),
+        }
+    }
+
     pub fn open(&self, key: &str) -> io::Result<Option<File>> {
         match File::open(self.root.join(key)) {
             Err(_) if is_absent(&self.root.join(key)) => Ok(None),

@@ -62,6 +62,14 @@ impl Services for Inner {
             key = row.key,
             "a photo cannot be read, so it is written again"
         );
+        // Its plain name would keep the unreadable file, which would then be set aside for good.
+        let (key, link) = (
+            row.key.clone(),
+            layout::under(NAMED, &row.driver, &row.item),
+        );
+        self.shelf
+            .in_folder(move |it| it.unlink(&key, &link))
+            .await?;
         self.put_as(row, &row.key, &[bytes], &store).await?;
         self.prove_write(&store, &row.key, row.bytes).await
     }

@@ -113,6 +113,7 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     let config = args.config.load()?;
     let store = settings::store(&config, 0)?;
     let fault = || settings::fault(&config, store.location());
+    crate::logging::print_store_warnings();
     match args.command {
         PhotosCommand::Create => {
             let created = store.create().await.with_context(fault)?;

@@ -224,7 +224,8 @@ impl Operation for ReadWithin {
                    FROM (SELECT *,
                             coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
                                       AND photos.delivery = events.delivery
-                                      AND photos.at_us + 0 IN (events.at_us, -1 - events.at_us)), :unknown) AS extras
+                                      AND (photos.at_us + 0 IN (events.at_us, -1 - events.at_us)
+                                           OR (photos.object = events.object AND photos.digest = events.digest))), :unknown) AS extras
                          FROM events WHERE number > :after ORDER BY number LIMIT :limit) AS page) AS sized
              WHERE earlier < :room ORDER BY number",
             unknown = Extras::column(None),

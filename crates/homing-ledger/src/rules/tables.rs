@@ -64,8 +64,11 @@ pub(crate) static KEPT: LazyLock<Table> = LazyLock::new(|| {
 /// Other bars are by one ledger's own age.
 pub(crate) static LASTING_BARS: LazyLock<Table> = LazyLock::new(|| {
     let lasting = format!("until_age = {}", i64::MAX);
-    Table::new(listed("barred"), &lasting, &format!("UPDATE SET {lasting}"))
+    let of_keys = format!("{lasting} AND length(id) = 16");
+    Table::new(listed("barred"), &of_keys, &format!("UPDATE SET {lasting}"))
 });
+pub(crate) static SKIPPED_EPOCHS: LazyLock<Table> =
+    LazyLock::new(|| Table::new(listed("barred"), "length(id) > 16", "NOTHING"));
 pub(crate) static DAILY_USE: LazyLock<Table> = LazyLock::new(|| {
     let greater = "UPDATE SET day = excluded.day, day_bytes = excluded.day_bytes
                    WHERE (excluded.day, excluded.day_bytes) > (drivers.day, drivers.day_bytes)";

@@ -67,16 +67,22 @@ impl Inner {
         };
         // One with the database's ID was replaced and not moved, so it may hold what nothing else does.
         let id = self.head().await?.map(|it| it.id);
+        let is_marked = self.shelf.get(MOVED).await?.is_some();
         let has_moved = match own.0.head().await {
             Ok(Some(head)) if head.state != State::Open => Some(head.id) != id,
             // A backup from before the move has brought it back.
-            Ok(Some(head)) if id.is_some_and(|it| it.succeeds(head.id)) => {
+            Ok(Some(head)) if is_marked || id.is_some_and(|it| it.succeeds(head.id)) => {
                 self.knows_receipts_of_own_ledger(head.id).await?
             }
             // An earlier run was cut short as it deleted the files.
-            _ => self.shelf.get(MOVED).await?.is_some(),
+            _ => is_marked,
         };
         if !has_moved {
+            if is_marked {
+                tracing::warn!(
+                    "{LEDGER} may have receipts that the database lacks, and no deletion reaches it: `import` the whole backup that it came from, and then delete it"
+                );
+            }
             return Ok(());
         }
         self.shelf.in_folder(remove_ledger).await

@@ -31,9 +31,11 @@ pub(super) struct Loss {
 }
 
 /// Whether a receipt was rebuilt from only the start of these bytes, which have its key.
+/// Zeros alone do not show that, since a damaged disk pads files with them.
 pub(super) fn was_cut_short(row: &Photo, whole: &Bytes) -> bool {
     let is_start = |it| it == shelf::digest(&[whole.slice(..row.bytes as usize)]);
-    is_rebuilt(row) && row.bytes < whole.len() as u64 && row.digest.is_none_or(is_start)
+    let has_more = whole.iter().skip(row.bytes as usize).any(|&it| it != 0);
+    is_rebuilt(row) && has_more && row.digest.is_none_or(is_start)
 }
 
 /// Whether a receipt's size and digest are only those of what a recovery found.

@@ -115,7 +115,13 @@ impl Taking<'_> {
                     && photo.body().is_none()
                     && store.may_be_resent(row, &photo).await?
                 {
-                    self.put(&photo, &photo.key, bytes.clone()).await?;
+                    match row.erased {
+                        true => tracing::warn!(
+                            key = photo.key,
+                            "this write's item is erased, so it is left there. If that was forgotten and sent again, repeat the `delete --forget`, and import again"
+                        ),
+                        false => self.put(&photo, &photo.key, bytes.clone()).await?,
+                    }
                 }
                 return self
                     .compare(row, &photo, bytes, is_erased)
