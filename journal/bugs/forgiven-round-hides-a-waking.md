@@ -28,3 +28,5 @@
 **Independent reading.** adc6c57d turned a test's losses from the session's own port to the others, and the first form then ended a living session. So a count now forgives no round on a path that has lost a check before, unless the second session shows that it is sound.
 `a_path_that_has_lost_doubts_is_forgiven_no_round` shows that. With it, 4,000 dense seeds from 4151001000 and 176 of the scenario broke no promise, and seed 465 still fails.
 By the code, a phone with no second session now begins its count again if two balancers fail in turn during it.
+
+**An independent reading** of that change found the test as strict as before. Only its mark as an expected failure went.

@@ -15,3 +15,7 @@ Steps: one address holds 32 of a backend's 40 sessions, and four other addresses
 **Test.** The case of this name.
 
 **Cost.** If every ready worker refuses an address, it is refused and does not go to a cordoned backend, as in 0.3.0. Behind a proxy that rewrites addresses, that is every phone's.
+
+**An independent reading.** The test of an older heartbeat cuts five more bytes, which are the new field's, so it is as strict as before.
+The fix [made impaired backends send phones to a worker that refused them](impaired-backend-sends-phones-to-one-that-refuses.md), which is mended.
+If every backend refuses a proxy's address, `homing status` and `/ready` still say `ready`, and only the count of `overloaded` drops shows it.

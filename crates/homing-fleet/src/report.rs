@@ -151,7 +151,7 @@ impl fmt::Display for State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Takers {
     pub workers: u32,
-    /// Those that are neither full nor impaired.
+    /// Those that refuse no address, and are not impaired.
     pub ready: u32,
     pub impaired: u32,
 }

@@ -304,13 +304,18 @@ impl Members {
                 .min();
             if member.is_direct() {
                 totals.heard += 1;
-                totals.limping += u32::from(report.state == State::Impaired && !member.is_holding);
-                if report.state == State::Ready {
+                // Backends send phones away by these counts, and cannot tell whom another refuses.
+                let state = match report.state {
+                    State::Ready | State::Impaired if member.refuses_some => State::Full,
+                    state => state,
+                };
+                totals.limping += u32::from(state == State::Impaired && !member.is_holding);
+                if state == State::Ready {
                     totals.ready.add(&report);
                 }
-                totals.takers.count(report.state, member.is_impaired);
+                totals.takers.count(state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
-                    process.takers.count(report.state, member.is_impaired);
+                    process.takers.count(state, member.is_impaired);
                 }
             } else {
                 totals.unheard += 1;
