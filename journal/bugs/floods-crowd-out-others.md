@@ -52,6 +52,11 @@ A real debug balancer under a quota of 0.12 cores, with 100 pings a second, gave
 **It seems to cost something where even the rest of the flood is too much.** With 0.04 cores and 60,000 a second, next to nothing is served either way. Pings resumed within 6 s of the flood's end in all 8 runs without the rule, mostly within 2 s.
 With it they took up to 6 s in 12 runs of 15, mostly 3 s or more, and had not resumed in three, which ended 6 to 10 s after the flood. That was not traced. The rule was kept, since a far smaller flood used to stop moves for as long as it lasted.
 
+**An independent reading** found that slow recovery without the rule too. On a busy machine, pings resumed after 12 s in one of 6 runs at c9478e82, and after 5 and 10 s in two of 12 with the rule. The rest took 3 s or less.
+All offered their load late, and they are too few to say which is more often slow. In a trace of the run of 5 s, the socket's queue was 7 s old at the flood's end, and the sieve did not change for the next 5 s.
+`Shedding::review` waits as long as the queue before it changes the sieve again. The balancer drops a stale queue only at such a change, and for 150 ms by the clock, which is about 6 ms of work under this quota.
+Both are older than the rule for junk. Dropping for as long as the queue is stale is the next thing to try. The tests whose datagrams became well-formed are as strict as before.
+
 ## What is left
 
 - **A well-formed flood from many addresses or ports** has no sender that stands out, and an attacker who sets five bits escapes the rule for junk.

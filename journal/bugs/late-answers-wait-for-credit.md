@@ -16,3 +16,5 @@ and a quota stands the worker still for up to 100 ms. After such a pause the ack
 **Cost.** An update may leave with that acknowledgement, as it may with a prompt one.
 
 **What is not shown.** The broken session did not recur in 27 real runs under quotas of 0.04 to 0.08 cores, in pings and moves, most of them without this fix. So its cause is still unknown.
+
+**An independent reading** of the change found no fault, and the older test that now shares its setup is as strict. No full worker was run for it.

@@ -32,3 +32,5 @@ The newest session is idle, and its small packets pass. The older one's small pa
 **Test.** `older-session-hangs-on-a-narrow-path` and `older-session-stays-behind-a-policer`, in `older_session_never_takes_a_bridge.py`.
 
 Seeds 3100000000 to 3100003999, and dense seeds 3110000000 to 3110002999, break no promise with the fix.
+
+**An independent reading.** Both cases pass. The fix brought [one regression](older-sessions-messages-hide-a-policer.md), which is mended.

@@ -18,9 +18,9 @@ pub(super) struct Carrier {
 }
 
 impl Carrier {
-    /// The first to have a transfer is watched until that ends.
+    /// Of several, the newest is watched, since new transfers begin there.
     pub fn on_load(&mut self, now: Time, number: SessionNumber) {
-        if self.loaded(now).is_none_or(|it| it == number) {
+        if self.loaded(now).is_none_or(|it| it <= number) {
             self.loaded = Some((number, now));
         }
     }
@@ -47,5 +47,19 @@ impl Dialer {
             self.ways.watch_afresh();
         }
         (older.unwrap_or(leader).connection).report_to(now, &mut self.ways);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_older_sessions_messages_do_not_hide_a_newer_ones_transfer() {
+        let mut carrier = Carrier::default();
+        for number in [0, 1, 0] {
+            carrier.on_load(Time::ZERO, SessionNumber(number));
+        }
+        assert_eq!(carrier.loaded(Time::ZERO), Some(SessionNumber(1)));
     }
 }
