@@ -40,6 +40,24 @@ where it had cost 8.1 ms more, and at the release no more. The table was not mea
 
 The rates differ by less than their spread. A photo in a bucket takes 12% more CPU. The time that one receipt takes was not measured, nor were events or updates.
 
+## After the search of bodies was reworked
+
+The same method gave these for 3229c4d7.
+
+| Job | Route | a895c637 | 3229c4d7 | Ratio of medians |
+|---|---|---|---|---|
+| Small | TCP | 15,634, 18,702, 16,923 | 16,379, 17,744, 15,883 | 0.97 |
+| Small | HTTP/1 | 13,795, 16,792, 16,556 | 13,416, 15,674, 15,153 | 0.92 |
+| Small | HTTP/2 | 12,465, 14,265, 13,831 | 12,352, 13,477, 11,840 | 0.89 |
+| Small | HTTP/3 | 10,824, 11,485, 12,255 | 12,210, 14,176, 13,634 | 1.19 |
+| Upload | TCP | 344, 383, 351 | 378, 460, 403 | 1.15 |
+| Upload | HTTP/1 | 245, 282, 272 | 232, 239, 224 | 0.85 |
+| Upload | HTTP/2 | 334, 363, 386 | 202, 213, 197 | 0.56 |
+| Upload | HTTP/3 | 213, 278, 299 | 183, 220, 222 | 0.79 |
+
+A folder stored 2,100, 1,319 and 1,836 photos a second, against the release's 1,855, 1,236 and 1,877. Each took 3.47, 3.30 and 3.33 ms of CPU, against 3.31, 3.56 and 3.38.
+The balancer's peak was not measured, so the cost of shedding junk first is known only from these routes, which pass one.
+
 ## The slice
 
 `scenarios/pelican-slice.toml` broke no promise in three runs of either commit, in release builds with thin LTO.

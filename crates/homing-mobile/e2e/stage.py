@@ -97,9 +97,21 @@ class Stage:
         self.token.write_text(self.fleet.token(DRIVER))
         expect_soon(lambda: self.phone.said("connected"), "the phone's session")
 
+    def expect_network(self, network: str) -> None:
+        """A stall can have moved the phone there already, and it then has no move to report."""
+
+        def is_there() -> bool:
+            places = [
+                it for it in self.phone.lines if it.startswith(("moved ", "connected "))
+            ]
+            return places[-1:] == [f"moved {network}"]
+
+        expect_soon(is_there, f"the phone to have moved to {network}")
+
     def wifi_is_lost(self) -> None:
         self.device.leave("wifi")
-        self.phone.ask("down wifi", "moved cellular")
+        self.phone.tell("down wifi")
+        self.expect_network("cellular")
 
     def wifi_returns(self) -> None:
         self.device.join("wifi")
