@@ -32,10 +32,10 @@ Most costs below are counted from the code. Their figures are from single runs o
 | [A home for each session](a-home-for-each-session.md) | A bridge behind a session's silent address is reached up to 2 s later. A move to a network that reaches the fleet only at another public address can take about 130 ms more, or wait for its lookup and spend up to two more IDs. | No |
 | [Tries of UDP](bugs/quiet-phone-retries-udp-late.md) | A quiet phone on TCP wakes its radio every 16 s, as well as for its keep-alives. | No |
 | [Arrivals after a gap](bugs/arrival-is-lost-with-a-route.md), and [uploads in a drain](bugs/still-photo-prolongs-a-short-drain.md) | A session has about 88 more bytes, and each run of a stream's data takes one more comparison. | No |
-| [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | With a stream of pings, each run's first is published up to 100 ms later, or 5 ms for each backend of a large fleet. It is saved up to 8 s later beside a backend that has just fallen silent. | No |
+| [Pings across an app's restart](bugs/restarted-apps-pings-are-saved-out-of-order.md) | With a stream of pings, each run's first is published up to 100 ms later, or 5 ms for each backend of a large fleet. It is saved up to 8 s later beside a backend that has just fallen silent. While a backend has no room for the earlier pings, their copies cross NATS every 3 s. | No |
 | [`kept` in a split of NATS](bugs/split-nats-never-answers-kept.md) | During a split, every update that may be kept goes by way of the ledger. | No |
 | [Checking for a full ledger](bugs/check-passes-a-full-ledger.md) | `homing check` writes and deletes 256 KiB in each part of a PostgreSQL ledger. | No |
-| [Shedding junk first](bugs/floods-crowd-out-others.md#junk-from-many-senders) | A balancer makes two or three more comparisons for each datagram. | At 0.04 cores, it seems to recover some seconds later from 60,000 junk packets a second. |
+| [Shedding junk first](bugs/floods-crowd-out-others.md#junk-from-many-senders) | A balancer makes two or three more comparisons for each datagram. | At 0.04 cores, it seemed to recover later from a flood, but c9478e82 was then seen to be as slow once. The runs are too few to tell. |
 | [Answering follow-ups](bugs/overload-outlasts-its-cause.md#follow-ups-that-drew-no-answer) | A follow-up after a loss draws one small packet. | No |
 
 The benchmarks that would show these are `bench/store`, `bench/gateway` with `--routes named-http,named-http2,http3`, `bench/dispatch`, `bench/uploads` and `scenarios/pelican-slice.toml`.
@@ -53,13 +53,14 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - While the ledger is away, a plain update whose sequence lies among its sender's keyed ones is `unknown`.
 - After a split by a895c637, the first part's earlier events need the new part.
 - A dead repeat's copy from before a recovery stays as `unclaimed`, until a deletion selects it or `verify --clear-unclaimed` runs. A follower whose epoch began from another backup gets all kept events again.
+- `import` leaves a later write of an erased item, and asks to be run again after a repeated `delete --forget`.
 - A store that has lost its newest photo is refused until that is put back, or `homing photos create` is run.
 - An item that the store refuses holds up the later items of its delivery. A delivery with rival photos and no receipt waits for the operator's choice.
 - For a service with no key, the search refuses more bodies than before, and in HTTP/2 that ends the whole connection.
 - A proxy in front of a service with a key must pass the signed headers unchanged, and the service must list those that the proxy adds. A request fails the check if its server drops a header, as gunicorn does one with `_` in its name.
 - A session's 99th unread stream to a service waits. A phone of 0.3.0 keeps no streams back for items, which can wait 180 s behind a hung service, as at that release. With 64 closed uploads stuck there, it waits that long for a new stream, where it waited 3 s.
 - A drain lasts until `backend.drain_limit` for a hung service that is owed a whole upload, for an unfinished upload to a hung `http://` service, and for a service that has read a large upload and does not close. A stopping backend also waits up to 3 s for pieces to be deleted.
-- If every ready worker refuses an address, it is refused, as in 0.3.0, and does not go to a cordoned backend.
+- If every ready worker refuses an address, it is refused, as in 0.3.0, and does not go to a cordoned backend. While every other backend refuses some address, an impaired or overfull one keeps all of its phones.
 - A lone balancer that is cut from all its backends for 12 s resets their sessions, and P3 now says so. A cordoned backend serves while every other is impaired, and the operator's machine must reach every balancer.
 - An app of 0.2 no longer loses a kept update when it is killed, but can be shown that one after its replacement.
 - The manual has two new limits. Only an open stream keeps a stock client's session in a drain, and the bytes before a reset are lost after 1 s without room.
@@ -84,7 +85,8 @@ These are open, and a895c637 does not have them, or has them less.
 | Where most clocks are wrong alike, [sound backends follow them](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | About 35 drivers can [have everyone's items deferred](bugs/few-drivers-defer-everyones-items.md). | Items took memory without bound, and then their backlog closed sessions. |
 | A dead JWT is refused late [in a large fleet](bugs/large-fleet-is-slow-to-refuse-a-dead-jwt.md), or [in an outage of the keys](bugs/replaced-keys-jwt-waits-out-a-key-outage.md). | Good JWTs under a new key were called invalid. |
-| Under a tiny CPU quota, a balancer [seems to recover later from junk](bugs/floods-crowd-out-others.md#junk-from-many-senders). | Junk from many senders stopped moves. |
+| While the ledger is away, [some plain updates stay `unknown`](bugs/ledger-outage-stops-a-plain-update.md). | A replaced route's retry was shown. |
+| A damaged copy that has grown [can take a rebuilt receipt](bugs/import-pads-a-sound-photo.md). | Half a photo kept a rebuilt receipt from the whole one. |
 
 ## Formats
 
@@ -120,9 +122,10 @@ The transport's and the items' long runs came before the last fixes. A run that 
 | Real HTTP servers | 600 rounds on each of 8 ways | None of 6,784 requests was forged. |
 
 The recorder's `pair-cut-off`, `short-drains` and `chaos` passed once each, the last two with a checker that dates a refusal by the backend's log.
+Its `stream-away` passed at 3f460db0, and `ledger-away` and `rolling-upgrade` with the fixes of bd3a1cb2. The last starts from c18dcb62, so it has no backend of a895c637.
 
 The audit's `faults --full` ran once, at c2d6c7b0, and failed 4 checks of 40. A ready balancer lost a packet, a drain took 10.6 s, and an old epoch's IDs came 10.7 s after a rotation, which were all known.
-The fourth counted 53 ended sessions against P3. That check [did not know](reading-the-loosened-checks.md#checks-that-were-wrong) that a reload now closes the sessions that it shuts out. It and [the drain](bugs/still-photo-prolongs-a-short-drain.md) have since been mended.
+The fourth counted 53 ended sessions against P3. That check [did not know](reading-the-loosened-checks.md#checks-that-were-wrong) that a reload now closes the sessions that it shuts out. It and [the drain](bugs/still-photo-prolongs-a-short-drain.md) have since been mended. One later run passed all of its 41 checks.
 
 ## Tried and not fixed
 
@@ -135,13 +138,16 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | A lone orphan gets a receipt from `recover`, which cannot bring back what lived only in the ledger. | [Reconciling copies](reconciling-copies.md) | It holds, though a stream of events may still have small items and headers. |
 | The key that keeps release 0.2 out spoils some listings, and some buckets do not take it. | [Moving a ledger](moving-a-ledger.md) | The first holds. The second shows only that no other fence was found. |
 | A stock client's upload crawls beside its unread ones on a full worker. | [Budgets](budgets.md#what-is-left) | It holds in general, but not for the case's one session. |
-| A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It held only for a long pause, and shorter ones have since been fixed. |
+| A restarted app's pings are saved out of order while its last backend is paused. | [Its bug](bugs/restarted-apps-pings-are-saved-out-of-order.md) | It held only for a long pause, and shorter ones have since been fixed. What is left is a choice between order and unconfirmed pings. |
 | A failure reads as an end on Swift's detached descriptor. A TCP connection in its place was tried, and undone. | [Its bug](bugs/detached-descriptor-hides-a-failure.md) | It is likely, but untried on Apple's systems. |
 | A region that is cut off with its own NATS serves a revoked driver, and an outage that looks like a cut holds sessions. | [Knowing who is revoked](knowing-who-is-revoked.md#two-regions) | It holds. It does not cover a revocation just before an outage. |
 | A backend cannot tell its own wrong clock from everyone else's. | [Its bug](bugs/one-slow-clock-accepts-expired-tokens.md) | None |
 | nginx with upstream keepalive mixes requests to a server that leaves bodies unread. A control with no Homing leaks the same password. | [No request follows a body](no-request-follows-a-body.md) | It holds for a plain form. [A partly read body is worse](bugs/lenient-servers.md). |
 | With no key, no search of bodies can both be safe and pass every log. | [Its bug](bugs/lenient-servers.md) | It holds, but to demand a key or refuse such logs would stop the forgery at a cost. |
-| After a restore with new file times, a deletion cannot date a photo of 0.3.0. | [Its bug](bugs/repeated-deletion-misses-an-undated-photo.md) | None |
+| After a restore with new file times, a deletion cannot date a photo of 0.3.0. | [Its bug](bugs/repeated-deletion-misses-an-undated-photo.md) | It holds. |
+| With no digest, a damaged copy that has grown reads as a whole photo beside half of one. | [Its bug](bugs/import-pads-a-sound-photo.md) | None |
+| A backend cannot notice the cut of a NATS server that is not advertised. | [Its bug](bugs/arrival-is-lost-with-a-route.md) | It holds, but backends could repeat every arrival at intervals. |
+| Retries keep an overloaded NATS from recovering. | [Its bug](bugs/overloaded-nats-stays-collapsed.md) | It holds for a dispatcher that retries every second, and says nothing of one that backs off. |
 | A backend that starts in the login service's outage trusts its saved keys. | [Who may be served](who-may-be-served.md) | None |
 | A path can hide a backend's waking, and a short drain cannot reach a quiet phone behind a rebound NAT. | [Silent sessions](liveness.md) | The second holds. The first holds only in part, and only for today's doubts. |
 | An update with no sequence can show late, and one can show twice in an app with no folder. | [One identity for each update](one-identity-for-each-update.md) | The first holds. The second is a choice of cost, since a record in the ledger could give at most once. |

@@ -18,6 +18,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A large fleet is slow to refuse a JWT whose key it never had](large-fleet-is-slow-to-refuse-a-dead-jwt.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
+- [A phone whose second session is refused may get no error for a silent owner](refused-phone-never-gives-up-a-silent-owner.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [In an upgrade from c18dcb62, `homing sessions` misses the old backends and exits with 0](sessions-misses-the-old-backends-in-an-upgrade.md)
@@ -30,6 +31,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
+- [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
 - [One driver's body gives another's signed request a body](body-gives-a-signed-request-a-body.md)
 - [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
@@ -50,10 +52,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
+- [`import` put a padded file in a sound photo's place](import-pads-a-sound-photo.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
 - [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
 - [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
 - [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
+- [An outage of the ledger stops a plain update that never had a key](ledger-outage-stops-a-plain-update.md)
 - [An accepted upload loses its end at HAProxy](left-connection-cuts-an-upload-at-a-proxy.md)
 - [Some servers still take part of a body for a request](lenient-servers.md)
 - [With one link between zones down, a ready balancer drops a living backend's packets for good](link-between-zones.md)
@@ -63,11 +67,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
+- [After a backend's pause of 3 s, open connections no longer go to TCP on a narrow, policed or cutting network](older-session-never-takes-a-bridge.md)
 - [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
 - [A backend that knew its clock to be behind accepted expired tokens](one-slow-clock-accepts-expired-tokens.md)
 - [Another driver's JWT passes for the owner's](other-drivers-jwt-passes-for-the-owners.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [An overloaded NATS loses arrivals, and may not recover](overloaded-nats-stays-collapsed.md)
+- [A passing read error made a repeat delete an announced key](passing-read-error-deletes-an-announced-key.md)
 - [`rebind()` sends the old ID on the new network](rebind-sends-the-old-id-on-the-new-network.md)
 - [An app of release 0.2 loses a kept update](released-app-loses-a-kept-update.md)
 - [A repeated deletion misses a photo that was restored from a copy](repeated-deletion-misses-a-restored-photo.md)
@@ -114,7 +120,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An arrival or a departure is lost if the link to NATS breaks under it](arrival-dies-with-a-link.md)
 - [A phone whose token had under ten minutes left was asked for a fresh one late](asked-late-for-a-token.md)
 - [A backend that started while the photos' stream was away repeated every ping](away-photo-stream-repeats-every-ping.md)
-- [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
 - [A backend was slow to be ready](backend-is-slow-to-be-ready.md)
 - [A balancer whose `backend_network` leaves out a backend drops its packets, or resets its sessions](backend-outside-the-network.md)
 - [A ready balancer drops the packets of a backend that started beyond a cut](backend-starts-beyond-a-cut.md)
@@ -220,6 +225,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After a restore, `homing check` advises `create`, which hides the ledger's losses](create-hides-a-restored-ledger.md)
 - [`create` took back an abandoned ledger](create-takes-back-an-abandoned-ledger.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
+- [A crowded backend saves a restarted app's pings out of order](crowded-backend-drops-a-restarted-apps-pings.md)
 - [A cut hid a standby without fsync](cut-hides-a-standby-without-fsync.md)
 - [A cut link sends new sessions to a cordoned backend](cut-link-sends-sessions-to-a-cordoned-backend.md)
 - [One cut link stops key rotation for the whole fleet](cut-link-stops-key-rotation.md)
@@ -372,12 +378,15 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A listed balancer that did not run stood in for a backend beyond a cut](idle-listed-balancer-hides-a-backend.md)
 - [A balancer takes the IDs of a backend beyond a cut for junk](ids-from-beyond-a-cut-are-dropped.md)
 - [An impaired backend sends its phones away and gets them back](impaired-backend-churns-beside-a-cordoned-one.md)
+- [An impaired backend sent its phones to one that refused them](impaired-backend-sends-phones-to-one-that-refuses.md)
 - [An import as root locked the backends out of the folder](import-as-root-stops-the-store.md)
+- [`import` brought back an erased photo's bytes](import-brings-back-erased-bytes.md)
 - [`import` could not mend a photo of an earlier release](import-cannot-mend-a-migrated-photo.md)
 - [Moving a store with `photos import` lifted every revocation, and left set-aside photos behind](import-drops-revocations.md)
 - [`import` erased a photo that its source had mended](import-erases-a-photo-that-its-source-mended.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
+- [`import` sent a follower back to the first event](import-sends-a-follower-back.md)
 - [A photo that was erased during a move was served again](import-serves-an-erased-photo.md)
 - [`import` sets the true photo aside, after `recover` has given its receipt to half of it](import-sets-aside-what-recover-got-damaged.md)
 - [A move kept a forgotten photo in place of its replacement](import-sets-the-receipts-photo-aside.md)
@@ -446,6 +455,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A marker passes a photo that never failed](marker-passes-a-photo-that-never-failed.md)
 - [`buffered-photos-jam-a-slow-link` failed if its fleet was slow to start](marks-jam-the-narrow-links-imitation.md)
 - [A photo that one import missed and the next mended outlives its deletion, and displaces its successor](mended-photo-outlives-its-deletion-in-a-move.md)
+- [A mended photo stopped a folder's move](mended-photo-stops-a-move.md)
 - [A backend heard nothing more after NATS had refused its subscriptions for a while](mended-right-leaves-a-backend-deaf.md)
 - [Importing a backup to mend a move drops the move's kept updates](mending-a-move-drops-its-kept-updates.md)
 - [An import that mended one photo revived forgotten ones](mending-import-revives-forgotten-photos.md)
@@ -458,6 +468,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [In a fleet with backends of 0.2.0, one request to a `via` subject was shown twice](mixed-via-shows-twice.md)
 - [A move dropped the receipt of a lost photo](move-drops-the-receipt-of-a-lost-photo.md)
 - [A move dropped unpublished events](move-drops-unpublished-events.md)
+- [A move that began from a backup lost an event's headers](move-from-a-backup-strips-an-events-headers.md)
 - [A move into a ledger of two parts gives items two events](move-into-two-parts-doubles-events.md)
 - [A move into two parts stopped the second's events](move-into-two-parts-stops-the-seconds-events.md)
 - [A move between MinIO buckets lost the photos that MinIO does not list](move-loses-hidden-photos.md)
@@ -520,7 +531,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
 - [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
-- [After a backend's pause of 3 s, open connections no longer go to TCP on a narrow, policed or cutting network](older-session-never-takes-a-bridge.md)
+- [An older session's messages keep a newer one's transfer behind a policer](older-sessions-messages-hide-a-policer.md)
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
@@ -549,13 +560,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Five unread downloads stop every other stream of a client that accepts few streams](own-unread-streams-block-others.md)
 - [Padded challenges filled slow links, and cost an idle phone 100 MB a day](padded-challenges-flood-slow-links.md)
 - [A balancer that is cut off with a backend stays ready, if the cut comes in two steps or no phone moves](partition-signal-missed.md)
-- [A passing read error made a repeat delete an announced key](passing-read-error-deletes-an-announced-key.md)
 - [With the reverse-path filter on, a balancer missed the loss of its route to phones](path-filter-hides-a-lost-route.md)
 - [A paused backend held up every receipt of a folder that has its own ledger](paused-backend-locks-a-folders-ledger.md)
 - [Paused downloads shut every new client out of a gateway's worker](paused-downloads-shut-out-every-client.md)
 - [A service that pauses loses whole uploads](paused-service-loses-whole-uploads.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby](phone-returns-to-a-wifi-that-is-seconds-late.md)
+- [`homing photos` printed none of its warnings](photo-commands-print-no-warning.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [A photo that fits the quota is refused again and again, because the pieces of its own interrupted upload are counted too](photo-within-quota-is-refused-for-its-own-pieces.md)
@@ -584,6 +595,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
 - [Receipts skipped a newly named standby](receipts-skip-a-newly-named-standby.md)
+- [`recover` deleted a second backup of a folder's own ledger](recover-deletes-a-later-backup-of-its-own-ledger.md)
 - [`recover` deletes a restored SQLite ledger without reading it](recover-deletes-a-restored-own-ledger.md)
 - [`recover` gave no events from a plain copy](recover-from-a-plain-copy-gives-no-events.md)
 - [`recover` hid what a lost ledger had held](recover-from-an-empty-database-hides-its-losses.md)
