@@ -97,21 +97,19 @@ class Stage:
         self.token.write_text(self.fleet.token(DRIVER))
         expect_soon(lambda: self.phone.said("connected"), "the phone's session")
 
-    def expect_network(self, network: str) -> None:
-        """A stall can have moved the phone there already, and it then has no move to report."""
-
-        def is_there() -> bool:
-            places = [
-                it for it in self.phone.lines if it.startswith(("moved ", "connected "))
-            ]
-            return places[-1:] == [f"moved {network}"]
-
-        expect_soon(is_there, f"the phone to have moved to {network}")
+    def is_on_wifi(self) -> bool:
+        places = [
+            it for it in self.phone.lines if it.startswith(("moved ", "connected "))
+        ]
+        return any(it.endswith(" wifi") for it in places[-1:])
 
     def wifi_is_lost(self) -> None:
+        """The phone may move before it is told."""
+        expect_soon(self.is_on_wifi, "the phone to be on Wi-Fi")
+        since = len(self.phone.lines)
         self.device.leave("wifi")
         self.phone.tell("down wifi")
-        self.expect_network("cellular")
+        self.phone.expect("moved cellular", since)
 
     def wifi_returns(self) -> None:
         self.device.join("wifi")
