@@ -69,3 +69,8 @@ Someone who wrote none of it read every change to the simulator's checkers, the 
 | J2 and E1 | Only a kill excuses a lost arrival or departure. | `half-vanishes` passed, but [a drain without NATS does lose them](bugs/drain-drops-a-departure-while-nats-is-away.md), so scenarios that have one will fail. |
 | `draining` | Only new bytes count. Each 16 KiB to a service, or each piece of a photo, must come within 10 s of the last. | `faults` and `uploads` passed. A new plant brings 15 KiB in every 10 s. |
 | `overload` | Only the part of a wait that lies in the overload counts, and a record with no photo in it fails. | It passed, with a typical photo at 18.1 s in place of 22.6. A new plant makes photos wait only afterwards. |
+
+**The independent reader's verdict on "Tightened to the promises",** from the diff alone. All four stand. T3 and J2 each lose an excuse and gain none.
+`draining` now asks for the manual's 16 KiB in every 10 s. It ignores bytes that came before the signal or that fill a gap, which errs on the strict side.
+`overload` also cuts short the pings that cross either end of the overload, which is slightly looser, but they are too few to move a median. No plant has a record with no photo in the overload.
+The case `last-old-balancer-turns-new-phones-away` demands what it did before it was split in two.

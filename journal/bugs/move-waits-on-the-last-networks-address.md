@@ -18,3 +18,6 @@ where starting afresh would throw away the home's answers, so that move stayed l
 **Cost.** Such a move spends up to two more IDs, though never those that are kept for moves.
 
 **Tests.** The case of this name, and `move-waits-on-the-last-networks-public-address`, whose data now takes 0.45 s.
+
+**An independent reading** found no fault. The first move to another public address took 0.45 s, against 1.06 s on c9478e82.
+Five moves in a row were no slower than on c9478e82, whether the lookup named a public address, a private one or a dead one. Loss was not tried.

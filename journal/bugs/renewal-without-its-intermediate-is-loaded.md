@@ -25,3 +25,6 @@ The case `lone-certificate-gives-way-to-one-without-its-intermediate` tests that
 **Tests.** The case of this name, and `a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does`, which had asserted the bug.
 
 **Checked by** the independent test of the fix for reloads. The reversed assertion had stated the bug, and the test is as strict as it was.
+
+**An independent reading** of the rule for lone certificates found no fault. Its case fails on c9478e82 and passes now, and the changed unit test is stricter.
+A running backend took a new root from the chain, from a `ca.pem` of two roots, and from a damaged `ca.pem` once that was mended. Bridges were not tried.
