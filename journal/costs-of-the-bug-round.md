@@ -5,14 +5,14 @@ Each group was worked on, and [some bugs stay open](../docs/known-issues.md).
 
 ## Speed
 
-[The gateways and the store were measured](measuring-the-bug-round.md) beside a895c637. Uploads by HTTP lost the most.
+[The gateways and the store were measured](measuring-the-bug-round.md) beside a895c637. Uploads by HTTP lost the most, and run at 0.56 to 0.85 of its rate.
 
 Most costs below are counted from the code. Their figures are from single runs of debug builds on a busy, shared machine, so they show only the direction.
 
 | Fix | Cost | Measured |
 |---|---|---|
 | [Proof after the write](proof-after-the-write.md) | A receipt takes three more round trips: a shared read of the ledger, two shared GETs, and a HEAD. The fleet writes about 4 marks a second under load, and one in 15 s when idle. Each round trip to the ledger has a timer. | The median receipt on MinIO went from 13 to 19 ms. `e2e/slow.py` stored 46, 3,931 and 5,056 photos, against 48, 5,338 and 5,315. |
-| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | An upload of 1 MB to an `http://` service with no key took 7.2 ms of CPU, against 4.6, and 2.2 by `tcp://`. That was before [the search skipped harmless lines](measuring-the-bug-round.md). |
+| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | With all fixes up to 3229c4d7, [uploads ran](measuring-the-bug-round.md#after-the-search-of-bodies-was-reworked) at 0.85 of the release's rate by HTTP/1, 0.56 by HTTP/2 and 0.79 by HTTP/3. |
 | [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. A lease's renewal takes each worker's lock once. | No |
 | [One identity for each update](one-identity-for-each-update.md) | An update with a key that is read at once takes a read and a commit of the ledger. `backed-up` takes a round trip to the phone. | No |
 | [Traces of replaced updates](bugs/superseded-update-is-shown-after-a-restart.md) | After an arrival, numbered plain updates wait for one reading of the ledger, for about a second at most. `superseded` takes a second commit. Each update with a key [leaves a row](bugs/replaced-routes-retry-has-no-trace.md) for a week past its expiry. A plain update at or below its sender's highest keyed sequence waits for one read of the ledger. | No |
@@ -109,9 +109,11 @@ The transport's and the items' long runs came before the last fixes. A run that 
 | The simulator, dense | 30,000 from 1200000000 at c2d6c7b0, and 1,500 from 1200030000 on the final transport | All pass. |
 | homing-quic's `tests/liveness.rs` | 0 to 2,999, and 3,000 to 3,999 on the final transport | All pass. |
 | The courier's items | 100000–102910, 105000–107925, 110000–112951, 115000–117828, 120000–121499 and 125000–126499, and 1,789 of those again with outages | All 14,618 pass. The aim was 20,000. |
+| The same, at 35d87b10 | 200000 to 205749, each with and without outages | All 5,750 pass. |
 | Dispatch | 0 to 1,999 | All pass. The model doubts no update with a key, since seed 24 then meets the open bug of apps of 0.2. |
 | `rig/run faults/kit/history.py SEED` | 1 to 32 and 101 to 132 on earlier commits, and 201 to 216 on the last | 21 and 22 failed, and were fixed. The aim was 2,000. On a895c637, seeds 22, 23, 25, 26 and 28 fail. |
 | The same, with the later fixes to the store | 104 from 10001 | 100 pass. In 10020, 10022, 10035 and 10039 a command's ledger gave no answer in 5 s, on an overloaded machine. They passed when replayed, and were not traced further. |
+| The same, at 35d87b10 | 1001 to 1410 | All 410 pass. |
 | The simulator, [with fewer excuses](reading-the-loosened-checks.md) | Plain 0 to 1,499, and 6,000 plain and 6,000 dense from 530000000 | All pass. |
 | The simulator, with [the fix for older sessions](bugs/older-session-never-takes-a-bridge.md) | 4,000 plain from 3100000000, and 3,000 dense from 3110000000 | All pass. |
 | The simulator, with [no forgiven round after losses](bugs/forgiven-round-hides-a-waking.md) | 4,000 dense from 4151001000 | All pass. |

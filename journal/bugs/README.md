@@ -566,6 +566,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A service that pauses loses whole uploads](paused-service-loses-whole-uploads.md)
 - [A balancer dropped the IDs of a paused backend that had lost the epoch](paused-workers-epoch-is-forgotten.md)
 - [A phone returns to a Wi-Fi on one answer that took 3.5 s, and an update is then over 4 s late beside a sound standby](phone-returns-to-a-wifi-that-is-seconds-late.md)
+- [The phones' test waited for a move that had already happened](phone-test-misses-an-early-move.md)
 - [`homing photos` printed none of its warnings](photo-commands-print-no-warning.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
