@@ -2,7 +2,7 @@
 
 Status: fixed
 
-A fixer found it by reading the code, while looking for why a session had broken under a quota. It breaks P11, by which answers wait last.
+A reading of the code found it, in a search for why a session had broken under a quota. It breaks P11, by which answers wait last.
 
 **Cause.** On a full worker, what a session says unasked needs credit. An answer was whatever left within 100 ms of hearing from the phone. An acknowledgement waits 20 ms for a reply to ride on,
 and a quota stands the worker still for up to 100 ms. After such a pause the acknowledgement passed for an unasked message, and waited for credit, for 5 s, or for the phone's repeat.
