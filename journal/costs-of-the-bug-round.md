@@ -71,7 +71,7 @@ The benchmarks that would show these are `bench/store`, `bench/gateway` with `--
 - On a narrow connection, less of an answer arrives ahead of the service's reset. An idle connection to a service no longer outlives a cut of about three minutes.
 - While a path loses over about 15% each way, doubts seldom close a dead session.
 - A network whose first answer after an outage is slow gets its session back later. Behind a proxy, a session may take a bridge after a long loss of coverage. The fix for [`--no-standby`](bugs/connect-stays-on-the-costly-link.md) was undone, since it could leave a user with no session.
-- A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart. So does a lone certificate of a new private root, unless that root is in a `ca.pem` beside it.
+- A replaced `forward.client_ca` needs its SIGHUP. Going back from `use-secret`, or dropping an intermediate from a chain, takes a restart.
 
 ## Bugs that the fixes brought
 

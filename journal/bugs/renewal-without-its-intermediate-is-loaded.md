@@ -16,11 +16,9 @@ Cause: `ensure_successor` (`homing-cli/src/pem.rs:157`) calls `ensure_linked`, w
 
 Elsewhere, untested: bridges use the same check.
 
-**Fix.** If the chain in force holds its issuer, so must the next, whatever its length. At first a lone leaf could still follow a lone leaf of any issuer, since that is how a private root is replaced, and that left the bug open for such nodes.
-A leaf does not show whether its issuer is a root. So it now needs the same issuer as the one in force, or its issuer in the file, or its root in a `ca.pem` beside the chain, as `homing init` leaves it.
-The case `lone-certificate-gives-way-to-one-without-its-intermediate` tests that.
+**Fix.** If the chain in force holds its issuer, so must the next, whatever its length. A lone leaf may still follow a lone leaf of another issuer, since that is how a private root is replaced.
 
-**Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file. A new private root must be in the chain or in `ca.pem`, or it needs a restart too.
+**Cost.** A fleet whose phones trust the issuer needs a restart to drop it from the file.
 
 **Tests.** The case of this name, and `a_chain_of_several_must_hold_the_issuer_of_its_first_if_the_one_in_force_does`, which had asserted the bug.
 
@@ -28,3 +26,6 @@ The case `lone-certificate-gives-way-to-one-without-its-intermediate` tests that
 
 **An independent reading** of the rule for lone certificates found no fault. Its case fails on c9478e82 and passes now, and the changed unit test is stricter.
 A running backend took a new root from the chain, from a `ca.pem` of two roots, and from a damaged `ca.pem` once that was mended. Bridges were not tried.
+
+**Open** for a node whose certificate has no chain, as the expected failure `lone-certificate-gives-way-to-one-without-its-intermediate` shows.
+105f590c refused a lone leaf of a new issuer unless its root was in a `ca.pem` beside it. That stopped a private root from being replaced by a reload, and `a-bridge-reloads-its-certificate` failed, so it was undone.

@@ -151,29 +151,18 @@ fn issuer<'a>(chain: &'a [CertificateDer<'_>]) -> Result<(Vec<u8>, Option<&'a [u
 }
 
 /// Fails if the `new` chain lacks an issuer that phones are not known to trust, or every name that they can dial.
-/// They are taken to trust each of `authorities` that is a root.
-pub fn ensure_successor(
-    old: &[CertificateDer<'_>],
-    new: &[CertificateDer<'_>],
-    authorities: &[CertificateDer<'_>],
-) -> Result<()> {
+pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
     const UNTRUSTED: &str =
         "nothing shows that phones trust its issuer: if they do, restart the node";
-    // Phones accept the chain in force, so they trust an issuer that it leaves out.
-    let is_trusted = ensure_issued(old).is_err() && issuer(old)? == issuer(new)?;
-    let is_its_root = |it: &CertificateDer<'_>| {
-        parse(it).is_ok_and(|it| it.subject() == it.issuer())
-            && ensure_issued(&[new[0].clone(), it.clone()]).is_ok()
-    };
-    let stays_alone = old.len() == 1 && new.len() == 1;
-    if !(is_trusted || stays_alone && authorities.iter().any(is_its_root)) {
+    let had_its_issuer = ensure_issued(old).is_ok();
+    if had_its_issuer || issuer(old)? != issuer(new)? {
         ensure_linked(new).context(UNTRUSTED)?;
-        ensure!(
-            ensure_issued(new).is_ok(),
-            "the certificate of {} must follow the first, since {UNTRUSTED}",
-            parse(&new[0])?.issuer()
-        );
     }
+    ensure!(
+        !had_its_issuer || ensure_issued(new).is_ok(),
+        "the certificate of {} must follow the first, since {UNTRUSTED}",
+        parse(&new[0])?.issuer()
+    );
     let (old, new) = (names(old).unwrap_or_default(), names(new)?);
     let covers = |pattern: &str, name: &str| {
         let parent = name.split_once('.').map(|it| it.1);
@@ -228,10 +217,6 @@ mod tests {
     };
 
     use super::*;
-
-    fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
-        super::ensure_successor(old, new, &[])
-    }
 
     fn authority(name: &str) -> CertifiedIssuer<'static, KeyPair> {
         let mut params = CertificateParams::default();
@@ -295,12 +280,9 @@ mod tests {
         let [issuer, other, namesake] = ["r11", "r10", "r11"].map(authority);
         let mut leaf = named("a.example");
         leaf.use_authority_key_identifier_extension = true;
-        let new = |rest: &[_]| chain(leaf.clone(), &issuer, rest);
+        let new = chain(leaf.clone(), &issuer, &[&other]);
         for trusted in [&other, &namesake] {
-            let old = chain(leaf.clone(), trusted, &[]);
-            ensure_successor(&old, &new(&[&other])).unwrap_err();
-            ensure_successor(&old, &new(&[])).unwrap_err();
-            ensure_successor(&old, &new(&[&issuer])).unwrap();
+            ensure_successor(&chain(leaf.clone(), trusted, &[]), &new).unwrap_err();
         }
     }
 

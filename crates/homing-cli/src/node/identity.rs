@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
-use rustls::pki_types::CertificateDer;
 use rustls::sign::CertifiedKey;
 
 use super::{Metrics, Role};
@@ -19,8 +18,6 @@ pub struct Identity {
     expiry_s: i64,
     /// The setting that names the chain.
     setting: String,
-    /// What `ca.pem` holds, if that is beside the chain, as `homing init` leaves it.
-    authorities: Vec<CertificateDer<'static>>,
 }
 
 impl Identity {
@@ -65,8 +62,6 @@ impl Identity {
             certified: certified.into(),
             expiry_s,
             setting,
-            authorities: pem::certificates(&chain_path.with_file_name("ca.pem"))
-                .unwrap_or_default(),
         })
     }
 
@@ -78,7 +73,7 @@ impl Identity {
             .filter(|it| *it != chain)
         {
             self.ensure_acceptable()?;
-            pem::ensure_successor(old, chain, &self.authorities).context(self.setting.clone())?;
+            pem::ensure_successor(old, chain).context(self.setting.clone())?;
         } else if let Err(error) = self.ensure_acceptable() {
             // With no other chain to keep, the node goes on: its own clock may be what is wrong.
             tracing::error!(cause = format!("{error:#}"), "phones may refuse this node");
