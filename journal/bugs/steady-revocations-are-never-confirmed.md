@@ -6,8 +6,10 @@
 
 **Cause.** `revoked` [waits for a lapsed backend](slow-ledger-lets-a-lapsed-backend-serve.md) whose last heartbeat showed another list, and the list changed faster than heartbeats came. That backend had answered each revocation's roll call, but this was forgotten while the answer waited for the gateway.
 
-**Fix.** A revocation that waits for a gateway remembers which backends with no lease answered its call, and does not wait for those.
+**Fix.** A revocation remembers which backends with no lease answered its call, and does not wait for those.
 
-**Test.** The case of this name. Without the fix, its count depends on how the heartbeats fall.
+**What failed.** The first fix remembered them only if every courier on the roll had answered too. A backend with a store and no `[dispatch]`, or one that has lost NATS, is such a courier and never answers, so that fix did nothing for this very case. The case passed by the heartbeats' luck, and then failed in CI. Twelve runs side by side confirmed 5 to 48 of 100, and nine failed. With the present fix, twelve such runs all pass.
+
+**Tests.** The case of this name, whose count without the fix depends on how the heartbeats fall. The story `a_lapsed_backend_that_answers_calls_holds_up_no_revocation_beside_one_without_nats` needs no luck: all of 200 revocations must be confirmed, on each of eight seeds. It fails with the first fix.
 
 **Cost.** None.

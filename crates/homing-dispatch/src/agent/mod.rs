@@ -363,21 +363,19 @@ impl<H: Host> Agent<H> {
             // A gateway hears no call, and confirms a revocation by its next renewal.
             let has_gateways =
                 whole_roll(&call).is_some_and(|it| couriers(it).count() < it.members.len());
-            let told = (whole_roll(&call).filter(|_| has_gateways))
-                .map(|roll| self.beyond(roll, |it| !call.answered.contains(it)));
             let verdict = match is_spread(&call) {
                 true => Verdict::Kept,
                 false => Verdict::Unknown,
             };
+            self.note_told(&call);
             call.kept.iter().for_each(|push| self.tell(push, verdict));
             let pushes =
                 self.pass_on_found(now, call.pushes.into_values().flatten(), lapsed.is_some());
             match lapsed {
                 Some(lapsed) => {
                     pushes.for_each(|push| self.denied(push));
-                    match told {
-                        Some(told) => self.note_told(call.number, &told),
-                        None => self.confirm_call(call.number, &lapsed),
+                    if !has_gateways {
+                        self.confirm_call(call.number, &lapsed);
                     }
                 }
                 None => pushes.for_each(|push| self.answer(&push, Verdict::Unknown)),

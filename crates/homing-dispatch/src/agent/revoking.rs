@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use homing_ledger::{Announced, Renewed, Revocation, Revoke, Revoked};
 
+use super::calls::Call;
 use super::{Agent, Host};
 use crate::lease::{Outcome, Query};
 use crate::message::{Answer, BackendId, Message, Verdict};
@@ -97,10 +98,12 @@ impl<H: Host> Agent<H> {
         self.confirm(|it| it.call == call, lapsed);
     }
 
-    /// These backends with no lease have answered a call whose revocations still wait for a gateway.
-    pub(super) fn note_told(&mut self, call: u64, told: &[BackendId]) {
-        for it in (self.revoking.committed.iter_mut()).filter(|it| it.call == call) {
-            it.told = told.to_vec();
+    /// A backend that answered a call has its revocations, whoever else did not answer.
+    pub(super) fn note_told(&mut self, call: &Call) {
+        let members = &self.lease.last_roll().members;
+        let told = (call.answered.iter()).filter(|it| !members.contains_key(&it.0));
+        for it in (self.revoking.committed.iter_mut()).filter(|it| it.call == call.number) {
+            it.told.extend(told.clone());
         }
     }
 

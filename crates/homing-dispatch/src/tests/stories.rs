@@ -223,6 +223,32 @@ fn an_outage_just_after_a_revocation_lets_no_backend_serve_on() {
 }
 
 #[test]
+fn a_lapsed_backend_that_answers_calls_holds_up_no_revocation_beside_one_without_nats() {
+    for seed in 0..8 {
+        let mut world = World::new(seed, 3, None);
+        let [lapsed, deaf, sound] = world.ids()[..] else {
+            unreachable!()
+        };
+        world.backend(deaf).agent.host.is_connected = false;
+        world.backend(lapsed).has_ledger = false;
+        world.run(20);
+        assert_eq!(world.checker.lapses, [lapsed].into());
+        // The list changes faster than heartbeats come.
+        let requests = Vec::from_iter(drivers(200).iter().map(|driver| {
+            (0..5).for_each(|_| world.step());
+            world.revoke_via(Some(sound), driver, u64::MAX, None)
+        }));
+        for request in requests {
+            assert_eq!(
+                world.verdict(request),
+                Some(Verdict::Revoked),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_backend_that_never_had_a_lease_is_named_and_then_announced() {
     let (mut world, new) = revoke_beyond_a_cut();
     for sequence in 1..15 {

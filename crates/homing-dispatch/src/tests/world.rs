@@ -204,6 +204,16 @@ impl World {
     }
 
     pub fn revoke(&mut self, driver: &str, until_s: u64, sequence: Option<u64>) -> usize {
+        self.revoke_via(None, driver, until_s, sequence)
+    }
+
+    pub fn revoke_via(
+        &mut self,
+        via: Option<BackendId>,
+        driver: &str,
+        until_s: u64,
+        sequence: Option<u64>,
+    ) -> usize {
         let request = Revoke {
             driver: driver.into(),
             until_s,
@@ -213,7 +223,7 @@ impl World {
         self.request(
             Request::revoke(self.now, &request),
             Input::Revoke(request, reply),
-            None,
+            via,
         )
     }
 
