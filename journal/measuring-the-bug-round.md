@@ -56,7 +56,7 @@ The same method gave these for 3229c4d7.
 | Upload | HTTP/3 | 213, 278, 299 | 183, 220, 222 | 0.79 |
 
 A folder stored 2,100, 1,319 and 1,836 photos a second, against the release's 1,855, 1,236 and 1,877. Each took 3.47, 3.30 and 3.33 ms of CPU, against 3.31, 3.56 and 3.38.
-The balancer's peak was not measured, so the cost of shedding junk first is known only from these routes, which pass one.
+A balancer's peak through sockets, with packets of 100 bytes, was 269, 309 and 293 thousand a second at d54fbbfe, against the release's 280, 301 and 276. That includes the cost of shedding junk first.
 
 ## The slice
 
