@@ -319,10 +319,8 @@ async fn an_acknowledged_upload_reaches_the_service_after_its_session_has_closed
     assert!(read_all(&mut rig.accept().await).await.unwrap() == contents(900_000));
 }
 
-#[tokio::test]
-async fn a_dead_service_resets_the_stream_with_its_code() {
-    let mut rig = start().await;
-    rig.service = None;
+/// A new stream is reset with the code that says so.
+async fn assert_unreachable(rig: &Rig) {
     let session = Client::new(rig.config.clone())
         .unwrap()
         .session()
@@ -335,6 +333,23 @@ async fn a_dead_service_resets_the_stream_with_its_code() {
         StreamError::from_io(&error),
         Some(&StreamError::Reset(StreamCode::Unreachable as u64))
     );
+}
+
+#[tokio::test]
+async fn a_service_that_never_answers_is_given_up_long_before_the_kernel_would() {
+    let rig = start().await;
+    let service = rig.service.as_ref().unwrap();
+    // With its queue full, it drops every SYN, and the kernel repeats those for two minutes.
+    SockRef::from(service).listen(0).unwrap();
+    let _queued = TcpStream::connect(service.local_addr().unwrap()).await;
+    assert_unreachable(&rig).await;
+}
+
+#[tokio::test]
+async fn a_dead_service_resets_the_stream_with_its_code() {
+    let mut rig = start().await;
+    rig.service = None;
+    assert_unreachable(&rig).await;
 
     let mut local = TcpStream::connect(connect(&rig).await).await.unwrap();
     assert_eq!(read_all(&mut local).await, Err(ErrorKind::ConnectionReset));
