@@ -96,6 +96,20 @@ fn unfinished_handshakes_from_one_address_keep_no_other_out() {
 }
 
 #[test]
+fn fewer_than_fifty_addresses_cannot_take_all_the_handshakes_of_32_mib() {
+    for addresses in [5, 49] {
+        let mut door = Door::new(|config| (config.memory, config.retry_above) = (32 << 20, 0));
+        let held = |door: &Door| door.listener.stats().handshakes_in_progress;
+        let mut before = None;
+        while before.replace(held(&door)) < Some(held(&door)) {
+            (0..addresses).for_each(|n| drop(door.dial(&format!("192.0.2.{n}"), 2)));
+        }
+        door.now = door.now.after(200_000);
+        assert!(door.admits("198.51.100.1"), "{addresses} hold {before:?}");
+    }
+}
+
+#[test]
 fn forged_first_packets_spend_none_of_their_victims_share() {
     let mut door = Door::new(|config| (config.max_handshakes, config.retry_above) = (20, 18));
     (0..30).for_each(|_| drop(door.dial("192.0.2.1", 1)));
