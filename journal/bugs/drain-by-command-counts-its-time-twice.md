@@ -1,13 +1,17 @@
 # Without NATS, `homing drain` takes twice its time, and a repeat cannot find the backend
 
-Status: open
-
 **Found by** an independent test, which saw each once. Both repeat with NATS paused and one phone connected.
 
-**Twice the time.** The command goes to the workers, and the process learns of it only when they have stopped (`Backend::dismissed`). `Backend::drain` then begins a whole `backend.drain` for the events. After SIGTERM both waits begin together.
+**Twice the time.** The command goes to the workers, and the process learnt of it only when they had stopped. It then began a whole `backend.drain` for the events. After SIGTERM both waits began together.
+A first SIGTERM in that second wait also counted as a second signal, and dropped the events.
 
-**The repeat.** The workers answer the operator, so nothing does while the process waits for NATS. The case gets "no node is running". The first report said "silent", which did not repeat.
+**The repeat.** The workers answer the operator, so nothing did while the process waited for NATS. The first report said "silent". A worker that had stopped before its siblings kept its port and did not read it, which would give that.
 
-**Not tried.** One deadline for the whole drain, with workers that answer until the process exits, would mend both.
+**Fix.** The server notes when its drain began, and the process counts from then, whoever asked. A worker that has stopped answers operators until the process exits. It says nothing more to the fleet.
 
-**Tests.** The cases `drain-by-command-counts-its-time-twice` and `repeated-drain-misses-a-draining-backend`, expected failures whose controls pass.
+**What was weighed.** Keeping the workers `draining` until the events have gone would delay their goodbye, and with it the resets of phones that missed their close.
+
+**Cost.** The tunnel's ports close at the exit, and not at the goodbye. So a balancer that misses the goodbye gets no closed port as proof while the backend waits for NATS.
+
+**Tests.** `drain-by-command-counts-its-time-twice`, `repeated-drain-misses-a-draining-backend` and `first-signal-ends-a-drain-by-command`.
+The first two now set `backend.drain_limit` to `backend.drain`, since [a departure is awaited until then](drain-drops-a-departure-while-nats-is-away.md).

@@ -14,11 +14,11 @@ It showed in 5 of 5 runs. The control, which the case describes, was quiet in ea
 
 Cause: the old balancer hears no new backend, and counts draining ones as heard.
 
-**Fix.** c18dcb62 cannot change, so the step did. It now stops the old backends with a second SIGTERM after one second, and restarts the last balancer as soon as they exit.
+**Fix.** c18dcb62 cannot change, so the step did. The last balancer gets its SIGTERM with the old backends. It then says `draining`, so the router avoids it, and it still passes on their closes.
+A second SIGTERM stops them all after one second.
 
-**Cost.** Their drain is cut short, and that balancer still takes no new session for that second.
+**What failed.** The first fix only cut the backends' drain short. An independent test found that the balancer still said `ready` and turned phones away until it was restarted.
 
-**Test.** The case of this name, which follows the changelog's step.
+**Cost.** The old backends' drain is cut short.
 
-**Checked by** the independent test of the fix for reloads. The final demand is unchanged, but it is now put to an upgraded balancer, so the case tests only that the new step works. The old balancer still turns phones away until it is restarted.
-The expected failure `last-old-balancer-is-ready-but-takes-no-session` shows that, by holding the step between its two signals.
+**Tests.** The case of this name and `last-old-balancer-is-ready-but-takes-no-session`, which holds the step between its two signals. Both follow the changelog's step. `upgrade-from-c18dcb62-loses-nothing` takes it under load.

@@ -170,6 +170,19 @@ impl Dispatch {
         self.0.published().await;
     }
 
+    /// Waits until NATS and its streams have every event that no phone or ledger has a copy of. Give this
+    /// all the time that a drain may take.
+    pub async fn owes_nothing(&self) {
+        if self.0.events.owes_any() {
+            tracing::warn!(
+                "holding arrivals and departures until NATS takes them; a second signal drops them"
+            );
+        }
+        while self.0.events.owes_any() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     /// Gives up the lease, hands this backend's shards to the others and publishes what is queued,
     /// within two seconds. It logs how much is left. Call it once every session is closed.
     pub async fn stop(&self) {

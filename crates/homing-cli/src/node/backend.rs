@@ -11,6 +11,7 @@ use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
 use rustls::sign::SingleCertAndKey;
+use tokio::time::timeout;
 
 use super::access::Door;
 use super::applications::Applications;
@@ -49,6 +50,8 @@ struct Backend {
     courier: CourierSlot,
     door: Door,
     offer: ArcSwap<Offer>,
+    /// `backend.drain` and `backend.drain_limit`.
+    drain_times: ArcSwap<(Duration, Duration)>,
 }
 
 /// What handshakes use.
@@ -138,6 +141,7 @@ impl Service for Backend {
         let server = ServerBuilder::new(offer.load().server.clone(), handler)
             .qlog_dir(qlog.clone())
             .gather(config.backend.gather)
+            .answer_until_exit()
             .join(fleet)?;
         server.set_drain_limit(config.backend.drain_limit);
         let server = Arc::new(server);
@@ -149,6 +153,7 @@ impl Service for Backend {
             courier,
             door,
             offer,
+            drain_times: ArcSwap::from_pointee((config.backend.drain, config.backend.drain_limit)),
         })
     }
 
@@ -190,6 +195,7 @@ impl Service for Backend {
         self.server.set_weight(config.backend.weight);
         self.server.set_drain_grace(config.backend.drain);
         self.server.set_drain_limit(config.backend.drain_limit);
+        (self.drain_times).store((config.backend.drain, config.backend.drain_limit).into());
         Ok(())
     }
 
@@ -213,26 +219,29 @@ impl Service for Backend {
         self.courier.fleet.send_replace(Entrance { secrets, seeds });
     }
 
-    /// The server drains by itself when an operator asks.
+    /// The server drains by itself when an operator asks. However a drain began, its times count from then.
     async fn dismissed(&self) -> Result<()> {
-        Ok(self.server.stopped().await?)
+        self.server.stopped().await?;
+        if let (Some(dispatch), Some(began)) = (self.courier.dispatch(), self.server.drain_began())
+        {
+            let (grace, limit) = **self.drain_times.load();
+            let left = |time: Duration| time.saturating_sub(began.elapsed());
+            let _ = timeout(left(grace), dispatch.published()).await;
+            if !grace.is_zero() {
+                let _ = timeout(left(limit), dispatch.owes_nothing()).await;
+            }
+        }
+        Ok(())
     }
 
     async fn drain(&self, config: &Config) {
-        let grace = tokio::time::sleep(config.backend.drain);
         self.server.drain(config.backend.drain);
-        let _ = self.server.stopped().await;
-        if let Some(dispatch) = self.courier.dispatch() {
-            tokio::select! {
-                () = dispatch.published() => {}
-                () = grace => {}
-            }
-        }
+        let _ = self.dismissed().await;
     }
 
     async fn stop(&self) -> Result<()> {
         self.server.drain(Duration::ZERO);
-        let stopped = tokio::time::timeout(LAST_WORDS, self.server.stopped()).await;
+        let stopped = timeout(LAST_WORDS, self.server.stopped()).await;
         self.courier.stop().await;
         Ok(stopped.unwrap_or(Ok(()))?)
     }

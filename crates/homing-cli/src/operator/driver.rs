@@ -42,6 +42,7 @@ pub async fn run(args: DriverArgs, trace_for: Option<Duration>) -> Result<()> {
     let Roll {
         nodes: mut backends,
         gaps,
+        strangers,
     } = Roll::call(&link).await?;
     backends.retain(|it| matches!(it.report.role, Role::Worker { .. }));
     let driver = args.driver.as_str().into();
@@ -87,6 +88,19 @@ pub async fn run(args: DriverArgs, trace_for: Option<Duration>) -> Result<()> {
         (!state.is_fit()).then(|| format!("{balancer} is {state}, and may not know every backend")),
     );
     faults.extend(gaps);
+    for of in strangers {
+        let goodbye = link.ask(Request::Goodbye { of }).await;
+        if !matches!(
+            goodbye,
+            Ok(Response::Goodbye {
+                millis_ago: Some(_)
+            })
+        ) {
+            faults.push(format!(
+                "{of} is silent and unknown to the fleet, so it may have backends of its own. Upgrade it, or take it out of `fleet.balancers` if it is gone"
+            ));
+        }
+    }
     ensure!(faults.is_empty(), NotYet(faults.join("\n  ")));
     Ok(())
 }

@@ -170,7 +170,7 @@ struct KeyStatus {
 
 impl KeyStatus {
     async fn gather(link: &Link) -> Result<Self> {
-        let Roll { nodes, gaps } = Roll::call(link).await?;
+        let Roll { nodes, gaps, .. } = Roll::call(link).await?;
         let report = link.balancer.report;
         let behind = (nodes.iter())
             .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);

@@ -20,6 +20,11 @@ const TRIES: usize = 10;
 /// Each takes a socket.
 const AT_ONCE: usize = 200;
 
+/// Its machine says that the port is closed.
+#[derive(Debug, thiserror::Error)]
+#[error("no node is running at {0}")]
+pub struct NotRunning(SocketAddr);
+
 /// A way into the fleet through one of its balancers.
 pub struct Link {
     pub secrets: Secrets,
@@ -133,7 +138,7 @@ pub async fn ask(secrets: &Secrets, node: SocketAddr, request: Request) -> Resul
             bail!("{node} is silent: it is down, out of reach, or holds another fleet secret")
         }
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
-            bail!("no node is running at {node}")
+            bail!(NotRunning(node))
         }
         Err(error) => bail!("cannot reach {node}: {error}"),
     }

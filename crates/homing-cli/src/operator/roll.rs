@@ -11,13 +11,15 @@ use futures_util::future::join_all;
 use homing_fleet::Role;
 use homing_fleet::admin::{NodeStatus, Request, Response};
 
-use super::link::Link;
+use super::link::{Link, NotRunning};
 
 pub struct Roll {
     /// The freshest account of each node, by address.
     pub nodes: Vec<NodeStatus>,
     /// Why some may be missing.
     pub gaps: Vec<String>,
+    /// Balancers of the settings that may be running, but that neither answer nor are known to the fleet.
+    pub strangers: Vec<SocketAddr>,
 }
 
 impl Roll {
@@ -50,6 +52,13 @@ impl Roll {
                 }
             }
         }
+        let is_stranger = |(at, fault): &&(SocketAddr, anyhow::Error)| {
+            // A name may have addresses of both families, and a fleet uses one.
+            at.is_ipv4() == first.is_ipv4()
+                && !fault.is::<NotRunning>()
+                && nodes.iter().all(|it| it.address != *at)
+        };
+        let strangers = Vec::from_iter(faults.iter().filter(is_stranger).map(|it| it.0));
         if !faults.is_empty() {
             // One that the fleet no longer hears either is missing, and is listed so.
             let has_failed = |at: &SocketAddr| faults.iter().any(|it| it.0 == *at);
@@ -78,6 +87,7 @@ impl Roll {
         Ok(Self {
             nodes,
             gaps: faults.into_iter().map(gap).collect(),
+            strangers,
         })
     }
 }

@@ -64,7 +64,7 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
     let (seeds, unresolved) = config.look_up_seeds().await?;
-    let Roll { nodes, gaps } = Roll::call(&link).await?;
+    let Roll { nodes, gaps, .. } = Roll::call(&link).await?;
     let (seen_by, nodes) = (link.balancer.address, processes(&link, &nodes, seeds).await);
     let backends = nodes.iter().filter(|it| it.role == node::Role::Backend);
     let status = FleetStatus {

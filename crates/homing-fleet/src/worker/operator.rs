@@ -1,5 +1,6 @@
 //! A worker's answers to an operator.
 
+use std::iter::from_fn;
 use std::net::SocketAddr;
 
 use homing_quic::Time;
@@ -33,6 +34,19 @@ impl Worker {
         }));
         drop(heartbeat);
         (datagrams.into_iter()).for_each(|it| self.queue(question.from, it));
+    }
+
+    /// Replaces [`Self::receive`] once the worker has stopped. It takes only an operator's request, so the
+    /// fleet hears nothing after the goodbye.
+    pub fn receive_when_stopped(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        let message = self.heartbeat().node.open(now, datagram);
+        if let Some(message) = message.filter(|it| it.from.is_none())
+            && let Body::Request(request) = &message.body
+        {
+            self.answer(now, from, &message, request.clone());
+            let answers = Vec::from_iter(from_fn(|| self.heartbeat().node.poll_transmit()));
+            (answers.into_iter()).for_each(|(to, datagram)| self.queue(to, datagram));
+        }
     }
 
     pub(super) fn answer(

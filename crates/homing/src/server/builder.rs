@@ -77,6 +77,7 @@ pub struct ServerBuilder {
     handler: Handler,
     qlog_dir: Option<PathBuf>,
     gather: Duration,
+    answers_until_exit: bool,
 }
 
 impl ServerBuilder {
@@ -92,6 +93,7 @@ impl ServerBuilder {
             handler: Arc::new(move |session| drop(tokio::spawn(handler(session)))),
             qlog_dir: None,
             gather: Duration::from_millis(4),
+            answers_until_exit: false,
         }
     }
 
@@ -107,6 +109,13 @@ impl ServerBuilder {
     /// otherwise take over 60% of a core.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
+        self
+    }
+
+    /// Has workers that have stopped keep their ports, and answer operators there, until the process
+    /// exits. It is for a program whose own work outlasts its drain.
+    pub fn answer_until_exit(mut self) -> Self {
+        self.answers_until_exit = true;
         self
     }
 
@@ -183,6 +192,8 @@ impl ServerBuilder {
                 hubs,
                 grace: grace.into(),
                 drain_limit: Duration::ZERO.into(),
+                drain_began: Default::default(),
+                answers_until_exit: self.answers_until_exit,
                 kept_ports: Default::default(),
             }),
         };

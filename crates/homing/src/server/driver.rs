@@ -17,7 +17,7 @@ use super::intake::Intake;
 use super::nap::Nap;
 use super::shedder::Shedder;
 use super::sockets::Sockets;
-use super::{WorkerFailed, Workers};
+use super::{WorkerFailed, Workers, stopped};
 use crate::Session;
 use crate::clock::Alarm;
 use crate::hub::{self, Hub};
@@ -89,7 +89,10 @@ impl Driver {
         let run = move || {
             // As a task, the driver queues behind the handlers that it wakes.
             let outcome = runtime.block_on(runtime.spawn(driver.run()));
-            let last = outcome.map(|()| State::Stopped).map_err(|_| WorkerFailed);
+            // What handlers do as they are cancelled is done before the worker counts as stopped.
+            runtime.shutdown_background();
+            let last = (outcome.as_ref().map(|_| State::Stopped)).map_err(|_| WorkerFailed);
+            let sockets = outcome.ok().filter(|_| workers.answers_until_exit);
             // Balancers take one closed port for the death of the whole process, so a worker that has
             // drained keeps its port for as long as a sibling runs.
             let port = workers.hubs[index].state.lock().core.socket.take();
@@ -99,12 +102,18 @@ impl Driver {
                 kept.clear();
             }
             workers.states.send_modify(|states| states[index] = last);
+            drop(kept);
+            if let Some(sockets) = sockets
+                && let Err(error) = stopped::answer_operators(&workers.hubs[index], sockets)
+            {
+                tracing::warn!(%error, "a stopped worker cannot answer operators");
+            }
         };
         let thread = thread::Builder::new().name(format!("homing-worker-{index}"));
         thread.spawn(run).map(drop)
     }
 
-    async fn run(mut self) {
+    async fn run(mut self) -> Sockets {
         loop {
             if self.was_paused() {
                 self.keep_in_touch();
@@ -133,7 +142,8 @@ impl Driver {
                 tokio::task::yield_now().await;
             } else if self.state == State::Stopped {
                 // Handlers get to see their sessions' ends.
-                return tokio::task::yield_now().await;
+                tokio::task::yield_now().await;
+                return self.sockets;
             } else if self.deadline <= self.hub.clock.now() {
                 // `sleep` would return at once, and the runtime would never look at the socket.
                 tokio::task::yield_now().await;

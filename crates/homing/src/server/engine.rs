@@ -100,6 +100,12 @@ impl Engine {
     pub fn keep_in_touch(&mut self, now: Time, sockets: &mut Sockets) {
         let Self::Member(worker) = self else { return };
         worker.handle_fleet_timeout(now);
+        self.transmit_to_fleet(sockets);
+    }
+
+    /// Queues all that waits to go to other nodes and to operators.
+    pub fn transmit_to_fleet(&mut self, sockets: &mut Sockets) {
+        let Self::Member(worker) = self else { return };
         while let Some(transmit) = worker.poll_fleet_transmit(sockets.space()) {
             sockets.commit(Envelope::to(transmit.to), transmit.len);
         }

@@ -15,12 +15,12 @@ mod shedder;
 mod sockets;
 mod sources;
 mod stats;
+mod stopped;
 mod strain;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use homing_fleet::{Secrets, State, Takers};
 use homing_quic::{ServerConfig, Time};
@@ -59,6 +59,8 @@ struct Workers {
     /// For a drain that `homing drain` asks for.
     grace: parking_lot::Mutex<Duration>,
     drain_limit: parking_lot::Mutex<Duration>,
+    drain_began: OnceLock<Instant>,
+    answers_until_exit: bool,
     /// An entry for each worker that has ended, until all have.
     kept_ports: parking_lot::Mutex<Vec<Option<Arc<homing_udp::Socket>>>>,
 }
@@ -134,6 +136,11 @@ impl Server {
         }
     }
 
+    /// When a drain was first asked for, by anyone.
+    pub fn drain_began(&self) -> Option<Instant> {
+        self.workers.drain_began.get().copied()
+    }
+
     /// New certificates and settings, for sessions from now on.
     pub fn set_config(&self, config: &ServerConfig) {
         self.workers
@@ -196,7 +203,7 @@ impl Server {
     }
 
     /// Tells the fleet that this backend read the ledger of revocations then.
-    pub fn note_ledger_read(&self, at: std::time::Instant) {
+    pub fn note_ledger_read(&self, at: Instant) {
         self.workers
             .each_member(|worker, now| worker.note_ledger_read(now, at.elapsed()));
     }
@@ -257,6 +264,7 @@ impl Drop for Server {
 
 impl Workers {
     fn drain(&self, grace: Duration) {
+        self.drain_began.get_or_init(Instant::now);
         let limit = if grace.is_zero() {
             grace
         } else {

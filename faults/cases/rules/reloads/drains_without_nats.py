@@ -12,9 +12,10 @@ DRAIN = 10
 ASKING = "drain", "127.0.1.1:5000"
 
 
-def serving(is_hung: bool) -> tuple[Fleet, Dispatcher, Nats, App]:
+def serving(is_hung: bool, limit: int = DRAIN) -> tuple[Fleet, Dispatcher, Nats, App]:
     server = Nats().start()
-    fleet, dispatcher = start(1, f'backend.drain="{DRAIN}s"', server=server)
+    times = f'backend.drain="{DRAIN}s"', f'backend.drain_limit="{limit}s"'
+    fleet, dispatcher = start(1, *times, server=server)
     app = App(fleet)
     app.do("ping")
     wait_online(dispatcher)
@@ -51,15 +52,34 @@ def repeated_drain_misses_a_draining_backend(control: bool) -> None:
         time.sleep(0.2)
 
 
-@case()
-def drain_drops_a_departure_while_nats_is_away(control: bool) -> None:
-    """NATS is down for longer than `backend.drain`, but far less than `backend.drain_limit`. In the control, for 2 s."""
-    fleet, _, server, _ = serving(is_hung=False)
+def stop_in_an_outage(seconds: float, limit: int, is_asked_first: bool = False) -> None:
+    fleet, _, server, _ = serving(is_hung=False, limit=limit)
     [backend] = fleet.backends
     server.kill()
+    if is_asked_first:
+        fleet.homing(*ASKING)
+        need(until(lambda: "waiting for NATS" in backend.process.log(), 30), "no wait")
     backend.signal(signal.SIGTERM)
-    time.sleep(2 if control else DRAIN + 3)
+    time.sleep(seconds)
     server.start()
     need(until(lambda: not backend.process.is_running(), 30), "it drains on")
     has_dropped = "events that NATS has not taken" in backend.process.log()
     expect(not has_dropped, "a planned stop dropped an event that nobody had taken")
+
+
+@case()
+def drain_drops_a_departure_while_nats_is_away(control: bool) -> None:
+    """NATS is down for longer than `backend.drain`, but far less than `backend.drain_limit`. In the control, for 2 s."""
+    stop_in_an_outage(2 if control else DRAIN + 3, limit=120)
+
+
+@case()
+def first_signal_ends_a_drain_by_command(control: bool) -> None:
+    """SIGTERM follows `homing drain`, once only events are left. The control has no command."""
+    stop_in_an_outage(4, limit=120, is_asked_first=not control)
+
+
+@case()
+def outage_of_nats_outlasts_the_drain_limit(control: bool) -> None:
+    """NATS is down for longer than `backend.drain_limit`. In the control that is longer still."""
+    stop_in_an_outage(DRAIN + 10, limit=120 if control else DRAIN)

@@ -43,9 +43,12 @@ def dial_in_step_6(control: bool, is_over: bool) -> None:
         balancer.argv[0] = HOMING
         wait_ready(balancer.start())
     wait_ready(new)
+    step = upgrade_step("all the old backends at once")
+    if "the last balancer with them" in step:
+        last.signal(signal.SIGTERM)
     old.signal(signal.SIGTERM)
     time.sleep(1)
-    if is_over and "second SIGTERM" in upgrade_step("all the old backends at once"):
+    if is_over and "second SIGTERM" in step:
         old.signal(signal.SIGTERM)
         expect(until(lambda: not old.process.is_running(), 10), "it drains on")
         last.stop()
@@ -54,14 +57,9 @@ def dial_in_step_6(control: bool, is_over: bool) -> None:
 
     [phone] = stock.dial(fleet, 1 if control else 3, 1)
     is_served = until(lambda: phone.echoes, 20)
-    say(
-        [it for it in last.get("/metrics")[1].splitlines() if "no_backend" in it],
-        phone.ended,
-    )
-    expect(
-        is_served or not last.is_ready(),
-        f"no session in 20 s at a balancer that says {last.grade()}",
-    )
+    is_avoided = not last.process.is_running() or not last.is_ready()
+    say(phone.ended)
+    expect(is_served or is_avoided, "no session in 20 s at a balancer that says ready")
 
 
 @case()

@@ -79,6 +79,7 @@ def mix(fleet: Fleet) -> list[Node]:
 
 def finish(fleet: Fleet, old: list[Node]) -> None:
     """Step 6."""
+    fleet.balancers[-1].signal(signal.SIGTERM)
     for pause in 1, 0:
         for backend in old:
             if backend.process.is_running():
