@@ -36,7 +36,7 @@ If it gives no answer in 1 s the update goes on, since an outage must stop no up
   It must go on to phone B in the first, and so it does in the second. If B had read a higher sequence, it says `superseded` in both, which is why a request that has gone to two phones is told `unknown` instead.
 - **An update without a sequence may show after a later one.** In one run a dispatcher sends X, gives it up and sends Y, and NATS holds X back. In the other it sends Y and then X. Every backend gets the same bytes at the same times.
 - **A plain update that was `superseded` shows if it is sent again with `Homing-Keep`.** In one run the dispatcher got that answer, and in the other the answer was lost. The phone and the fleet see the same.
-  If the driver is away by then, the retry is `kept`, which promises a showing in the second run. This one is a choice of cost too: a commit before each `superseded` would let the ledger refuse the retry in both.
+  If the driver is away by then, the retry is `kept`, which promises a showing in the second run. This one is a choice of cost too: a commit before each `superseded` would let the ledger refuse the retry in both. [Within one session, the backend now refuses it](bugs/superseded-update-is-shown-once-it-is-kept.md).
 - **A backend that has lost the ledger** cannot tell an outage from a run in which a backend that it has never heard keeps updates for its drivers. That takes a new backend on the far side of a split of both NATS and the ledger, with every older one on this side.
 
 Two backends could pick the same microsecond for an update without a sequence, which gave a false `read`. Now 16 bits of a picked number are those of the backend's lease, and 34 count its picks.
@@ -46,4 +46,4 @@ Two backends could pick the same microsecond for an update without a sequence, w
 The arguments about two phones and about updates with no sequence hold, since an update must go on to the next session, and since only a dispatcher knows the order in which it sent.
 The one about an app with no folder shows only that nothing gives exactly once: a record in the ledger could give at most once, and could stop a retry being called `superseded` after another phone had the first try, so those two are choices of cost.
 
-The expected failures `unnumbered-update-follows-a-later-one` and `superseded-update-is-shown-once-it-is-kept` show what neither a phone nor a backend remembers.
+The expected failures `unnumbered-update-follows-a-later-one` and `superseded-update-is-kept-for-the-next-session` show what neither a phone nor a backend remembers.

@@ -20,6 +20,11 @@
 
 **Cost.** NATS 2.9 never pings a busy client, so it gives a hung backend its share of requests until the socket fills. Another backend on the same server fills it. Where there is none, the expected failure `old-nats-keeps-a-lone-hung-backend` shows the cost.
 
+**Why that regression stays.** The old bug was worse. It silently lost confirmed pings of healthy drivers, on every version of NATS, with the recommended settings.
+The new one loses nothing and gives no false answer: requests go unanswered and are retried. It takes a NATS that the manual says to leave, and `deploy/nats-2.9.conf` ends it.
+Only bytes to the hung backend's socket make 2.9 drop it, and with no other backend on its server they must cross the same link as the route.
+Dialling that server to fill it from there would spare the route but not the link, and would be code for one old program.
+
 **Test.** `faults/run filler-breaks-a-nats-route-and-loses-sent-pings`.
 
 The case `filler-reaches-a-far-watcher` pauses a backend while a program on another server watches `homing.>`.

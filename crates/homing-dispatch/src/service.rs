@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     pub figures: Mutex<Figures>,
     pub serves_until: watch::Sender<Instant>,
     pub reconnected: Notify,
+    pub vacated: Notify,
     pub stop: Notify,
     stopped: watch::Sender<bool>,
     pub client: Client,
@@ -75,6 +76,7 @@ impl Dispatch {
             membership: membership.clone(),
             serves_until: watch::Sender::new(Instant::now()),
             reconnected: Notify::new(),
+            vacated: Notify::new(),
             stop: Notify::new(),
             stopped: watch::Sender::new(false),
             client,
@@ -159,6 +161,12 @@ impl Dispatch {
     pub async fn caught_up(&self) {
         let mut until = self.0.serves_until.subscribe();
         let _ = until.wait_for(|&it| it > Instant::now()).await;
+    }
+
+    /// Says that every session is closed, and that no other will come. The other backends then answer
+    /// `offline` without this one's word, if it has lost NATS.
+    pub fn vacate(&self) {
+        self.0.vacated.notify_one();
     }
 
     /// Waits until NATS and its streams have every event so far, however long they are away. Give

@@ -101,6 +101,7 @@ impl Switchboard {
                 Some(message) = mail.next() => drop(self.mail(&message)),
                 Some(driver) = moves.recv() => self.agent.moved(self.started.elapsed(), driver),
                 () = shared.reconnected.notified() => {}
+                () = shared.vacated.notified() => self.agent.vacate(),
                 () = shared.stop.notified() => {
                     self.agent.leave();
                     former.requests.clear();

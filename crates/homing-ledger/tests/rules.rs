@@ -924,6 +924,8 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
     }
     let spans = ledger.run(collect(Vec::new())).await.spans;
     assert!(spans.iter().map(|it| (it.lowest, it.highest)).eq([(1, 79)]));
+    let keyed = ledger.run(collect(Vec::new())).await.keyed;
+    assert_eq!(keyed, Vec::from_iter((48..80).rev()));
 
     // A span is its group's only once a second sender there has a key.
     assert!(spans[0].is_of(u64::MAX) && !spans[0].is_of(0xff));

@@ -224,6 +224,7 @@ impl Service for Backend {
         self.server.stopped().await?;
         if let (Some(dispatch), Some(began)) = (self.courier.dispatch(), self.server.drain_began())
         {
+            dispatch.vacate();
             let (grace, limit) = **self.drain_times.load();
             let left = |time: Duration| time.saturating_sub(began.elapsed());
             let _ = timeout(left(grace), dispatch.published()).await;

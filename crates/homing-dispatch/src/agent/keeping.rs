@@ -169,9 +169,7 @@ impl<H: Host> Agent<H> {
         let former = push.journey.former_slot;
         let phone_can_judge =
             (push.keyed_id()).is_some_and(|id| former.is_none_or(|it| it == id.slot));
-        let is_in_doubt = !phone_can_judge
-            && (self.keeping.mailboxes.span(&push).zip(push.sequence))
-                .is_some_and(|(span, it)| (span.lowest..span.highest).contains(&it));
+        let is_in_doubt = !phone_can_judge && self.keeping.mailboxes.may_be_replaced(&push);
         let goes = found.map_or(!is_in_doubt, |it| !it.is_replaced);
         if push.purpose != Purpose::Update {
             self.keeping.release(&push);

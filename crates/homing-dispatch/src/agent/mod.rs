@@ -244,6 +244,11 @@ impl<H: Host> Agent<H> {
         }
     }
 
+    /// This backend has no session, and will never take another.
+    pub fn vacate(&mut self) {
+        self.lease.is_vacated = true;
+    }
+
     /// Hands this backend's shards to the others.
     pub fn leave(&mut self) {
         (self.leaving, self.heartbeat_at) = (true, Duration::ZERO);

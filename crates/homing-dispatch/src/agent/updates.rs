@@ -66,6 +66,11 @@ impl<H: Host> Agent<H> {
             Purpose::KeptUpdate { .. } if self.would_overtake(now, &mut push) => {
                 return self.delivered(now, push, Verdict::BackedUp);
             }
+            Purpose::KeptUpdate { .. }
+                if !push.sent && self.keeping.mailboxes.has_refused(&push) =>
+            {
+                return self.tell(&push, Verdict::Superseded);
+            }
             _ => {}
         }
         if push.sequence.is_none() && self.host.session(&push.driver).is_some() {
@@ -116,6 +121,10 @@ impl<H: Host> Agent<H> {
                 (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone()))
             }
             Verdict::Read => return self.retire(now, push),
+            Verdict::Superseded if push.purpose == Purpose::Update && !push.sent => {
+                self.keeping.mailboxes.refuse(&push);
+                return self.tell(&push, verdict);
+            }
             _ => return self.answer(&push, verdict),
         };
         if let Some(news) = news {

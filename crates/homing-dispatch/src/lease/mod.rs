@@ -41,7 +41,8 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 /// How many revocations that the ledger lacks a leader commits at a time.
 const MAX_MENDING: usize = 16;
 
-/// The note of a backend that serves only gateways. Any other's is its [`Reach`].
+/// The note of a backend that no call need reach: it serves only gateways, or has stopped for good and
+/// misses calls. Any other's is its [`Reach`].
 /// Released backends read its low byte, which says that it has no connection.
 const GATEWAY: u16 = 0x200;
 /// It is added to the note of a backend that misses calls, and so takes no mailbox to be up to date.
@@ -138,6 +139,8 @@ pub struct Lease {
     in_touch_since: Option<Duration>,
     word: Word,
     is_noted_deaf: bool,
+    /// It has no session, and will never take another.
+    pub is_vacated: bool,
     mending: usize,
     clear_at: Duration,
     due: Vec<Query>,
@@ -170,7 +173,9 @@ impl Lease {
     pub fn poll(&mut self, now: Duration) -> Option<Query> {
         if self.deadline().is_some_and(|due| due <= now) {
             (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
-            if self.renew.note != GATEWAY && self.reach.misses_calls(now) {
+            if self.is_vacated && self.reach.misses_calls(now) {
+                self.renew.note = GATEWAY;
+            } else if self.renew.note != GATEWAY && self.reach.misses_calls(now) {
                 self.renew.note = DEAF | self.reach.steady(now) as u16;
                 self.is_noted_deaf = true;
             } else if self.renew.publishes {

@@ -1,8 +1,8 @@
 //! Updates that are kept for a driver until they are read, replaced or expired.
 //!
 //! Each key also has a *mark*, which outlasts its updates. It holds the key's sender, and its highest
-//! sequence that has been kept or read. Each update with a key leaves a [`Trace`] too, and widens its
-//! sender's [`Span`]. `schema.sql` says how those are stored.
+//! sequence that has been kept or read. Each update with a key leaves a [`Trace`] too, lists its
+//! sequence, and widens its sender's [`Span`]. `schema.sql` says how those are stored.
 
 use aws_lc_rs::digest::{Context, SHA256};
 
@@ -19,6 +19,7 @@ const TRACED_US: u64 = 7 * 24 * 3_600_000_000;
 const MARKED: i64 = 1 << 62;
 const MARKS: &[u8] = b"marks";
 const SPANS: &[u8] = b"spans";
+const KEYED: &[u8] = b"keyed";
 /// A page ends with the update that takes it past this.
 const PAGE_BYTES: u64 = 192 << 10;
 
@@ -157,7 +158,7 @@ fn leave_trace(script: &mut Script, driver: &str, id: KeptId, trace: Trace, kept
     sql!(
         script,
         "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
-         VALUES (:trace, :slot, :sequence, 0, :nothing, :now + :for_us)
+         VALUES (:trace, :slot, :sequence, 0, :nothing, :now + :for_us), (:keyed, :sequence, :sequence, 0, :nothing, :now + :for_us)
          ON CONFLICT (driver, slot) DO UPDATE SET expires_us = excluded.expires_us
          WHERE excluded.expires_us > kept.expires_us",
         "INSERT INTO kept (driver, slot, sequence, has_key, body, expires_us)
@@ -168,6 +169,7 @@ fn leave_trace(script: &mut Script, driver: &str, id: KeptId, trace: Trace, kept
              sequence = CASE WHEN kept.sequence > :sequence THEN kept.sequence ELSE :sequence END,
              expires_us = CASE WHEN kept.expires_us > excluded.expires_us THEN kept.expires_us ELSE excluded.expires_us END",
         trace = shelf(driver, &trace.name),
+        keyed = shelf(driver, KEYED),
         spans = shelf(driver, SPANS),
         sender = &trace.sender.to_be_bytes()[..],
         group = u64::from(Span::group_of(trace.sender)),
@@ -301,6 +303,12 @@ pub struct KeptPage {
     /// Others may follow these.
     pub more: bool,
     pub spans: Vec<Span>,
+    /// The highest sequences that have traces, from the top. Unless there are [`Self::MAX_KEYED`], they are all.
+    pub keyed: Vec<u64>,
+}
+
+impl KeptPage {
+    pub const MAX_KEYED: usize = 32;
 }
 
 impl Operation for Collect {
@@ -316,6 +324,9 @@ impl Operation for Collect {
                  WHERE driver = :driver AND expires_us > :now) AS waiting
              WHERE bytes - length(body) <= :page ORDER BY sequence, slot",
             "SELECT slot, has_key, sequence, body FROM kept WHERE driver = :spans ORDER BY slot",
+            "SELECT slot FROM kept WHERE driver = :keyed ORDER BY slot DESC LIMIT :max_keyed",
+            keyed = shelf(&self.driver, KEYED),
+            max_keyed = KeptPage::MAX_KEYED as u64,
             marks = shelf(&self.driver, MARKS),
             spans = shelf(&self.driver, SPANS),
             driver = &fingerprint(&self.driver)[..],
@@ -342,6 +353,7 @@ impl Operation for Collect {
         });
         KeptPage {
             spans: spans.collect(),
+            keyed: results.rows().map(|mut row| row.wide()).collect(),
             more: updates.iter().map(|it| it.1.len() as u64).sum::<u64>() > PAGE_BYTES,
             updates,
         }

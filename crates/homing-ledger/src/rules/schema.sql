@@ -118,6 +118,7 @@ CREATE INDEX revocations_by_revision ON revocations (revision);
 --   "marks": a key's highest sequence that was kept or read. The body is its sender, and expires_us is its time plus 2^62.
 --   "spans": the slot is a group of senders, and their traces' sequences lie from has_key (wide) to sequence.
 --            The body is the sender, if only one of them has traces.
+--   "keyed": the slot is a sequence that has a trace.
 --   A hash of a sender, sequence and body: a trace, whose slot is that of a key which this update had.
 CREATE TABLE kept (
     driver BYTEA NOT NULL, -- as in drivers

@@ -1,10 +1,11 @@
 """What a cut between a backend and dispatch still costs."""
 
+import signal
 import time
 
 from faults.cases.rules.events.split_nats import ROUTES, start_apart
 from faults.cases.rules.updates.released_app_loses_a_kept_update import ReleasedApp
-from faults.kit.dispatch import App, add_backend, start
+from faults.kit.dispatch import App, Dispatcher, add_backend, start, wait_online
 from rig.case import case, expect, until
 from rig.fleet import setting, wait_ready
 from rig.nats import Nats
@@ -26,6 +27,15 @@ def sent_ping_is_lost_in_a_cut(control: bool) -> None:
     expect(until(lambda: pings, 15), "the ping never reaches dispatch")
 
 
+def expect_offline(dispatcher: Dispatcher) -> None:
+    def is_offline() -> bool:
+        return bool(
+            dispatcher.ask("update.bob", "", 2, Sequence=1)["result"] == "offline"
+        )
+
+    expect(until(is_offline, 25, 0.5), "no answer is `offline` in 25 s")
+
+
 @case()
 def backend_without_nats_hides_who_is_offline(control: bool) -> None:
     """A backend with no phone is cut from NATS. In the control it is not."""
@@ -33,13 +43,23 @@ def backend_without_nats_hides_who_is_offline(control: bool) -> None:
     wait_ready(add_backend(fleet).start())
     if not control:
         cut_tcp([4222], "127.0.2.2")
+    expect_offline(dispatcher)
 
-    def is_offline() -> bool:
-        return bool(
-            dispatcher.ask("update.ann", "", 2, Sequence=1)["result"] == "offline"
-        )
 
-    expect(until(is_offline, 25, 0.5), "no answer is `offline` in 25 s")
+@case()
+def stopping_backend_without_nats_hides_who_is_offline(control: bool) -> None:
+    """Ann's backend is cut from NATS and drained, and waits with her departure. In the control there is no cut."""
+    fleet, dispatcher = start(1, 'backend.drain="60s"')
+    departures = dispatcher.follow("departed.ann")
+    App(fleet).do("ping")
+    wait_online(dispatcher)
+    wait_ready(add_backend(fleet).start())
+    mend = None if control else cut_tcp([4222], "127.0.2.1")
+    fleet.backends[0].signal(signal.SIGTERM)
+    expect_offline(dispatcher)
+    if mend:
+        mend()
+    expect(until(lambda: departures, 30), "her departure is lost")
 
 
 @case()

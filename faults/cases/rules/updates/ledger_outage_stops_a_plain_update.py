@@ -2,24 +2,39 @@
 
 import time
 
-from faults.kit.dispatch import App, start
+from faults.kit.dispatch import App, Dispatcher, start
 from rig.case import case, expect, need, until
+from rig.fleet import wait_ready
 from rig.postgres import Ledger
 
 
-def push_in_an_outage(sender: str, has_keys: bool) -> None:
+def route_and_cut(
+    has_keys: bool, last: int = 20, restarts: bool = False
+) -> tuple[Dispatcher, App]:
+    """Ann reads the routes 10, and 20 to `last`, and then the ledger is cut off."""
     ledger = Ledger()
     fleet, dispatcher = start(ledger=ledger)
     app, key = App(fleet), {"Key": "route"} if has_keys else {}
     app.do("listen", "ping")
-    for it in "10", "20":
+    for it in map(str, [10, *range(20, last + 1)]):
         dispatcher.settle(
             "update.ann", it, Sequence=it, Sender="routes", Keep=3600, **key
         )
-    need(until(lambda: "20" in app.seen, 20), f"the app shows {app.seen}")
+    need(until(lambda: str(last) in app.seen, 20), f"the app shows {app.seen}")
+    if restarts:
+        fleet.backends[0].stop()
+        wait_ready(fleet.backends[0].start())
+        app = App(fleet, phone="next")
+        app.do("listen", "ping")
+        # It passes the mailbox, which has therefore been read.
+        dispatcher.settle("update.ann", "hello", Sequence=1, Sender="greeter", Keep=60)
+        need(until(lambda: "hello" in app.seen, 20), f"the app shows {app.seen}")
     ledger.cut_off()
     time.sleep(5)
+    return dispatcher, app
 
+
+def expect_news(dispatcher: Dispatcher, sender: str = "routes") -> None:
     def is_read() -> bool:
         answer = dispatcher.ask("update.ann", "news", Sequence=15, Sender=sender)
         return bool(answer["result"] == "read")
@@ -30,10 +45,26 @@ def push_in_an_outage(sender: str, has_keys: bool) -> None:
 @case()
 def ledger_outage_stops_an_update_between_keys(control: bool) -> None:
     """Routes 10 and 20 have a key, and the same sender's update 15 never had one. In the control none has."""
-    push_in_an_outage("routes", has_keys=not control)
+    expect_news(route_and_cut(has_keys=not control)[0])
+
+
+@case()
+def ledger_outage_stops_an_update_between_earlier_keys(control: bool) -> None:
+    """The same on her next phone, where only the ledger has told of the routes. Route 10's plain retry must still wait."""
+    dispatcher, app = route_and_cut(has_keys=not control, restarts=True)
+    dispatcher.ask("update.ann", "10", Sequence=10, Sender="routes")
+    expect_news(dispatcher)
+    expect(control or "10" not in app.seen, "a replaced route is shown")
+
+
+@case()
+def ledger_outage_stops_an_update_below_many_keys(control: bool) -> None:
+    """Update 15 lies below 41 routes that have a key. In the control, below 11."""
+    expect_news(route_and_cut(has_keys=True, last=30 if control else 60)[0])
 
 
 @case()
 def ledger_outage_stops_another_senders_update(control: bool) -> None:
     """Update 15 is from a sender that uses no keys, and whose name's hash ends in the same byte. In the control it does not."""
-    push_in_an_outage("chat" if control else "chat163", has_keys=True)
+    dispatcher, _ = route_and_cut(has_keys=True, last=60)
+    expect_news(dispatcher, "chat" if control else "chat163")

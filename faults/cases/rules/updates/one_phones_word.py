@@ -40,15 +40,31 @@ def unnumbered_update_follows_a_later_one(control: bool) -> None:
     expect(not until(lambda: "old" in app.seen, 10), f"the app shows {app.seen}")
 
 
-@case()
-def superseded_update_is_shown_once_it_is_kept(control: bool) -> None:
-    """A plain update is `superseded`, and is sent again with `Homing-Keep`. In the control it is sent as it was."""
+def keep_what_was_superseded(is_kept: bool, restarts: bool) -> None:
     fleet, dispatcher = start()
     app = App(fleet)
     app.do("listen", "ping")
     results = [dispatcher.settle("update.ann", str(it), Sequence=it) for it in (2, 1)]
     need(results == ["read", "superseded"], f"the updates are {results}")
-    dispatcher.settle(
-        "update.ann", "1", Sequence=1, **({} if control else {"Keep": 60})
-    )
+    if restarts:
+        app.kill()
+        app = App(fleet)
+        app.do("listen", "ping")
+    keep = {"Keep": 60} if is_kept else {}
+    result = dispatcher.settle("update.ann", "1", Sequence=1, **keep)
     expect(not until(lambda: "1" in app.seen, 10), "a superseded update is shown")
+    expect(result == "superseded", f"its retry is {result}")
+    dispatcher.settle("update.ann", "other", Sequence=1, Keep=60)
+    expect(until(lambda: "other" in app.seen, 20), "another update is refused with it")
+
+
+@case()
+def superseded_update_is_shown_once_it_is_kept(control: bool) -> None:
+    """A plain update is `superseded`, and is sent again with `Homing-Keep`. In the control it is sent as it was."""
+    keep_what_was_superseded(not control, restarts=False)
+
+
+@case()
+def superseded_update_is_kept_for_the_next_session(control: bool) -> None:
+    """The same, but the app restarts before the retry. In the control it runs on."""
+    keep_what_was_superseded(True, restarts=not control)
