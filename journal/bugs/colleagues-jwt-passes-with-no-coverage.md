@@ -12,7 +12,7 @@
 
 **Fix.** A backend names its claim after each welcome and each verdict on a renewal, and the folder keeps that one claim. Released apps skip the message. With backends of 0.3.0 the phone still guesses from accepted tokens.
 
-**Test.** The case of this name.
+**Test.** The case of this name. The expected failures `colleagues-jwt-passes-after-released-backends` and `colleagues-jwt-passes-before-any-session` show the folders that no backend has told the claim.
 
 **Cost.** Five bytes and the claim's name in each session of a fleet that accepts JWTs.
 

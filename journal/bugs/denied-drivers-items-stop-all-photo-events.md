@@ -19,8 +19,9 @@
 **Fix.** A driver gets a share of the relay's room, and the last quarter is kept for drivers who have nothing queued. The relay reads on past a driver who is full, notes the place, and returns there when that line has emptied. Reading on counts as progress, or each relay would be replaced before it reached the others' events.
 
 **Many drivers.** Over 600 who were all stuck still filled that last quarter with their first events. So when the queue is seven eighths full, the relay gives up each line whose first event was denied or called too large.
-Those drivers rest for 10 s, and are then read again in turn, after all who were never stuck. A stream that refuses a driver's subject for another reason, such as `discard_new_per_subject`, is not told from one that is away.
+Those drivers rest for 10 s, and are then read again in turn, after all who were never stuck.
+A stream that refuses a driver's subject under `discard_new_per_subject` had the same end, which a later run confirmed, so such a line is given up too. JetStream has one code for that and for a full stream, so its words are matched.
 
 **Cost.** A backlog can be read twice, or every 10 s while the queue is that crowded.
 
-**Tests.** `faults/run denied-drivers-items-stop-all-photo-events many-denied-drivers-stop-all-photo-events`.
+**Tests.** `faults/run denied-drivers-items-stop-all-photo-events many-denied-drivers-stop-all-photo-events full-subjects-stop-all-photo-events`.

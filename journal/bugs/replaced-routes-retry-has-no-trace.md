@@ -32,7 +32,7 @@ The backends' own memory of keys looked redundant, but only it covers an outage 
 
 **What is left.** If the first try was lost before any record of it was made, the retry has the same bytes as a new plain update, so no node can tell.
 The rest is a choice. A retry that drops its key is still shown if it comes over a week after the expiry, if only backends of 0.3.0 handled the first try,
-or if no backend remembers that try and the ledger missed it or has not answered since the driver arrived. Refusing the last would stop all updates to such drivers in an outage.
+or if no backend remembers that try and the ledger missed it or has not answered since the driver arrived. Refusing the last would stop all updates to such drivers in an outage. The expected failure `replaced-route-is-shown-to-an-arrival-in-an-outage` shows it.
 One that changes its key is shown if the ledger has yet to learn that this phone has the replacement.
 
 **Tests.** The four cases above, `superseded-update-is-shown-after-many-routes`, `plain-updates-below-a-key-keep-their-order`, and the ledger's `a_key_keeps_its_highest_sequence`.

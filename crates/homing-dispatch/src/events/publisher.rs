@@ -8,8 +8,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::Events;
 use super::allowance::Allowance;
-use super::message::{EARLY_HEADER, Message};
+use super::message::{EARLY_HEADER, Kind, Message};
 use super::queue::{Answer, Manner, Try};
+use super::streams::SUBJECT_FULL;
 use crate::nats::Outgoing;
 
 /// New events wait until the last batch is this old, which bounds what batches cost NATS.
@@ -138,8 +139,11 @@ impl Events {
             };
             let (kind, driver) = (message.kind, message.driver.as_str());
             let answer = self.streams.read_reply(kind, &reply.payload);
-            if answer == Ok(Answer::TooLarge) {
-                self.state.lock().queue.doubt_size(tried.event);
+            // A ping's line is never given up, and keeps its order however long it waits.
+            let is_shut_out =
+                kind == Kind::Photo && answer.as_ref().is_err_and(|it| it.contains(SUBJECT_FULL));
+            if is_shut_out || answer == Ok(Answer::TooLarge) {
+                self.state.lock().queue.doubt_fit(tried.event);
             }
             match answer.and_then(|it| self.weigh(kind, message.size(), it)) {
                 Ok(answer) => {

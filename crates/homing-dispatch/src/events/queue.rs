@@ -99,7 +99,7 @@ struct Event<S> {
     due_at: Duration,
     /// The server would not take its latest try.
     is_denied: bool,
-    /// Some stream has called it too large.
+    /// Some stream has called it too large, or has no room for its subject.
     may_never_fit: bool,
 }
 
@@ -223,7 +223,7 @@ impl<S> Queue<S> {
         (events.take_while(|it| !it.is_stuck())).map(|it| (it.added_at, &*it.message))
     }
 
-    pub fn doubt_size(&mut self, serial: Serial) {
+    pub fn doubt_fit(&mut self, serial: Serial) {
         self.events
             .entry(serial)
             .and_modify(|it| it.may_never_fit = true);

@@ -9,6 +9,8 @@ use super::queue::Answer;
 
 /// JetStream's code for a message that is over its stream's `max_msg_size`.
 const TOO_LARGE: u32 = 10054;
+/// Its words for one subject that has no room. The code is that of a full stream.
+pub(super) const SUBJECT_FULL: &str = "maximum messages per subject exceeded";
 
 /// The stream that keeps each kind of event, if one does.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]

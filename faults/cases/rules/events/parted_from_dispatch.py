@@ -6,7 +6,7 @@ import time
 from faults.cases.rules.events.split_nats import ROUTES, start_apart
 from faults.cases.rules.updates.released_app_loses_a_kept_update import ReleasedApp
 from faults.kit.dispatch import App, Dispatcher, add_backend, start, wait_online
-from rig.case import case, expect, until
+from rig.case import case, expect, need, until
 from rig.fleet import setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp
@@ -25,6 +25,24 @@ def sent_ping_is_lost_in_a_cut(control: bool) -> None:
     if not control:
         mend()
     expect(until(lambda: pings, 15), "the ping never reaches dispatch")
+
+
+@case()
+def killed_backend_loses_the_arrival_that_it_holds(control: bool) -> None:
+    """Ann arrives while her backend is cut from NATS, and it is then killed. In the control it runs on."""
+    fleet, dispatcher = start()
+    arrivals = dispatcher.follow("arrived.ann")
+    [backend] = fleet.backends
+    mend = cut_tcp([4222], "127.0.2.1")
+    app = App(fleet)
+    need(until(lambda: backend.metric("homing_sessions "), 30), "she has no session")
+    time.sleep(2)
+    app.kill()
+    if not control:
+        backend.kill()
+        backend.start()
+    mend()
+    expect(until(lambda: arrivals, 20), "her arrival is never announced")
 
 
 def expect_offline(dispatcher: Dispatcher) -> None:

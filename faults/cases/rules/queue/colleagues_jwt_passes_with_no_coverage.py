@@ -1,25 +1,24 @@
 import time
+from pathlib import Path
 
 from faults.kit.app import TOKEN, App
 from faults.kit.app_jwts import Login
 from rig.case import case, expect
 from rig.fleet import PUBLIC, Fleet
 from rig.network import drop
-from rig.process import HOMING
+from rig.process import HOMING, release
 
 
-@case()
-def colleagues_jwt_passes_with_no_coverage(control: bool) -> None:
-    """The fleet's claim is `staff`, and driver 17's folder has had a session. With no coverage, it is opened with the JWT of
-    driver 42. Both are of depot 17, or in the control of depot 3."""
-    login, depot = Login(), 3 if control else 17
+def lend_the_phone(depot: int, backend: Path = HOMING, has_run: bool = True) -> None:
+    login = Login()
     settings = [*login.settings, 'courier.jwt.claim="staff"']
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
+    fleet = Fleet(program=backend).start(1, 1, PUBLIC, backend, settings)
     TOKEN.write_text(hers := login.sign(sub="u-1", staff=17, depot=depot))
-    app = App(fleet)
-    app.do("open 17 phone")
-    app.do("upload first normal 100 1")
-    app.kill()
+    if has_run:
+        app = App(fleet)
+        app.do("open 17 phone")
+        app.do("upload first normal 100 1")
+        app.kill()
     mend = drop(f"ip daddr {PUBLIC.partition(':')[0]}")
     TOKEN.write_text(login.sign(sub="u-2", staff=42, depot=depot))
     app = App(fleet)
@@ -30,3 +29,22 @@ def colleagues_jwt_passes_with_no_coverage(control: bool) -> None:
     mend()
     outcome = app.ask("peek-outcome", 15)
     expect(queued.startswith("error"), f"17's folder took 42's photo: {outcome}")
+
+
+@case()
+def colleagues_jwt_passes_with_no_coverage(control: bool) -> None:
+    """The fleet's claim is `staff`, and driver 17's folder has had a session. With no coverage, it is opened with the JWT of
+    driver 42. Both are of depot 17, or in the control of depot 3."""
+    lend_the_phone(3 if control else 17)
+
+
+@case()
+def colleagues_jwt_passes_after_released_backends(control: bool) -> None:
+    """The same, where that session was with a backend of 0.3.0."""
+    lend_the_phone(3 if control else 17, backend=release("a895c637"))
+
+
+@case()
+def colleagues_jwt_passes_before_any_session(control: bool) -> None:
+    """The same, where the folder has had no session."""
+    lend_the_phone(3 if control else 17, has_run=False)

@@ -32,3 +32,18 @@ def vanished_photos_refusal_is_forgotten(control: bool) -> None:
         "ok second Err(Malformed)" in outcomes,
         f"the second photo is neither stored nor queued, and the only outcomes are {outcomes}",
     )
+
+
+@case()
+def photo_deleted_between_runs_has_no_outcome(control: bool) -> None:
+    """A queued file is deleted while no client has the folder. In the control it is emptied."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    app = App(fleet)
+    for command in "open ann phone", "enqueue parcel normal 5000 2", "close":
+        app.do(command)
+    [file] = Path("phone/v1/photos").iterdir()
+    file.write_bytes(b"") if control else file.unlink()
+    TOKEN.write_text(fleet.token())
+    app.do("open ann phone")
+    outcome = app.ask("next-outcome", 10)
+    expect(outcome.startswith("ok parcel Err"), "a deleted photo has no outcome")

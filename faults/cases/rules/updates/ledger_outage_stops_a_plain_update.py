@@ -13,7 +13,7 @@ def route_and_cut(
 ) -> tuple[Dispatcher, App]:
     """Ann reads the routes 10, and 20 to `last`, and then the ledger is cut off."""
     ledger = Ledger()
-    fleet, dispatcher = start(ledger=ledger)
+    fleet, dispatcher = start(1, 'backend.drain="1s"', ledger=ledger)
     app, key = App(fleet), {"Key": "route"} if has_keys else {}
     app.do("listen", "ping")
     for it in map(str, [10, *range(20, last + 1)]):

@@ -4,7 +4,8 @@ import time
 
 from faults.kit.dispatch import App, Dispatcher, start
 from rig.case import case, expect, need, until
-from rig.fleet import Fleet
+from rig.fleet import Fleet, wait_ready
+from rig.postgres import Ledger
 
 KEYED = {"Keep": 3600, "Key": "route"}
 
@@ -76,3 +77,23 @@ def replaced_route_is_shown_on_the_next_phone(control: bool) -> None:
     app = listen(fleet)
     push(dispatcher, 2, KEYED)
     retry(dispatcher, app, KEYED if control else {})
+
+
+@case()
+def replaced_route_is_shown_to_an_arrival_in_an_outage(control: bool) -> None:
+    """The backend restarts, and the ledger is cut off before Ann returns. In the control it is not."""
+    ledger = Ledger()
+    fleet, dispatcher = start(1, 'backend.drain="1s"', ledger=ledger)
+    need(push(dispatcher, 1, KEYED) == push(dispatcher, 2, KEYED) == "kept", "unkept")
+    app = listen(fleet)
+    need(until(lambda: app.seen == ["route-2"], 20), f"the app shows {app.seen}")
+    app.do("ping")
+    app.kill()
+    fleet.backends[0].stop()
+    wait_ready(fleet.backends[0].start())
+    if not control:
+        ledger.cut_off()
+    app = listen(fleet)
+    result = push(dispatcher, 1, {})
+    is_shown = until(lambda: "route-1" in app.seen, 3)
+    expect(not is_shown, f"route 1 is shown after its replacement: `{result}`")
