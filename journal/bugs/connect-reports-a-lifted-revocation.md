@@ -6,8 +6,8 @@
 
 **Cause.** The client gives a refused session once, however old, and forwarding took that for the answer to a new connection.
 
-**Fix.** Forwarding passes over sessions that had ended before the connection came. The phones' `open_stream` still reports such a refusal once, on purpose.
+**Fix.** Forwarding passes over sessions that had ended before the connection came. The phones' `open_stream` had the same fault, so both now call `Client::pass_over_ended_sessions`. The app still gets the streams that came on such a session, and its close as an event.
 
-**Test.** The fault case `connect-reports-a-lifted-revocation`.
+**Tests.** The fault case `connect-reports-a-lifted-revocation`, and `an_old_refusal_is_no_answer_to_a_new_call`.
 
 **Cost.** Nothing measurable.

@@ -66,6 +66,8 @@ impl StreamClient {
         let arrivals = self.arrivals.clone();
         self.link
             .run(apart(async move {
+                let watch = |it: &Session| drop(arrivals.watch(&client, it));
+                client.pass_over_ended_sessions(watch).await;
                 let dial = async || client.session().await.map_err(|it| link.dial_failure(it));
                 let mut session = dial().await?;
                 let ((send, recv), in_use) = loop {
@@ -210,7 +212,7 @@ impl ByteStream {
 }
 
 /// Whether the client gave this session only for the streams that came on it. One that its backend
-/// has refused is not, since the caller must hear of that.
+/// has just refused is not, since the caller must hear of that.
 fn is_spent(session: &Session) -> bool {
     let is_refusal = |reason| matches!(reason, CloseReason::Application { code: 1.., .. });
     session.close_reason().is_some_and(|it| !is_refusal(it))

@@ -251,6 +251,25 @@ async fn a_stream_is_not_opened_on_a_session_that_was_kept_only_for_its_arrivals
 }
 
 #[tokio::test]
+async fn an_old_refusal_is_no_answer_to_a_new_call() {
+    let (sessions, mut served) = tokio::sync::mpsc::unbounded_channel();
+    let (_server, settings, _) = serve_with(move |session: Session| {
+        _ = sessions.send(session.clone());
+        async move { drop(session.closed().await) }
+    });
+    // The call that makes the client dial is cancelled, so none is given that session.
+    let networks = Arc::new(Networks::new(false));
+    let client = StreamClient::new(settings, "test".into(), Some(networks.clone())).unwrap();
+    let early = tokio::time::timeout(Duration::from_millis(200), client.open_stream());
+    assert!(early.await.is_err());
+    networks.up("cell".into(), 1, Arc::new(Loopback::default()));
+    served.recv().await.unwrap().close(0x2f, "revoked");
+    while !matches!(client.next_event().await, Ok(LinkEvent::Closed { .. })) {}
+
+    client.open_stream().await.unwrap().finish().await.unwrap();
+}
+
+#[tokio::test]
 async fn waiting_reads_end_with_a_reset_an_abort_or_a_shutdown() {
     let (_server, settings) = start_server();
     let client = connect(settings);

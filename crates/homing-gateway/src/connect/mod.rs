@@ -6,8 +6,6 @@ mod route;
 mod uplink;
 
 use std::io;
-use std::pin::pin;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use homing::{Client, Destination, RecvStream, SendStream, StreamError};
@@ -124,17 +122,9 @@ async fn carry(stream: impl Future<Output = io::Result<Stream>>, tcp: TcpStream)
     relay::relay(tcp.into(), relay::Owner::Application, stream, None, None).await
 }
 
-/// The client gives a refused session once, however old it is. That is no answer to a new connection.
-async fn pass_over_ended_sessions(client: &Client) {
-    let at_hand = || pin!(client.session()).poll(&mut Context::from_waker(Waker::noop()));
-    while matches!(at_hand(), Poll::Ready(Ok(it)) if it.close_reason().is_some()) {
-        tokio::task::yield_now().await;
-    }
-}
-
 /// Opens one connection's stream, for a client whose ALPN is [`TCP_ALPN`](crate::TCP_ALPN).
 pub async fn open_forwarded(client: Client) -> io::Result<Stream> {
-    pass_over_ended_sessions(&client).await;
+    client.pass_over_ended_sessions(|_| {}).await;
     let mut session = client
         .session()
         .await

@@ -151,6 +151,18 @@ impl Client {
         dialled.await.ok().flatten().ok_or(failure)
     }
 
+    /// Has [`Self::session`] skip the sessions that have ended by now, since an old refusal is no
+    /// answer to a new request. `see` is shown each that is taken, for the streams that came on it.
+    pub async fn pass_over_ended_sessions(&self, mut see: impl FnMut(&Session)) {
+        let mut has_ended = |session: Session| {
+            see(&session);
+            session.close_reason().is_some()
+        };
+        while self.current_or_dial().is_some_and(&mut has_ended) {
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Waits for a session other than `old`, which has ended or is draining by then. Move long
     /// streams to the new one, and drop `old` once its uploads are done.
     pub async fn session_after(&self, old: &Session) -> Session {
