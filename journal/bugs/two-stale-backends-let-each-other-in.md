@@ -10,13 +10,10 @@ The promise: removing a token key ends its tokens' use.
 
 **Cause.** The first one's answer does not say that it knows the key to be withdrawn, yet it ends the second one's asking. That one is then settled, and vouches for the key to the first.
 
-**Fix.** The answer of a backend that stays out says so, and is no reason to stop asking. So the second does not vouch for the key, and goes out when the paused one answers. Until then it serves, as [one that starts alone](../withdrawn-token-keys.md) does.
+**Fix.** A backend that stays out names its stale keys, and that keeps out any other that starts with one. The exception is a backend whose own disk shows that it withdrew the key and has been given it again. That is the operator undoing a mistake, and the accuser may have had the news from that very backend.
 
-**What failed.** Having it name its stale keys as withdrawn also passed the case. But two such backends then keep each other out through any restart of one, which broke the runbook's remedy and `token-key-brought-back-on-new-backends-has-no-remedy`.
-That remedy looks the same as a pause of over 10 s, so such a pause still lets both in.
+**What failed.** The first fix only kept the second backend asking for 10 s, because the runbook's remedy, a restart of one backend, looked like a longer pause. So the remedy has changed: stop all that stay out, and then start them. They serve nobody, so that stops no session.
 
-**Test.** The case of this name.
+**Tests.** The case of this name, `long-pause-lets-two-stale-backends-in`, `wrong-token-key-is-undone-by-a-restart`, and `token-key-brought-back-on-new-backends-has-no-remedy`, which follows the new remedy.
 
-**Cost.** The remedy takes 10 s or more to let the other backends in.
-
-**An independent reading.** The long pause is real, and the expected failure `long-pause-lets-two-stale-backends-in` shows it. The likeness to the remedy proves only that this remedy cannot stay. One in which the operator says that the others are gone would tell the two apart.
+**Cost.** If an old key is brought back only on new disks, and those that withdrew it are gone, a rolling restart no longer lets the backends in. Their log names the remedy.

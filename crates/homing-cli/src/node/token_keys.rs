@@ -40,13 +40,19 @@ struct Account {
     withdrawn: Vec<u64>,
     /// It serves, and has stopped asking.
     is_settled: bool,
-    /// It holds a withdrawn key, so its answer is no reason to stop asking.
+    /// The keys that it holds and knows to be withdrawn. While there are any, it stays out.
     #[serde(default)]
-    stays_out: bool,
+    stale: Vec<u64>,
+    /// The keys that it has been given again since it knew them to be withdrawn.
+    #[serde(skip)]
+    restored: Vec<u64>,
 }
 
 impl Account {
     fn hold(&mut self, keys: Vec<u64>) {
+        self.stale.retain(|key| keys.contains(key));
+        let is_restored = |key: &u64| self.withdrawn.contains(key) || self.restored.contains(key);
+        self.restored = keys.iter().copied().filter(is_restored).collect();
         let former = std::mem::replace(&mut self.held, keys);
         self.remember(&former);
     }
@@ -62,15 +68,19 @@ impl Account {
         self.withdrawn.drain(..excess);
     }
 
-    /// Its keys that another has withdrawn, now or `before`, and that no settled backend holds.
-    fn stale_keys(&self, before: &[u64], others: &[Self]) -> Vec<u64> {
+    /// Its keys that another has withdrawn, now or before, and that no settled backend holds.
+    fn stale_keys(&self, others: &[Self]) -> Vec<u64> {
         // Two that start together and accuse each other must not both stay out.
         let is_witness =
             |it: &Self| it.is_settled || !it.held.iter().any(|key| self.withdrawn.contains(key));
         let is_stale = |key: &u64| {
-            let accuses = |it: &Self| is_witness(it) && it.withdrawn.contains(key);
+            let accuses = |it: &Self| match it.stale.is_empty() {
+                true => is_witness(it) && it.withdrawn.contains(key),
+                // What it knows may have come from this one, before the operator restored the key.
+                false => it.stale.contains(key) && !self.restored.contains(key),
+            };
             let vouches = |it: &Self| it.is_settled && it.held.contains(key);
-            (before.contains(key) || others.iter().any(accuses)) && !others.iter().any(vouches)
+            (self.stale.contains(key) || others.iter().any(accuses)) && !others.iter().any(vouches)
         };
         self.held.iter().copied().filter(is_stale).collect()
     }
@@ -95,7 +105,6 @@ pub struct TokenKeys {
 struct Known {
     settings: protocol::Config,
     account: Account,
-    stale: Vec<u64>,
 }
 
 impl TokenKeys {
@@ -105,9 +114,9 @@ impl TokenKeys {
             settings: settings.clone(),
             account: Account {
                 is_settled: false,
+                stale: Vec::new(),
                 ..stored.unwrap_or_default()
             },
-            stale: Vec::new(),
         };
         let keys = Self {
             courier,
@@ -123,10 +132,10 @@ impl TokenKeys {
     pub fn set_config(&self, settings: protocol::Config) {
         let mut known = self.known();
         let held = Vec::from_iter(settings.token_keys.iter().map(TokenKey::fingerprint));
-        known.stale.retain(|key| held.contains(key));
         if held.is_empty() {
             // To serve no courier is to withdraw no key.
             known.account.held.clear();
+            known.account.stale.clear();
         } else if held != known.account.held {
             known.account.hold(held);
             write_state(&self.file, &encode(&known.account));
@@ -138,8 +147,7 @@ impl TokenKeys {
     pub fn answer(&self) -> Vec<u8> {
         let known = self.known();
         let mut account = known.account.clone();
-        account.stays_out = !known.stale.is_empty();
-        if account.stays_out {
+        if !account.stale.is_empty() {
             // Its file is wrong, so what has left it may be the fleet's key.
             account.withdrawn.clear();
         }
@@ -166,7 +174,7 @@ impl TokenKeys {
                 let since = first_listed.get_or_insert_with(Instant::now).elapsed();
                 let is_alone = answers.iter().all(Result::is_ok) && since >= ALONE;
                 let accounts = Vec::from_iter(answers.into_iter().filter_map(account));
-                let is_enough = is_alone || accounts.iter().any(|it| !it.stays_out);
+                let is_enough = is_alone || accounts.iter().any(|it| it.stale.is_empty());
                 let is_good = self.judge(accounts);
                 self.has_asked.send_replace(true);
                 if is_good && is_enough {
@@ -185,8 +193,8 @@ impl TokenKeys {
     /// Says whether no key is stale.
     fn judge(&self, others: Vec<Account>) -> bool {
         let mut known = self.known();
-        let stale = known.account.stale_keys(&known.stale, &others);
-        if std::mem::replace(&mut known.stale, stale) != known.stale {
+        let stale = known.account.stale_keys(&others);
+        if std::mem::replace(&mut known.account.stale, stale) != known.account.stale {
             self.enforce(&known);
         }
         let before = known.account.withdrawn.clone();
@@ -196,17 +204,17 @@ impl TokenKeys {
         if known.account.withdrawn != before {
             write_state(&self.file, &encode(&known.account));
         }
-        known.stale.is_empty()
+        known.account.stale.is_empty()
     }
 
     fn enforce(&self, known: &Known) {
-        self.courier.set_keys_stale(!known.stale.is_empty());
-        if known.stale.is_empty() {
+        self.courier.set_keys_stale(!known.account.stale.is_empty());
+        if known.account.stale.is_empty() {
             return self.courier.set_config(known.settings.clone());
         }
         self.courier.set_config(protocol::Config::closed());
         tracing::error!(
-            "`courier.token_key` holds a key that the other backends have withdrawn, so this one admits no driver: install their file and send SIGHUP, or first give the key back to one of them, or restart this one if they are gone for good"
+            "`courier.token_key` holds a key that the other backends have withdrawn, so this one admits no driver: install their file and send SIGHUP, or first give the key back to one of them, or, if they are gone for good, stop all that stay out and then start them"
         );
     }
 
@@ -262,23 +270,41 @@ mod tests {
     fn a_key_is_stale_once_it_has_left_every_backend_that_serves() {
         let done = after(&[&[1], &[1, 2], &[2]], true);
         let late = after(&[&[1, 2]], false);
-        assert_eq!(late.stale_keys(&[], &[done.clone(), late.clone()]), [1]);
-        assert_eq!(late.stale_keys(&[1], &[]), [1], "silence clears nothing");
+        assert_eq!(late.stale_keys(&[done.clone(), late.clone()]), [1]);
+        let out = Account {
+            stale: vec![1],
+            ..late
+        };
+        assert_eq!(out.stale_keys(&[]), [1], "silence clears nothing");
         let holder = after(&[&[1, 2]], true);
-        assert!(late.stale_keys(&[1], &[done, holder]).is_empty());
+        assert!(out.stale_keys(&[done, holder]).is_empty());
+    }
+
+    #[test]
+    fn one_that_stays_out_keeps_out_all_but_one_that_has_had_the_key_restored() {
+        let out = [Account {
+            stale: vec![1],
+            ..after(&[&[1]], false)
+        }];
+        assert_eq!(after(&[&[1]], false).stale_keys(&out), [1]);
+        assert!(
+            after(&[&[1], &[2], &[1]], false)
+                .stale_keys(&out)
+                .is_empty()
+        );
     }
 
     #[test]
     fn a_restart_may_bring_a_key_that_nobody_has_had() {
         let first = after(&[&[1], &[2]], false);
-        assert!(first.stale_keys(&[], &[after(&[&[1]], true)]).is_empty());
+        assert!(first.stale_keys(&[after(&[&[1]], true)]).is_empty());
     }
 
     #[test]
     fn two_that_accuse_each_other_do_not_both_stay_out() {
         let sound = |is_settled| after(&[&[1], &[2]], is_settled);
         let reverted = || after(&[&[1], &[2], &[1]], false);
-        assert!(sound(false).stale_keys(&[], &[reverted()]).is_empty());
-        assert_eq!(reverted().stale_keys(&[], &[sound(true)]), [1]);
+        assert!(sound(false).stale_keys(&[reverted()]).is_empty());
+        assert_eq!(reverted().stale_keys(&[sound(true)]), [1]);
     }
 }

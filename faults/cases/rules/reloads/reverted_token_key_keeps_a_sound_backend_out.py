@@ -54,7 +54,29 @@ def token_key_brought_back_on_new_backends_has_no_remedy(control: bool) -> None:
     drain(former)
     for backend in fresh:
         load_keys(backend, old)
-    if "restart this one" in fresh[0].process.log():
-        drain(fresh[0])
-        fresh[0].start()
+    if "stop all that stay out" in fresh[0].process.log():
+        for backend in fresh:
+            drain(backend)
+        for backend in fresh:
+            backend.start()
     expect_service(fleet, fresh[1])
+
+
+@case()
+def wrong_token_key_is_undone_by_a_restart(control: bool) -> None:
+    """One of two restarts with a wrong file, and then with the right one. The other restarts in between, but not in the control."""
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    (first, second), right = fleet.backends, (fleet.home / "token.key").read_text()
+
+    def restart_first(keys: str) -> None:
+        first.kill()
+        (first.folder / "token.key").write_text(keys)
+        first.start()
+
+    restart_first(secrets.token_hex(32))
+    need(until(first.is_ready, 20), "it does not start")
+    if not control:
+        second.kill()
+        need(stays_out(second.start(), 15), "the first has not withdrawn the key")
+    restart_first(right)
+    expect_service(fleet, second)
