@@ -13,6 +13,6 @@ Expected: an error, as in the control, where the depot is 3. Got: a receipt, und
 Cause: `Claims::judge` has the candidates `staff` and `depot`, and says `Unknown`, which means that a backend must judge. `Credentials::set` takes the token and waits 5 s for that.
 But the token goes only as a renewal, and a backend ignores a bad renewal in silence (`kind::TOKEN` in homing-courier/src/protocol/backend.rs). So no verdict can come before the next session.
 
-**Fixed.** A backend now says whose each renewed JWT is, in a new message of 14 bytes that earlier apps skip. A backend of a895c637 does not send it, so this holds once the fleet is upgraded. Opening a session with the doubted token was rejected, since that would cut the owner's streams whenever her own token was doubted. The case of this name shows it.
+**Fixed.** A backend now says whose each renewed JWT is, in a new message of 14 bytes that earlier apps skip. A backend of a895c637 does not send it, so this holds once the fleet is upgraded (`released-backend-lets-a-colleagues-jwt-pass`). Opening a session with the doubted token was rejected, since that would cut the owner's streams whenever her own token was doubted. The case of this name shows it.
 
 a895c637 has it too.

@@ -10,4 +10,4 @@
 
 **Test.** The case of this name.
 
-**Cost.** A firewall that rejects a cut-off zone's packets makes the others look dead, so that zone serves on.
+**Cost.** A firewall that rejects a cut-off zone's packets makes the others look dead, so that zone serves on, as in a895c637. The expected failure `rejected-zone-serves-a-revoked-driver` shows it.

@@ -10,7 +10,7 @@
 
 For the outage, `revoked` waits until the ledger has been read a term after each backend that it would name was last heard with another list, and after any outage since. The first version forgot the outage, which the story showed. The balancers then know of a read that makes that backend hold, whatever the ledger does next.
 
-**What is left.** By the code, the answer can still come too soon if the backend that gives it has not heard the lapsed one in the last 30 s, and either another has or an outage has just ended.
+**What is left.** The answer can still come too soon if the backend that gives it has not heard the lapsed one in the last 30 s, and either another has or an outage has just ended. The expected failure `newcomer-revokes-between-two-outages` shows the second.
 
 **Tests.** The case of this name, `outage-just-after-a-revocation-lets-a-backend-serve`, and the story `an_outage_just_after_a_revocation_lets_no_backend_serve_on`.
 

@@ -6,6 +6,11 @@
 
 **Cause.** Each [looks like a cut](../knowing-who-is-revoked.md#two-regions), beyond which a driver may have been revoked.
 
-**Not fixed.** No rule is right in both runs. Serving a revoked driver was the worse bug, so the hold stays.
+**Why no rule is right.** In `half-a-fleet-stops-without-the-ledger`, a backend hears one balancer with no quorum, which misses a backend. So it does in `cut-off-zone-serves-a-revoked-driver`, where the rest of the fleet has answered `revoked`.
+The same holds for `two-regions-stop-without-ledger-and-nats` and `cut-off-region-serves-a-revoked-driver`. If the servers fall silent, the backend gets the same packets in each pair, and must serve in one and hold in the other.
+
+These two cases kill the servers, so their ports are closed, which a cut's are not. But a dead proxy or pooler on the backend's own side also gives a closed port, as does a firewall that rejects. Serving on that evidence would bring the old bug back for those sites.
+
+**Why the hold stays.** The old bug took one fault, a cut, and served a revoked driver for as long as that lasted, after dispatch had been told `revoked`. This one takes two or three faults at once, and gives no wrong answer. It closes no session, and ends when any one of them does.
 
 **Tests.** The expected failures `two-regions-stop-without-ledger-and-nats` and `half-a-fleet-stops-without-the-ledger`.

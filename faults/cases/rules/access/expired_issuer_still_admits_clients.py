@@ -3,10 +3,11 @@
 import time
 from pathlib import Path
 
+from faults.kit.clocks import Clock
 from faults.kit.gateways import connect, dial, echoes, python_with
 from rig import gateway
 from rig.case import case, expect, need
-from rig.fleet import PUBLIC, Fleet
+from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.process import HOMING, run
 
 LIFE_S = 20
@@ -60,3 +61,25 @@ def expired_issuer_still_admits_clients(control: bool) -> None:
     connect(fleet, 8001, *files)
     kept = [name for name, it in (("old", link), ("new", dial(8001))) if echoes(it)]
     expect(not kept, f"5 s after the issuer expired, these sessions are served: {kept}")
+
+
+@case()
+def slow_clock_admits_an_expired_certificate(control: bool) -> None:
+    """The issuer expired a minute ago, and one clock of three is half an hour behind. In the control it is right."""
+    run(python_with("cryptography"), "-c", ISSUE, int(time.time()) - 60)
+    root, van, key, chain = (
+        Path(it).absolute() for it in ("root.pem", "van.pem", "van.key", "chain.pem")
+    )
+    chain.write_text(van.read_text() + Path("issuer.pem").read_text())
+    settings = (
+        f'forward.to="{gateway.serve(gateway.Echo)}"',
+        f'forward.client_ca="{root}"',
+    )
+    fleet = Fleet()
+    fleet.balancer(listen=PUBLIC)
+    Clock(fleet.backend(*setting(*settings), program=HOMING), 0 if control else -1800)
+    fleet.backend(*setting(*settings, "backend.weight=0"), program=HOMING)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    time.sleep(3)
+    connect(fleet, 8000, "--cert", chain, "--key", key)
+    expect(not echoes(dial(8000)), "an expired certificate opens a tunnel")

@@ -1,18 +1,17 @@
 import time
+from pathlib import Path
 
 from faults.kit.app import TOKEN, App
 from faults.kit.app_jwts import Login
 from rig.case import case, expect
 from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING
+from rig.process import HOMING, release
 
 
-@case()
-def colleagues_jwt_passes_as_a_renewal(control: bool) -> None:
-    """The fleet's claim is `staff`. Driver 42 logs in on the phone of driver 17, and both are of depot 17. In the control both are of depot 3."""
+def play(control: bool, program: Path) -> None:
     login, depot = Login(), 3 if control else 17
     settings = [*login.settings, 'courier.jwt.claim="staff"']
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
+    fleet = Fleet(program=program).start(1, 1, PUBLIC, program, settings)
     # The source is asked again when five minutes are left.
     TOKEN.write_text(login.sign(310, sub="u-1", staff=17, depot=depot))
     app = App(fleet)
@@ -26,3 +25,15 @@ def colleagues_jwt_passes_as_a_renewal(control: bool) -> None:
         queued.startswith("error"),
         f"the source gives 42's token, and 17's courier still takes photos: {outcome}",
     )
+
+
+@case()
+def colleagues_jwt_passes_as_a_renewal(control: bool) -> None:
+    """The fleet's claim is `staff`. Driver 42 logs in on the phone of driver 17, and both are of depot 17. In the control both are of depot 3."""
+    play(control, HOMING)
+
+
+@case()
+def released_backend_lets_a_colleagues_jwt_pass(control: bool) -> None:
+    """The same, on a backend of 0.3.0."""
+    play(control, release("a895c637"))

@@ -14,7 +14,9 @@ from rig.postgres import Ledger
 from rig.process import HOMING
 
 
-def play(control: bool, keeps_nats: bool, has_dispatch: bool = True) -> None:
+def play(
+    control: bool, keeps_nats: bool, has_dispatch: bool = True, had_nats: bool = True
+) -> None:
     """The east loses the ledger and NATS, which are in the west. In the control it loses only the ledger."""
     Nats().start()
     ledger, folder = Ledger(), Path("store").absolute()
@@ -24,13 +26,18 @@ def play(control: bool, keeps_nats: bool, has_dispatch: bool = True) -> None:
     service = echo_service()
     servers = ["nats://127.0.2.1:4222", *["nats://127.0.0.1:4223"] * keeps_nats]
     dispatch = [f"dispatch.nats={servers}"] * has_dispatch
-    east.start(1, 1, PUBLIC, HOMING, [service, *dispatch])
+    if not had_nats and not control:
+        cut_tcp([4222], "127.0.2.1")
+    east.balancer(listen=PUBLIC).start()
+    east.backend(*setting(service, *dispatch), program=HOMING).start()
+    if had_nats or control:
+        wait_ready(*east.nodes)
     west.balancer().start()
     other = west.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
     config.put(other.config, "courier.ledger", ledger.url(2))
     wait_ready(other.start())
     open_service(east, 8000)
-    need(echoes(8000), "the service is not reached")
+    need(until(lambda: echoes(8000), 20), "the service is not reached")
     if has_dispatch or not control:
         ledger.cut_off(1)
     if not control:
@@ -68,3 +75,9 @@ def cut_off_region_with_its_own_nats_serves_on(control: bool) -> None:
 def cut_off_region_without_dispatch_serves_on(control: bool) -> None:
     """The east has no `[dispatch]`. In the control it keeps the ledger."""
     play(control, keeps_nats=False, has_dispatch=False)
+
+
+@case()
+def cut_off_region_that_never_had_nats_serves_on(control: bool) -> None:
+    """The east's backend has had no NATS since it started."""
+    play(control, keeps_nats=False, had_nats=False)

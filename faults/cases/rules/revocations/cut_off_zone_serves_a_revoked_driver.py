@@ -7,11 +7,11 @@ from faults.kit.fleets import Dispatcher, echo_service, echoes, open_service
 from rig.case import case, expect, need, say
 from rig.fleet import PUBLIC, Fleet, addresses, wait_ready
 from rig.nats import Nats
-from rig.network import cut, cut_tcp
+from rig.network import cut, cut_tcp, drop
 from rig.postgres import Ledger
 
 
-def play(control: bool, restarts: bool) -> None:
+def play(control: bool, restarts: bool, rejects: bool = False) -> None:
     """The backend loses the ledger and NATS. In the control its balancer still hears the rest of the fleet."""
     Nats().start()
     fleet = Fleet(seeds=3, ledger=(ledger := Ledger()))
@@ -29,7 +29,13 @@ def play(control: bool, restarts: bool) -> None:
     if not control:
         if restarts:
             zone[0].kill()
-        cut(addresses(zone), addresses(rest))
+        if rejects:
+            near, far = (", ".join(addresses(it)) for it in (zone, rest))
+            match = f"meta l4proto udp ip saddr {{ {near} }} ip daddr {{ {far} }}"
+            drop(match, "reject")
+            cut(addresses(rest), addresses(zone), both_ways=False)
+        else:
+            cut(addresses(zone), addresses(rest))
         if restarts:
             zone[0].start()
     ledger.cut_off(1)
@@ -55,3 +61,9 @@ def cut_off_zone_serves_a_revoked_driver(control: bool) -> None:
 def restarted_balancer_speaks_for_a_cut_off_zone(control: bool) -> None:
     """The zone's balancer restarts as the cut begins, so it never hears of the other backend."""
     play(control, restarts=True)
+
+
+@case()
+def rejected_zone_serves_a_revoked_driver(control: bool) -> None:
+    """A firewall answers the zone's packets as a closed port would."""
+    play(control, restarts=False, rejects=True)

@@ -7,14 +7,14 @@ from faults.kit.dispatch import add_backend
 from faults.kit.fleets import Dispatcher, echo_service, echoes, open_service
 from rig import config
 from rig.case import case, expect, need, until
-from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.fleet import PUBLIC, Fleet, drain, wait_ready
 from rig.nats import Nats
 from rig.network import drop
 from rig.postgres import Ledger
 from rig.process import sh
 
 
-def lapse() -> tuple[Slow, Dispatcher]:
+def lapse() -> tuple[Fleet, Slow, Dispatcher]:
     """The first of two backends has a session, and loses the ledger until its lease has lapsed."""
     Nats().start()
     fleet, dispatcher = Fleet(ledger=(ledger := Slow())), Dispatcher()
@@ -29,7 +29,7 @@ def lapse() -> tuple[Slow, Dispatcher]:
     ends = dispatcher.follow("gone.*")
     ledger.cut_off(1)
     need(until(lambda: ends, 30), "its lease does not lapse")
-    return ledger, dispatcher
+    return fleet, ledger, dispatcher
 
 
 def cut_from_nats() -> None:
@@ -47,7 +47,7 @@ def expect_shut_out() -> None:
 @case()
 def slow_ledger_lets_a_lapsed_backend_serve(control: bool) -> None:
     """The other's answers come to take 1.6 s, and then it loses NATS. In the control they stay quick."""
-    ledger, dispatcher = lapse()
+    _, ledger, dispatcher = lapse()
     ledger.lag.round_trip = 0 if control else 1.6
     time.sleep(5)
     cut_from_nats()
@@ -60,8 +60,24 @@ def slow_ledger_lets_a_lapsed_backend_serve(control: bool) -> None:
 @case(tries=2)
 def outage_just_after_a_revocation_lets_a_backend_serve(control: bool) -> None:
     """It loses NATS, Ann is revoked, and the ledger dies at once. In the control that runs on."""
-    ledger, dispatcher = lapse()
+    _, ledger, dispatcher = lapse()
     cut_from_nats()
+    dispatcher.revoke("ann")
+    if not control:
+        ledger.kill()
+    expect_shut_out()
+
+
+@case()
+def newcomer_revokes_between_two_outages(control: bool) -> None:
+    """It loses NATS in an outage. A backend that has never heard it revokes Ann as the ledger returns, and that fails again at once. In the control it runs on."""
+    fleet, ledger, dispatcher = lapse()
+    drain(fleet.backends[1])
+    mend = ledger.cut_off()
+    cut_from_nats()
+    add_backend(fleet, echo_service()).start()
+    time.sleep(10)
+    mend()
     dispatcher.revoke("ann")
     if not control:
         ledger.kill()

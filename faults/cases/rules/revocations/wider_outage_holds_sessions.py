@@ -19,15 +19,13 @@ def expect_served(fleet: Fleet) -> None:
     expect(echoes(8000), "nobody is revoked, but a session does not reach its service")
 
 
-@case()
-def two_regions_stop_without_ledger_and_nats(control: bool) -> None:
-    """Both servers die. In the control only the ledger does."""
+def lose_two_regions_servers(control: bool, has_dispatch: bool) -> None:
     server, ledger, folder = Nats().start(), Ledger(), Path("store").absolute()
     east = Fleet(ledger=ledger, folder=folder)
     west = Fleet(name="west", ledger=ledger, folder=folder)
     shutil.copy(east.home / "token.key", west.home)
     dispatch = f'dispatch.nats="{NATS}"'
-    east.start(1, 1, PUBLIC, HOMING, [echo_service(), dispatch])
+    east.start(1, 1, PUBLIC, HOMING, [echo_service(), *[dispatch] * has_dispatch])
     west.start(1, 1, None, HOMING, [dispatch])
     open_service(east, 8000)
     need(echoes(8000), "the service is not reached")
@@ -36,6 +34,18 @@ def two_regions_stop_without_ledger_and_nats(control: bool) -> None:
     if not control:
         server.kill()
     expect_served(east)
+
+
+@case()
+def two_regions_stop_without_ledger_and_nats(control: bool) -> None:
+    """Both servers die. In the control only the ledger does."""
+    lose_two_regions_servers(control, has_dispatch=True)
+
+
+@case()
+def region_without_dispatch_serves_through_an_outage(control: bool) -> None:
+    """The same, where the east has no `[dispatch]`. It sees what it would in a cut from the ledger."""
+    lose_two_regions_servers(control, has_dispatch=False)
 
 
 def lose_quorum_and_ledger() -> Fleet:

@@ -58,3 +58,14 @@ def lone_backend_takes_its_balancers_slow_clock(control: bool) -> None:
     time.sleep(12)
     app = Probe("bare-courier", PUBLIC, fleet.ca, token)
     expect(not app.does("upload parcel", 20), "an expired token gets a receipt")
+
+
+@case()
+def lone_backend_goes_by_its_wrong_clock(control: bool) -> None:
+    """The only backend starts two hours ahead of the only balancer. In the control its clock is right."""
+    fleet = Fleet()
+    fleet.balancer(listen=PUBLIC)
+    Clock(fleet.backend(program=HOMING), 0 if control else 7200)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    time.sleep(3)
+    expect_receipt(app_with_an_hour(fleet))
