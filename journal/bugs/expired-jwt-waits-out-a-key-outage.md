@@ -16,7 +16,7 @@ Cause: an unknown `kid` gets `Busy` until a fetch succeeds (`crates/homing-couri
 
 Elsewhere: untested: an unexpired token under a withdrawn key should wait in the same way.
 
-**Fix.** A token that says it has expired is refused before its key is sought. The client does not ask its source after `Busy`, since an overloaded fleet would then flood the login service. So in such an outage, an unexpired token under an unknown key still waits.
+**Fix.** A token that says it has expired is refused before its key is sought. The client does not ask its source after `Busy`, since an overloaded fleet would then flood the login service. For an unexpired token under an unknown key, [the backend asks](../tokens-that-cannot-be-judged.md).
 
 **Tests.** The case of this name, and `a_key_is_not_called_unknown_by_a_stale_fetch`.
 

@@ -6,13 +6,11 @@
 
 **Cause.** Each token is judged by a fetch that began before it came.
 
-**Fix.** The record of what was sought is by token, and no longer by `kid`. A token whose signature fits no key is told to come again until a fetch has begun after it came. One that no key could mend, as with a wrong issuer under a good signature, is refused at once.
-All the tokens of a `kid` that the backend has seen leave the set count as one, or a withdrawal would make every phone wait for a fetch of its own.
+**Fix.** A token that no key fits is judged by a fetch that began after it came, and [its hello waits for that](../tokens-that-cannot-be-judged.md). One that no key could mend, as with a wrong issuer under a good signature, is refused at once.
 
-**What is left.** A token that was rightly refused is refused again for up to 5 s after its key is published. So are those of a withdrawn `kid` that is brought back.
+**What failed.** The first fix sent the phone away, and kept a record of its token. That refused it for 5 s after its key was published, and was slow [in an outage](replaced-keys-jwt-waits-out-a-key-outage.md) and [in a large fleet](large-fleet-is-slow-to-refuse-a-dead-jwt.md).
+Its unit tests hid that, since they let each token come twice. They now demand the refusal on the first visit, after one fetch for all.
 
-**Tests.** The case of this name, and `key-that-reuses-a-kid-is-called-invalid`.
+**Tests.** The case of this name, `key-that-reuses-a-kid-is-called-invalid` and `refused-jwt-stays-refused-once-its-key-is-published`.
 
-**Cost.** A JWT with a wrong signature is refused only once its phone returns to a backend that has fetched since, which takes longer in a large fleet. A backend records up to 16,384 such tokens for each fetch.
-
-**An independent reading.** Both changed tests still demand every refusal, but no longer that it comes without a fetch for each token. That hid two regressions, [in an outage](replaced-keys-jwt-waits-out-a-key-outage.md) and [in a large fleet](large-fleet-is-slow-to-refuse-a-dead-jwt.md).
+**Cost.** A JWT with a wrong signature is refused up to 5 s and one fetch later than in a895c637.

@@ -16,8 +16,8 @@ Cause: a `kid` that one fetch lacked stays in `absent` with no age (`crates/homi
 
 Elsewhere: untested: the early token needs no signature, so a stranger who can guess the next `kid` can cause this. So can a login service that goes back to an earlier key.
 
-**Fix.** A key that was sought in vain is sought every 5 s for two minutes, and then forgotten. It is called unknown only by the latest fetch, and not once that has failed. Forgetting it after a few seconds would tell a phone that backs off to come again for ever.
+**Fix.** No record of absent keys is kept. Each such token [waits for a fetch](../tokens-that-cannot-be-judged.md).
 
 **Tests.** The case of this name, and `a_key_is_not_called_unknown_by_a_stale_fetch`.
 
-**Cost.** An unknown `kid` causes 24 more fetches. One that was named before it was published is refused for up to 5 s more, so publish a key before you sign with it.
+**Cost.** A wait of up to 5 s and one fetch.

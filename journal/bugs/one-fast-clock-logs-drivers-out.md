@@ -20,8 +20,10 @@ It spreads: that backend stays empty, so after a minute the others send it their
 
 Impairing it was the first plan. But it can now judge, and the fault model lets clocks show any time, so a rolling restart must not stall on one. With one balancer and one backend there is no majority, and the backend's clock stands.
 
+Following the median [proved wrong](one-slow-clock-accepts-expired-tokens.md) where most clocks are. Such a backend now says "later", and is impaired once it has.
+
 **Tests.** The case of this name.
 
-**Cost.** A few bytes in each heartbeat. Where most clocks are behind, the others accept expired tokens too. Certificates are still judged by each backend's own clock.
+**Cost.** A few bytes in each heartbeat. Certificates are still judged by each backend's own clock.
 
 The case `stepped-clock-ends-open-sessions` steps one backend's clock under open sessions.

@@ -6,10 +6,20 @@
 
 **Cause.** Only a clock that was ahead gave way to the fleet's.
 
-**Fix.** The median counts in both directions.
+**The first fix** let the median count in both directions. A sound backend then followed a wrong majority, which it did not in a895c637. It served expired tokens, or called good ones expired.
 
-**Tests.** The case of this name, and `one-slow-clock-turns-fresh-jwts-away`.
+**Why no clock can be believed.** Take a run in which one clock is two hours behind, and one that happens two hours earlier, in which all the others are two hours ahead. Every node reads the same times in both, and one token has expired only in the first.
+So the backend may neither serve that token nor call it expired.
 
-**Cost.** Where most clocks are wrong alike, a sound backend follows them, which it did not in a895c637. The expected failures `slow-clocks-outvote-a-sound-one` and `fast-clocks-outvote-a-sound-one` show that.
+**Fix.** A token must be good by the later of the two times, and is called expired only by the earlier. Between them its phone is [asked for another, and told to come again](../tokens-that-cannot-be-judged.md).
+An open session counts on from the time that admitted it, and jumps only to the earlier one, so a disputed step ends none. The rule that no token is invalid while the clock is wrong is gone, since `nbf` is judged by the later time.
 
-**Why that stays.** Take a run in which one clock is two hours behind, and one that happens two hours earlier, in which all the others are two hours ahead. Every node reads the same times in both, and one token has expired only in the first. A backend must be wrong in one of them, and a single wrong clock is the likelier.
+**Tests.** The case of this name, `one-slow-clock-turns-fresh-jwts-away`, `one-slow-clock-keeps-a-phone-from-its-source`, `slow-clocks-outvote-a-sound-one`, `fast-clocks-outvote-a-sound-one` and `fast-clocks-end-a-sound-backends-sessions`.
+The fifth once demanded a receipt while the clocks were wrong, which by the two runs contradicts the first. It now demands no refusal, and a receipt under the same token once they are set.
+
+**Cost.** A backend whose clock is ahead by more than a token has left takes no session under it, where it used to go by the fleet's time. It is then impaired while another is ready, so that phones go elsewhere. My first version did not ask that, and sent an expired token to a cordoned backend whose clock was slow.
+It is not impaired before it has turned one away, or a clock that is two minutes fast would stall a rolling restart. Where most clocks are that far ahead, no backend takes the token.
+
+**What is left.** A backend that is wrong together with most others serves by its clock, as in a895c637. To it, the sound one looks like a single wrong clock, which must not stop the fleet.
+A lone backend that starts in a tie with its balancer goes by its own clock, as in a895c637 (`lone-backend-goes-by-its-wrong-clock`). Doubting it would let the balancer's clock alone stop the fleet.
+Certificates are judged by each backend's own clock (`slow-clock-admits-an-expired-certificate`). No fix was tried for that.

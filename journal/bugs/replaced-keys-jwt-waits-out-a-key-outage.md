@@ -6,10 +6,11 @@
 
 **Cause.** [Every wrong signature waited for a fetch](just-published-key-is-called-invalid.md), since it might be a new key's.
 
-**Fix.** A backend remembers the last two keys that left the set. If one of those signed the token, and another key has taken its place, the token is refused at once, as in 0.3.0.
+**Fix.** A backend remembers the last two keys that left the set. While fetches fail, a token that one of those signed is refused at once, as in 0.3.0.
+A backend that never had the old key cannot tell its token from one under a key that was published just before the outage. So it refuses neither, but [asks the phone for a fresh token](../tokens-that-cannot-be-judged.md).
 
-**What is left.** A backend that never had the old key cannot tell its token from one under a key that was published just before the outage. That phone waits until the outage ends or its token expires.
+**What is left.** An app with no token source hears nothing until the outage ends or its token expires. Refusing it, as 0.3.0 did, would log out the app in the other run, which is worse.
 
-**Tests.** The case of this name, and `a_replaced_keys_token_is_refused_with_no_fetch_until_that_key_is_back`.
+**Tests.** The case of this name, `unseen-keys-jwt-waits-out-a-key-outage`, and `in_an_outage_no_token_waits_and_only_a_withdrawn_keys_is_refused`.
 
-**Cost.** A bad token can cost two more signatures. If the replaced key is brought back, its tokens are refused until the next fetch, which the first of them asks for.
+**Cost.** In an outage, a bad token can cost two more signatures, and its phone calls its source at each dial.

@@ -74,9 +74,12 @@ impl Standing {
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
             };
             let is_emptying = left_out_of.is_some();
+            // Its clock may be the sound one, so that is no reason to fill a cordoned backend.
+            let is_ahead = courier.is_some_and(Courier::is_too_far_ahead);
             let is_impaired = is_emptying
                 || comparison.is_impaired(store)
-                || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys());
+                || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys())
+                || is_ahead && others.is_some_and(|it| it.ready > 0);
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }

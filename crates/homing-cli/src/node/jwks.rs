@@ -214,6 +214,7 @@ async fn follow(source: Source, verifier: Arc<JwtVerifier>, copy: PathBuf, revie
                 if !verifier.has_keys() && verifier.set_keys(&saved).is_ok() {
                     review();
                 }
+                verifier.fail_fetch();
                 tracing::warn!(
                     error = format!("{error:#}"),
                     has_keys = verifier.has_keys(),

@@ -2,7 +2,6 @@
 
 mod numbers;
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -10,9 +9,8 @@ use aws_lc_rs::digest::{SHA256, digest};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
-use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::protocol::renewals::Debts;
 use crate::token::KeyId;
@@ -20,12 +18,8 @@ use crate::{Fault, Name, token};
 
 /// A token may say that it begins this much later than the backend's clock shows.
 const CLOCK_SKEW_S: u64 = 60;
-const MAX_UNKNOWN_KEYS: usize = 16_384;
-const MAX_RETIRED_IDS: usize = 256;
 /// Each may cost a bad token one more signature.
 const MAX_WITHDRAWN_KEYS: usize = 2;
-/// A key that was sought in vain is sought in this many more fetches, and then forgotten.
-const FETCHES_FOR_AN_ABSENT_KEY: u8 = 24;
 
 /// Says which JWTs are accepted. Whoever fetches the keys passes them to [`Self::set_keys`].
 #[derive(Debug)]
@@ -38,7 +32,7 @@ pub struct JwtVerifier {
     keys: ArcSwapOption<Vec<Key>>,
     /// The last keys to have left the set.
     withdrawn: ArcSwap<Vec<Key>>,
-    unknown: Mutex<Unknown>,
+    fetches: watch::Sender<Fetches>,
     wanted: Notify,
     pub(crate) debts: Debts,
 }
@@ -57,19 +51,14 @@ struct Key {
     key: DecodingKey,
 }
 
-/// The fingerprints of tokens whose keys the set lacks. A key may be published at any time and under
-/// any ID, so a fetch speaks only for the tokens that came before it.
-#[derive(Debug, Default)]
-struct Unknown {
-    new: HashSet<u64>,
-    /// Named before the latest fetch began.
-    sought: HashSet<u64>,
-    /// Sought in vain, with the fetches that each has left.
-    absent: HashMap<u64, u8>,
-    /// The IDs that have left the set. All their tokens count as one, so that their phones soon get others.
-    retired: Vec<String>,
-    /// How many fetches have begun since one succeeded.
-    tries: u32,
+/// A key may be published at any time and under any ID, so a fetch speaks only for the tokens that
+/// came before it. They are numbered from 1.
+#[derive(Clone, Copy, Debug, Default)]
+struct Fetches {
+    begun: u64,
+    succeeded: u64,
+    /// The last to have ended has failed.
+    is_failing: bool,
 }
 
 impl JwtVerifier {
@@ -88,7 +77,7 @@ impl JwtVerifier {
             keys: ArcSwapOption::empty(),
             withdrawn: ArcSwap::default(),
             debts: Debts::default(),
-            unknown: Mutex::default(),
+            fetches: watch::Sender::default(),
             wanted: Notify::new(),
         }
     }
@@ -100,9 +89,16 @@ impl JwtVerifier {
 
     /// Call it before each fetch, so that only tokens from before then are refused for its outcome.
     pub fn begin_fetch(&self) {
-        let unknown = &mut *self.unknown.lock();
-        unknown.sought = std::mem::take(&mut unknown.new);
-        unknown.tries = unknown.tries.saturating_add(1);
+        self.fetches.send_modify(|it| it.begun += 1);
+    }
+
+    /// Call it after a fetch that brought no set, so that no phone waits for the next.
+    pub fn fail_fetch(&self) {
+        self.fetches.send_modify(|it| it.is_failing = true);
+    }
+
+    pub(crate) fn want_keys(&self) {
+        self.wanted.notify_one();
     }
 
     /// Replaces the keys with those of a JWKS, and gives how many it can use, which may be none.
@@ -113,35 +109,12 @@ impl JwtVerifier {
         let count = keys.len();
         let keys = Arc::new(keys);
         let former = self.keys.swap(Some(keys.clone())).unwrap_or_default();
-        let unknown = &mut *self.unknown.lock();
         let earlier = self.withdrawn.load_full();
         let has_left = |key: &&Key| keys.iter().all(|it| it.fingerprint != key.fingerprint);
         let withdrawn = former.iter().chain(earlier.iter()).filter(has_left);
         let withdrawn = Vec::from_iter(withdrawn.take(MAX_WITHDRAWN_KEYS).cloned());
         self.withdrawn.store(withdrawn.into());
-        let retired = &mut unknown.retired;
-        retired.splice(..0, former.iter().filter_map(|it| it.id.clone()));
-        retired.retain(|id| keys.iter().all(|it| it.id.as_ref() != Some(id)));
-        retired.truncate(MAX_RETIRED_IDS);
-        let is_new = |key: &Key| former.iter().all(|it| it.fingerprint != key.fingerprint);
-        // A new key may be the one that was sought. A token that still lacks its own asks again.
-        let has_news = keys.iter().any(is_new);
-        let fetches = if has_news {
-            1
-        } else {
-            FETCHES_FOR_AN_ABSENT_KEY
-        };
-        if has_news || unknown.absent.len() > MAX_UNKNOWN_KEYS {
-            unknown.absent.clear();
-        }
-        unknown.tries = 0;
-        unknown.absent.values_mut().for_each(|left| *left -= 1);
-        let sought = unknown.sought.drain();
-        (unknown.absent).extend(sought.map(|id| (id, fetches)));
-        unknown.absent.retain(|_, left| *left > 0);
-        if !unknown.absent.is_empty() {
-            self.wanted.notify_one();
-        }
+        (self.fetches).send_modify(|it| (it.succeeded, it.is_failing) = (it.begun, false));
         Ok(count)
     }
 
@@ -166,7 +139,8 @@ impl JwtVerifier {
         Ok(self.prove(token, now_s)?.0)
     }
 
-    /// Gives the driver and the expiry, and the key that they rest on.
+    /// Gives the driver and the expiry, and the key that they rest on. A token that a newer set
+    /// might make good gets [`Fault::Busy`].
     pub(crate) fn prove(&self, token: &str, now_s: u64) -> Result<((Name, u64), KeyId), Fault> {
         let (expected, jwt) = token::split_jwt(token);
         let header = jsonwebtoken::decode_header(jwt).map_err(|_| Fault::InvalidToken)?;
@@ -195,20 +169,19 @@ impl JwtVerifier {
             Some((decoded.ok()?.claims, key.fingerprint))
         });
         let Some((claims, key)) = signed else {
-            let is_hopeless = is_signed || AlgorithmFamily::Hmac.algorithms().contains(&header.alg);
+            let is_hopeless = is_signed
+                || jwt.ends_with('.')
+                || AlgorithmFamily::Hmac.algorithms().contains(&header.alg);
             // If no key would make it good, its phone should get another at once.
             let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
-            let withdrawn = self.withdrawn.load();
+            let (withdrawn, is_failing) = (self.withdrawn.load(), self.fetches.borrow().is_failing);
             let mut former = withdrawn.iter().filter(is_named);
             return Err(match expiry_s.filter(|_| !is_hopeless) {
                 None => Fault::InvalidToken,
                 Some(expiry_s) if expiry_s as u64 <= now_s => Fault::ExpiredToken,
-                // Its key is not a new one, but the one whose place another has taken.
-                Some(_) if named().next().is_some() && former.any(|it| decode(it).is_ok()) => {
-                    self.wanted.notify_one();
-                    Fault::InvalidToken
-                }
-                Some(_) => self.seek(jwt, header.kid.as_ref()),
+                // No newer set can be had, and the last one had withdrawn its key.
+                Some(_) if is_failing && former.any(|it| decode(it).is_ok()) => Fault::InvalidToken,
+                Some(_) => Fault::Busy,
             });
         };
         let driver = token::name_in(&claims[&self.claim]).ok_or(Fault::InvalidToken)?;
@@ -230,19 +203,22 @@ impl JwtVerifier {
             .ok_or(Fault::ExpiredToken)
     }
 
-    /// A phone is asked to come again unless the latest fetch has shown that there is no such key.
-    fn seek(&self, jwt: &str, key_id: Option<&String>) -> Fault {
-        let mut unknown = self.unknown.lock();
-        let retired = key_id.filter(|it| unknown.retired.contains(it));
-        let id = token::fingerprint(retired.map_or(jwt, |it| it).as_bytes());
-        self.wanted.notify_one();
-        if unknown.absent.contains_key(&id) && unknown.tries <= 1 {
-            return Fault::InvalidToken;
+    /// Judges a token that no key fits by the first fetch that begins from now on. It gives
+    /// [`Fault::Busy`] only if a fetch fails.
+    pub(crate) async fn prove_after_fetch(&self, token: &str, now_s: u64) -> Result<(), Fault> {
+        let mut fetches = self.fetches.subscribe();
+        let came = *fetches.borrow();
+        self.want_keys();
+        let mut seen = came;
+        loop {
+            let news = fetches.wait_for(|it| it.succeeded > seen.succeeded || it.is_failing);
+            seen = *news.await.expect("the verifier has the sender");
+            match self.prove(token, now_s) {
+                Err(Fault::Busy) if seen.succeeded > came.begun => return Err(Fault::InvalidToken),
+                Err(Fault::Busy) if !seen.is_failing => {}
+                verdict => return verdict.map(drop),
+            }
         }
-        if unknown.new.len() < MAX_UNKNOWN_KEYS {
-            unknown.new.insert(id);
-        }
-        Fault::Busy
     }
 }
 
@@ -280,6 +256,9 @@ fn fingerprint(value: &Value) -> KeyId {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll, Waker};
+
     use base64::Engine;
     use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
     use jsonwebtoken::{EncodingKey, Header};
@@ -312,6 +291,31 @@ mod tests {
         jsonwebtoken::encode(&header, &claims, key).unwrap()
     }
 
+    /// A phone's one visit, which may have to wait for its answer.
+    type Visit<'a> = Pin<Box<dyn Future<Output = Result<(), Fault>> + 'a>>;
+
+    fn visit<'a>(verifier: &'a JwtVerifier, token: &'a str) -> Visit<'a> {
+        Box::pin(async move {
+            match verifier.verify(token, 1000) {
+                Err(Fault::Busy) => verifier.prove_after_fetch(token, 1000).await,
+                verdict => verdict.map(drop),
+            }
+        })
+    }
+
+    fn answer(visit: &mut Visit) -> Poll<Result<(), Fault>> {
+        visit.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+    }
+
+    fn fetch(verifier: &JwtVerifier, jwks: &[u8]) {
+        verifier.begin_fetch();
+        if verifier.set_keys(jwks).is_err() {
+            verifier.fail_fetch();
+        }
+    }
+
+    const REFUSED: Poll<Result<(), Fault>> = Poll::Ready(Err(Fault::InvalidToken));
+
     #[test]
     fn every_claim_and_the_signature_must_be_right() {
         let (verifier, (key, jwks)) = (JwtVerifier::new("login", "homing", "name"), new_key("a"));
@@ -336,23 +340,29 @@ mod tests {
             json!({"name": null}),
             json!({"name": ""}),
         ];
-        let forgers = [new_key("a").0, EncodingKey::from_secret(&[0; 32]).unwrap()];
+        let hmac = EncodingKey::from_secret(&[0; 32]).unwrap();
         let mut bad = Vec::from_iter(changed.iter().map(|it| sign(&key, "a", it)));
-        bad.extend(forgers.iter().map(|it| sign(it, "a", &json!({}))));
-        bad.extend([sent(None), good[..=good.rfind('.').unwrap()].into()]);
-        // A wrong signature may be a new key's, until the set has been fetched again.
-        for token in [&bad[changed.len()], bad.last().unwrap()] {
-            assert_eq!(verifier.verify(token, 1000), Err(Fault::Busy));
-        }
-        verifier.begin_fetch();
-        verifier.set_keys(&jwks).unwrap();
+        bad.extend([sign(&hmac, "a", &json!({})), sent(None)]);
+        bad.push(good[..=good.rfind('.').unwrap()].into());
         for token in bad {
-            assert_eq!(
-                verifier.verify(&token, 1000).map_err(Fault::code),
-                Err(Fault::InvalidToken.code()),
-                "{token}"
-            );
+            let verdict = verifier.verify(&token, 1000).map_err(Fault::code);
+            assert_eq!(verdict, Err(Fault::InvalidToken.code()), "{token}");
         }
+    }
+
+    #[test]
+    fn one_fetch_refuses_every_token_that_no_key_fits_on_its_first_visit() {
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(withdrawn, old), (_, new), (forger, _)] = ["a", "b", "b"].map(new_key);
+        fetch(&verifier, &old);
+        fetch(&verifier, &new);
+        let signers = [(&withdrawn, "a"), (&forger, "b"), (&forger, "c")];
+        let tokens =
+            ["ann", "bob"].map(|it| signers.map(|(key, id)| sign(key, id, &json!({"sub": it}))));
+        let mut visits = Vec::from_iter(tokens.iter().flatten().map(|it| visit(&verifier, it)));
+        assert!(visits.iter_mut().all(|it| answer(it).is_pending()));
+        fetch(&verifier, &new);
+        assert!(visits.iter_mut().all(|it| answer(it) == REFUSED));
     }
 
     #[test]
@@ -391,61 +401,50 @@ mod tests {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(_, old), (key, _)] = ["a", "a"].map(new_key);
         verifier.set_keys(&old).unwrap();
-        assert_eq!(
-            verifier.verify(&sign(&key, "a", &json!({})), 0),
-            Err(Fault::Busy)
-        );
+        let token = sign(&key, "a", &json!({}));
+        assert!(answer(&mut visit(&verifier, &token)).is_pending());
         let wanted = tokio::time::timeout(Default::default(), verifier.wants_keys());
         assert!(wanted.await.is_ok());
     }
 
     #[test]
     fn a_key_is_not_called_unknown_by_a_stale_fetch() {
-        let [(_, old), (key, _)] = ["a", "b"].map(new_key);
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(_, old), (key, new)] = ["a", "b"].map(new_key);
         let token = sign(&key, "b", &json!({}));
-        for (later, count) in [(&old[..], FETCHES_FOR_AN_ABSENT_KEY), (b"503", 2)] {
-            let verifier = JwtVerifier::new("login", "homing", "sub");
-            let fetch = |jwks| (verifier.begin_fetch(), verifier.set_keys(jwks)).0;
-            assert_eq!(verifier.verify(&token, 2000), Err(Fault::ExpiredToken));
-            assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
-            fetch(&old);
-            assert_eq!(verifier.verify(&token, 0), Err(Fault::InvalidToken));
-            (0..count).for_each(|_| fetch(later));
-            assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
+        assert_eq!(verifier.verify(&token, 2000), Err(Fault::ExpiredToken));
+        for (jwks, verdict) in [
+            (&old[..], Err(Fault::InvalidToken)),
+            (&new, Ok(())),
+            (&old, Ok(())),
+            (&old, Err(Fault::InvalidToken)),
+            (&new, Ok(())),
+        ] {
+            let mut visit = visit(&verifier, &token);
+            let early = answer(&mut visit);
+            fetch(&verifier, jwks);
+            let given = if early.is_ready() {
+                early
+            } else {
+                answer(&mut visit)
+            };
+            assert_eq!(given, Poll::Ready(verdict));
         }
     }
 
     #[test]
-    fn one_fetch_refuses_all_the_tokens_of_a_withdrawn_key_but_not_of_an_unknown_one() {
-        let verifier = JwtVerifier::new("login", "homing", "sub");
-        let [(key, old), (_, new)] = ["a", "b"].map(new_key);
-        let verify = |id, sub| verifier.verify(&sign(&key, id, &json!({"sub": sub})), 0);
-        verifier.set_keys(&old).unwrap();
-        verifier.set_keys(&new).unwrap();
-        assert_eq!(
-            ["a", "c"].map(|it| verify(it, "ann")),
-            [Fault::Busy; 2].map(Err)
-        );
-        verifier.begin_fetch();
-        verifier.set_keys(&new).unwrap();
-        assert_eq!(
-            ["a", "c"].map(|it| verify(it, "bob")),
-            [Fault::InvalidToken, Fault::Busy].map(Err)
-        );
-    }
-
-    #[test]
-    fn a_replaced_keys_token_is_refused_with_no_fetch_until_that_key_is_back() {
+    fn in_an_outage_no_token_waits_and_only_a_withdrawn_keys_is_refused() {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(first, old), (_, new), (third, _)] = ["a", "a", "a"].map(new_key);
-        let verify = |key| verifier.verify(&sign(key, "a", &json!({})), 0).map(drop);
-        for jwks in [&old, &new, &new, &new, &new] {
-            verifier.set_keys(jwks).unwrap();
+        let [first, third] = [first, third].map(|it| sign(&it, "a", &json!({})));
+        for jwks in [&old[..], &new, &new, &new, &new, b"503"] {
+            fetch(&verifier, jwks);
         }
-        assert_eq!(verify(&first), Err(Fault::InvalidToken));
-        assert_eq!(verify(&third), Err(Fault::Busy));
-        verifier.set_keys(&old).unwrap();
-        assert_eq!(verify(&first), Ok(()));
+        let verdict = |token| answer(&mut visit(&verifier, token));
+        assert_eq!(verdict(&first), REFUSED);
+        assert_eq!(verdict(&third), Poll::Ready(Err(Fault::Busy)));
+        fetch(&verifier, &old);
+        assert_eq!(verdict(&first), Poll::Ready(Ok(())));
     }
 
     #[test]
@@ -495,22 +494,19 @@ mod tests {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(_, old), (key, new)] = ["a", "b"].map(new_key);
         let token = sign(&key, "b", &json!({}));
-        let verify = || verifier.verify(&token, 0).map(drop);
-        for jwks in [&b"{}"[..], &old] {
-            verifier.begin_fetch();
-            verifier.begin_fetch();
-            assert_eq!(verify(), Err(Fault::Busy));
-            _ = verifier.set_keys(jwks);
-            assert_eq!(verify(), Err(Fault::Busy));
-        }
-        for (jwks, outcome) in [
+        for (jwks, verdict) in [
             (&old[..], Err(Fault::InvalidToken)),
+            (b"{}", Err(Fault::Busy)),
             (&new, Ok(())),
-            (b"[]", Ok(())),
         ] {
+            fetch(&verifier, &old);
             verifier.begin_fetch();
-            _ = verifier.set_keys(jwks);
-            assert_eq!(verify(), outcome);
+            let mut visit = visit(&verifier, &token);
+            assert!(answer(&mut visit).is_pending());
+            verifier.set_keys(&old).unwrap();
+            assert!(answer(&mut visit).is_pending());
+            fetch(&verifier, jwks);
+            assert_eq!(answer(&mut visit), Poll::Ready(verdict));
         }
     }
 }

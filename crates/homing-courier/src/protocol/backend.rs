@@ -123,6 +123,11 @@ impl Config {
         Err(Fault::InvalidToken)
     }
 
+    #[cfg(feature = "server")]
+    pub(crate) fn check_token(&self, token: &str, now_us: u64) -> Result<(), Fault> {
+        self.verify(token, now_us).map(drop)
+    }
+
     /// Lets a phone judge whose a JWT is while it has no coverage.
     fn tell_claim(&self, _outbox: &mut Outbox) {
         #[cfg(feature = "server")]
@@ -146,6 +151,9 @@ pub trait Desk {
     fn admit(&mut self, _driver: &Name, _expiry_s: u64) -> Result<(), Fault> {
         Ok(())
     }
+
+    /// A hello's token has expired by the session's time, or no key fits it. The session takes no more events.
+    fn doubt(&mut self, _token: &str) {}
 
     /// The rest of this stream is the desk's to read and answer.
     fn open_service(&mut self, _stream: StreamId, _service: Name) -> Result<(), Refusal> {
@@ -308,10 +316,10 @@ impl BackendSession {
         config.accepts(self.key)
     }
 
-    /// Has tokens judged by the wall clock, if that has been stepped ahead of the session's time.
+    /// Has tokens judged by the wall clock, if that is ahead of the time that they are judged by.
     /// Says whether that moves the deadline.
     pub fn follow_wall_clock(&mut self, now_us: u64, unix_us: u64) -> bool {
-        self.lease.set_lag(unix_us.saturating_sub(now_us))
+        self.lease.raise_lag(unix_us.saturating_sub(now_us))
     }
 
     pub fn origin(&self) -> Option<Origin> {
@@ -481,6 +489,12 @@ impl BackendSession {
         self.unanswered.push(update.len(), end, now_us);
         self.write_control(session, now_us);
         Ok(answers)
+    }
+
+    /// Has the phone ask its source for a fresh token, even if its hello has not been accepted.
+    pub fn ask_for_token(&mut self, session: &mut Connection) {
+        self.outbox.push_message(kind::TOKEN_WANTED, &[]);
+        self.outbox.flush(session, CONTROL_STREAM);
     }
 
     /// Sends something that a living phone acknowledges, however many updates it has left unread.
@@ -770,8 +784,12 @@ impl BackendSession {
                 self.key = Some(key);
                 self.lease.extend(expiry_s, now_us);
             }
-            // Its key is being fetched.
-            Ok(Err(Fault::Busy)) => renewals.offer(&token),
+            // Its key may yet be published.
+            Ok(Err(Fault::Busy)) => {
+                renewals.offer(&token);
+                #[cfg(feature = "server")]
+                config.jwt.iter().for_each(|it| it.want_keys());
+            }
             _ => {}
         }
         let was_useful = self.lease.expiry_s() > before_s;
@@ -798,8 +816,11 @@ impl BackendSession {
     ) -> Result<(), Fault> {
         let (token, plan) = wire::decode_hello(hello)?;
         let wall_us = self.lease.wall_us(now_us);
-        let ((driver, expiry_s), key) = config.verify(token, wall_us).inspect_err(|_| {
+        let ((driver, expiry_s), key) = config.verify(token, wall_us).inspect_err(|fault| {
             self.claimant = token::bearer(token);
+            if matches!(fault, Fault::ExpiredToken | Fault::Busy) {
+                desk.doubt(token);
+            }
         })?;
         (desk.admit(&driver, expiry_s)).inspect_err(|_| self.claimant = Some(driver.clone()))?;
         let mut welcome = Vec::new();

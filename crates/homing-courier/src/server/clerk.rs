@@ -25,6 +25,7 @@ pub(super) struct Clerk {
     /// The items of the latest failures that were excused. The oldest is first.
     excused: ThinVec<ItemId>,
     pub met_revocation: bool,
+    pub doubted_token: Option<Box<str>>,
     /// They are handed on once the session is unlocked.
     pub service_streams: ThinVec<(StreamId, Name)>,
 }
@@ -45,6 +46,7 @@ impl Clerk {
             uploads: Vec::new(),
             excused: ThinVec::new(),
             met_revocation: false,
+            doubted_token: None,
             service_streams: ThinVec::new(),
         }
     }
@@ -129,6 +131,10 @@ impl Desk for Clerk {
             Some(admits) if !admits(driver) => Err(Fault::Busy),
             _ => Ok(()),
         }
+    }
+
+    fn doubt(&mut self, token: &str) {
+        self.doubted_token = Some(token.into());
     }
 
     fn open_service(&mut self, stream: StreamId, service: Name) -> Result<(), Refusal> {

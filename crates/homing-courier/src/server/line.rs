@@ -202,7 +202,10 @@ impl Line {
     /// Says whether that moves the protocol's deadline.
     pub fn follow_wall_clock(&self, protocol: &mut BackendSession, wall: &WallClock) -> bool {
         // A pause between the two readings must not pass for a step ahead.
-        let unix_us = wall.unix_us();
+        let unix_us = match protocol.driver() {
+            None => wall.latest_us(),
+            Some(_) => wall.open_sessions_us(),
+        };
         protocol.follow_wall_clock(self.clock.now_us(), unix_us)
     }
 

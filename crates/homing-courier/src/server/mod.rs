@@ -2,6 +2,7 @@
 
 mod activity;
 mod clerk;
+mod doubt;
 mod line;
 mod observe;
 mod pings;

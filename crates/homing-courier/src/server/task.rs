@@ -11,7 +11,7 @@ use homing::{PathEvent, Session, StreamId};
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
 use super::vetting::Wait;
-use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit};
+use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit, doubt};
 use crate::protocol::{CONTROL_STREAM, Report};
 use crate::{Fault, ItemId, Mark, Name, PingOutcome, ServiceCode, ServiceStream};
 
@@ -30,7 +30,9 @@ pub(super) struct SessionTask {
     is_vetted: bool,
     /// It has let the worker's other tasks go first, with messages left to read.
     has_backlog: bool,
-    /// Set while the hello waits for the backend to learn who is revoked.
+    /// Its hello has not been accepted, and all that is left is to say why.
+    is_doubted: bool,
+    /// Set while the hello waits for the backend to learn who is revoked, or what to say of its token.
     held: Option<Wait<()>>,
 }
 
@@ -45,6 +47,7 @@ impl SessionTask {
             armed_us: None,
             is_vetted: false,
             has_backlog: false,
+            is_doubted: false,
             held: None,
             shared,
         };
@@ -54,11 +57,18 @@ impl SessionTask {
 
     /// Ready when the session has ended.
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if let (true, Some(refusal)) = (self.is_doubted, &mut self.held) {
+            return refusal.as_mut().poll(cx);
+        }
         if let Err(fault) = ready!(self.serve(cx)) {
-            // To a slow clock, a fresh JWT has yet to begin.
-            let is_unsure = fault == Fault::InvalidToken
-                && self.listed.is_none()
-                && self.shared.wall_clock.is_wrong();
+            if let Some(token) = self.clerk.doubted_token.take() {
+                let refusal = doubt::refuse(self.shared.clone(), self.line.clone(), token, fault);
+                self.held = Some(Box::pin(refusal));
+                self.is_doubted = true;
+                return self.poll(cx);
+            }
+            let is_unsure = fault == Fault::ExpiredToken
+                && (self.shared.wall_clock).may_be_long_before(self.clerk.token_expiry_s);
             self.line
                 .refuse(if is_unsure { Fault::Busy } else { fault });
             // A phone that keeps no pings has forgotten those that the transport acknowledged.

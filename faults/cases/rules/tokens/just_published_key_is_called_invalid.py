@@ -1,7 +1,7 @@
 """A JWT that was signed after its key was published must not be called invalid."""
 
 from faults.kit.issuer import Issuer, Key, refusal, trust
-from rig.case import case, expect, need, until
+from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING
 
@@ -24,8 +24,6 @@ def just_published_key_is_called_invalid(control: bool) -> None:
     (issuer, fleet), new = start(), Key("new")
     if not control:
         need("not valid" in refusal(fleet, new.sign(), 30), "no key is found absent")
-        fetches = issuer.fetches
-        need(until(lambda: issuer.fetches > fetches, 20), "it is not sought again")
     expect_accepted(issuer, fleet, new)
 
 
@@ -33,3 +31,14 @@ def just_published_key_is_called_invalid(control: bool) -> None:
 def key_that_reuses_a_kid_is_called_invalid(control: bool) -> None:
     """The new key has its forerunner's `kid`. In the control it has its own."""
     expect_accepted(*start(), Key("new" if control else "old"))
+
+
+@case()
+def refused_jwt_stays_refused_once_its_key_is_published(control: bool) -> None:
+    """The same token comes before its key is published, and just after. In the control it comes only after."""
+    (issuer, fleet), new = start(), Key("new")
+    token = new.sign()
+    need(control or "not valid" in refusal(fleet, token, 30), "it is not refused")
+    issuer.publish(new)
+    why = refusal(fleet, token, 30)
+    expect(not why, f"a JWT under a published key is refused: {why}")

@@ -49,3 +49,11 @@ def large_fleet_is_slow_to_refuse_a_dead_jwt(control: bool) -> None:
     """The key was withdrawn before the 40 backends started. The control has one backend."""
     _, fleet = start(new := Key("new"), 1 if control else 40)
     expect_answers(fleet, Key("old"), new, 40)
+
+
+@case()
+def unseen_keys_jwt_waits_out_a_key_outage(control: bool) -> None:
+    """The key was replaced under its `kid` before the backend started. Then the keys cannot be fetched, but in the control they can."""
+    issuer, fleet = start(new := Key("main"), 1)
+    issuer.is_down = not control
+    expect_answers(fleet, Key("main"), new, 1)

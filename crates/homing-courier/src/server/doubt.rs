@@ -1,0 +1,69 @@
+//! Answers a hello whose token the keys and clocks at hand cannot judge.
+//!
+//! A good token is never called bad, so such a phone is told to come again. It is first asked for a
+//! fresh token, since the one that it has may well be dead.
+
+use std::future::{pending, poll_fn};
+use std::sync::Arc;
+use std::time::Duration;
+
+use homing::quic::Event;
+
+use super::Shared;
+use super::line::Line;
+use crate::Fault;
+
+/// A fetch may have to wait 5 s for its turn, and then take as long.
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// The request for a fresh token has this long to arrive, since a close would drop it.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// Closes a session whose hello has met `fault`, which a later fetch or another clock may overturn.
+pub(super) async fn refuse(shared: Arc<Shared>, line: Arc<Line>, token: Box<str>, fault: Fault) {
+    (line.session).with_connection(|it| it.set_application_bytes(token.len()));
+    let verdict = judge(&shared, &line, &token, fault).await;
+    if verdict.is_none() {
+        line.act(|protocol, session, _| protocol.ask_for_token(session));
+        within(&line, LAST_WORDS, pending::<()>()).await;
+    }
+    line.refuse(verdict.unwrap_or(Fault::Busy));
+}
+
+/// Gives `None` if the backend cannot tell whether the token is good.
+async fn judge(shared: &Shared, line: &Line, token: &str, mut fault: Fault) -> Option<Fault> {
+    let (config, clock) = (shared.config.load_full(), &shared.wall_clock);
+    if let (Fault::Busy, Some(jwt)) = (fault, &config.jwt)
+        && jwt.has_keys()
+    {
+        let fetched = jwt.prove_after_fetch(token, clock.latest_us() / 1_000_000);
+        fault = match within(line, FETCH_PATIENCE, fetched).await? {
+            Ok(()) => Fault::Busy,
+            Err(Fault::Busy) => return None,
+            Err(fault) => fault,
+        };
+    }
+    if fault != Fault::ExpiredToken || !clock.is_disputed() {
+        return Some(fault);
+    }
+    match config.check_token(token, clock.earliest_us()) {
+        Ok(()) => clock.note_lost_session(),
+        Err(Fault::ExpiredToken) => return Some(fault),
+        Err(_) => {}
+    }
+    None
+}
+
+/// Gives `None` once the time is up or the session has ended.
+async fn within<T>(line: &Line, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+    line.session.set_alarm(limit);
+    let end = async {
+        while line.session.close_reason().is_none()
+            && poll_fn(|cx| line.session.poll_event(cx)).await != Event::Alarm
+        {}
+    };
+    tokio::select! {
+        biased;
+        outcome = work => Some(outcome),
+        () = end => None,
+    }
+}
