@@ -266,3 +266,9 @@ fn an_update_is_in_time_after_a_few_slow_round_trips() {
 fn a_photo_resumes_in_time_when_a_move_ends_an_outage() {
     play_a_seed(3_920_073_025, true);
 }
+
+#[test]
+#[should_panic = "rebind move"]
+fn a_rebinding_on_a_path_through_a_bridge_is_in_time() {
+    play_a_seed(731_004_483, false);
+}

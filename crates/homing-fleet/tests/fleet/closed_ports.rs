@@ -350,3 +350,24 @@ fn a_last_heartbeat_that_was_held_up_does_not_slow_the_verdict() {
     assert!(is_found_dead_in_time(ms(500)));
     assert!(is_found_dead_in_time(ms(900)), "P2 is broken");
 }
+
+/// Whether a killed worker's phones are reset in time, while the only other worker is cut off and the other balancer has drained.
+fn is_reset_with_no_witness(hears_the_goodbye: bool) -> bool {
+    let mut rig = Rig::busy(2, 2, 8);
+    rig.lose = Box::new(move |sent| sent.to == balancer(0) && !hears_the_goodbye);
+    rig.balancers[1].core.drain(rig.now, ms(0));
+    rig.run(ms(700));
+    rig.balancers[1].life = Life::Vanished;
+    rig.cut_off([worker(1)]);
+    rig.run(ms(500));
+    rig.workers[0].life = Life::Killed;
+    rig.run(secs(3));
+    all_reset(&rig, &rig.phones_of(0))
+}
+
+#[test]
+#[should_panic = "P2"]
+fn a_missed_goodbye_does_not_slow_the_verdict() {
+    assert!(is_reset_with_no_witness(true));
+    assert!(is_reset_with_no_witness(false), "P2 is broken");
+}

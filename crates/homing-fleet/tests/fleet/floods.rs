@@ -205,3 +205,29 @@ fn copies_do_not_use_up_the_allowance_of_a_phone_that_a_nat_has_rebound() {
         }
     }
 }
+
+/// How many of a rebound phone's 20 packets pass, beside so many made-up ones a millisecond.
+fn passed_after_a_rebinding(flood: u32) -> usize {
+    let (mut front, mut passed) = (Front::new(), 0);
+    for millis in 0..3000 {
+        front.millis = millis;
+        for _ in 0..if millis >= 500 { flood } else { 0 } {
+            let (source, mut packet) = (front.rng.u32(..1_000_000), front.packet(0));
+            front.passes(0xc612_0000 + source, &mut packet);
+        }
+        if millis % 100 == 50 {
+            let (is_rebound, mut packet) = (millis >= 1000, front.packet(0));
+            let passes = front.passes(0x6440_0000 + u32::from(is_rebound), &mut packet);
+            passed += usize::from(is_rebound && passes);
+        }
+    }
+    passed
+}
+
+#[test]
+#[should_panic = "the phone starves"]
+fn made_up_packets_do_not_starve_a_phone_that_a_nat_has_rebound() {
+    assert_eq!(passed_after_a_rebinding(0), 20);
+    let passed = passed_after_a_rebinding(150);
+    assert!(passed >= 15, "the phone starves: {passed} of 20 pass");
+}

@@ -139,3 +139,27 @@ fn ids_of_a_dropped_epoch_route_while_the_worker_that_minted_them_is_paused() {
     assert!(rig.balancers[0].core.report().epoch >= 10);
     assert!(routes(&mut rig, &packet));
 }
+
+/// Whether an old phone is reset within 2 s, beside so many unknown IDs in each 100 ms, which all come twice.
+fn is_reset_beside_junk(ids: usize) -> bool {
+    let mut rig = fleet_that_lost_its_disks();
+    rig.run(secs(2));
+    let (from, packet) = (rig.phones[0].address(0), rig.phones[0].last_sent.clone());
+    (0..20).any(|_| {
+        let seed = rig.rng.get_seed();
+        for _ in 0..2 {
+            rig.rng.seed(seed);
+            (0..ids).for_each(|nth| send_junk(&mut rig, (nth % 7) as u8));
+        }
+        let action = rig.arrive(0, from, &packet);
+        rig.run(ms(100));
+        !matches!(action, Action::Drop(_))
+    })
+}
+
+#[test]
+#[should_panic = "P2"]
+fn junk_that_comes_twice_does_not_keep_an_old_phone_waiting() {
+    assert!(is_reset_beside_junk(400));
+    assert!(is_reset_beside_junk(2500), "P2 is broken");
+}

@@ -287,3 +287,79 @@ fn a_silence_is_counted_while_the_quorums_other_members_restart_in_turn() {
     }
     assert_eq!(rig.deaths(), [worker(0)].into());
 }
+
+/// Whether a vanished worker's phones are reset within 25 s, while one of three balancers restarts so often.
+fn is_reset_beside_restarts(every_ms: u64) -> bool {
+    let mut rig = Rig::busy(3, 2, 8);
+    rig.only_balancer = Some(0);
+    rig.workers[0].life = Life::Vanished;
+    for _ in 0..25_000 / every_ms {
+        rig.balancers[2].life = Life::Killed;
+        rig.run(ms(every_ms / 2));
+        rig.start_balancer(2, Disk::Kept);
+        rig.run(ms(every_ms / 2));
+    }
+    all_reset(&rig, &rig.phones_of(0))
+}
+
+#[test]
+#[should_panic = "P2"]
+fn a_balancer_that_keeps_restarting_holds_up_no_verdict() {
+    assert!(is_reset_beside_restarts(5000));
+    assert!(is_reset_beside_restarts(500), "P2 is broken");
+}
+
+/// Whether a worker's phones are reset within 25 s, if it vanishes with so many of three balancers. They heed no doubts.
+fn is_reset_after_losing(balancers: usize) -> bool {
+    let mut rig = Rig::busy(3, 2, 8);
+    rig.workers[0].life = Life::Vanished;
+    (0..balancers).for_each(|index| rig.balancers[index].life = Life::Vanished);
+    rig.run(secs(25));
+    all_reset(&rig, &rig.phones_of(0))
+}
+
+#[test]
+#[should_panic = "no close"]
+fn a_silent_workers_stock_clients_are_closed_with_no_quorum() {
+    assert!(is_reset_after_losing(1));
+    assert!(is_reset_after_losing(2), "they get no close");
+}
+
+/// Whether the phones are reset within 25 s, if every worker vanishes after one of three balancers has drained.
+fn is_reset_after_a_drain(machine: Life) -> bool {
+    let mut rig = Rig::busy(3, 2, 8);
+    rig.balancers[2].core.drain(rig.now, ms(0));
+    rig.run(secs(1));
+    rig.balancers[2].life = machine;
+    rig.run(secs(10));
+    (0..2).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(25));
+    all_reset(&rig, &Vec::from_iter(0..8))
+}
+
+#[test]
+#[should_panic = "P2"]
+fn a_drained_balancer_that_is_switched_off_holds_up_no_verdict() {
+    assert!(is_reset_after_a_drain(Life::Killed));
+    assert!(is_reset_after_a_drain(Life::Vanished), "P2 is broken");
+}
+
+/// How many of worker 1's phones get no answer, while balancer 0 and worker 0 are cut off together.
+fn unanswered_in_a_cut(balancers: usize) -> usize {
+    let mut rig = Rig::busy(balancers, 2, 12);
+    rig.cut_off([balancer(0), worker(0)]);
+    rig.run(secs(4));
+    let written = Vec::from_iter(rig.phones.iter().map(|it| it.written));
+    rig.run(secs(20));
+    let phones = rig.phones_of(1).into_iter();
+    phones
+        .filter(|&it| rig.phones[it].echoed < written[it])
+        .count()
+}
+
+#[test]
+#[should_panic = "P4"]
+fn a_cut_that_leaves_no_quorum_drops_no_packets() {
+    assert_eq!(unanswered_in_a_cut(3), 0);
+    assert_eq!(unanswered_in_a_cut(2), 0, "P4 is broken");
+}

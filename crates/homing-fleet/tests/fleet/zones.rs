@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use homing_fleet::Event;
+use homing_fleet::{Action, Event};
 use homing_route::tunnel::HEADER_LEN;
 
 use crate::rig::{Datagram, Disk, Life, Rig, balancer, ms, secs, worker};
@@ -102,4 +102,34 @@ fn a_slow_machine_gets_few_probes_however_many_workers_it_has() {
         it.from == balancer(0) && it.to.ip() == machine
     });
     assert!((1..400).contains(&probes), "{probes} a second");
+}
+
+/// How many phones balancer 0 resets, 2 s after their workers have left a lost zone of this size for the other balancers.
+fn resets_after_a_return(workers: usize) -> usize {
+    let mut rig = Rig::busy(BALANCERS, 4 + workers, 20);
+    rig.phones.iter_mut().for_each(|phone| phone.dark = true);
+    (4..4 + workers).for_each(|index| rig.workers[index].life = Life::Vanished);
+    rig.run(secs(14));
+    let owners = Vec::from_iter(rig.phones.iter().filter_map(|phone| phone.owner));
+    (owners.iter()).for_each(|&index| rig.workers[index].life = Life::Running);
+    let back = Vec::from_iter(owners.into_iter().filter(|it| *it >= 4).map(worker));
+    rig.lose = Box::new(move |it| {
+        let ends = [it.from, it.to];
+        ends.contains(&balancer(0)) && ends.iter().any(|it| back.contains(it))
+    });
+    rig.run(secs(2));
+    let is_reset = |&index: &usize| {
+        let phone = &rig.phones[index];
+        let action = rig.arrive(0, phone.address(0), &phone.last_sent.clone());
+        matches!(action, Action::ToPhone { .. })
+    };
+    (0..20).filter(is_reset).count()
+}
+
+#[test]
+#[should_panic = "a living worker's phones are reset"]
+fn a_lost_zone_does_not_hide_a_worker_that_returns_to_other_balancers() {
+    assert_eq!(resets_after_a_return(20), 0);
+    let resets = resets_after_a_return(ZONE.len());
+    assert_eq!(resets, 0, "a living worker's phones are reset");
 }

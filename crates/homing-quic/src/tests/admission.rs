@@ -151,3 +151,23 @@ fn a_renewal_reaches_every_session_though_the_table_grows_meanwhile() {
     }
     assert_eq!(renewed.len(), 4);
 }
+
+/// How many of ten other addresses get a session, after so many dials from one, on a worker that takes 20.
+fn others_admitted_after(dials: usize) -> usize {
+    let mut door = Door::new(|config| config.max_sessions = 20);
+    (0..dials).for_each(|_| _ = door.admits("192.0.2.1"));
+    (0..10)
+        .filter(|n| door.admits(&format!("198.51.100.{n}")))
+        .count()
+}
+
+#[test]
+#[should_panic = "one address crowds the others out"]
+fn one_address_leaves_half_of_the_sessions_to_others() {
+    assert_eq!(others_admitted_after(1), 10);
+    assert_eq!(
+        others_admitted_after(30),
+        10,
+        "one address crowds the others out"
+    );
+}

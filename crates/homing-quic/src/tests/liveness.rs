@@ -231,3 +231,35 @@ fn the_last_id_may_go_to_a_port_that_is_found_on_the_standby_path() {
         assert!(fleet.has_raised(finished), "{is_hard} {wait_ms}");
     }
 }
+
+/// Whether a session that is down to its last ID delivers, once a handshake has found it a port on a working path.
+fn outlives_its_last_id(port_dies: bool) -> bool {
+    const WORKING: u32 = 99;
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|port, _| path_of(port) != WORKING);
+    let finished = fleet.write(200);
+    let mut last = WIFI;
+    for name in (2..40).chain([WORKING]) {
+        fleet.run(200);
+        fleet.dialer.path_lost(fleet.now, last);
+        fleet.dialer.migrate(fleet.now, path(name));
+        last = name;
+    }
+    let has_no_id = |fleet: &Fleet| {
+        let first = fleet.dialer.session(SessionNumber(0));
+        first.is_some_and(|it| it.stats().spare_ids == 0)
+    };
+    fleet.run_until(30_000, has_no_id).unwrap();
+    let (_, found) = fleet.first().active_port().unwrap();
+    assert_eq!(path_of(found), WORKING);
+    fleet.loses = Box::new(move |port, _| path_of(port) != WORKING || port_dies && port == found);
+    fleet.await_event(60_000, finished);
+    fleet.has_raised(finished)
+}
+
+#[test]
+#[should_panic = "P3"]
+fn a_session_outlives_the_death_of_the_port_that_got_its_last_id() {
+    assert!(outlives_its_last_id(false));
+    assert!(outlives_its_last_id(true), "P3 is broken");
+}

@@ -214,3 +214,29 @@ fn a_move_during_a_fruitless_search_does_not_put_off_the_handshakes() {
     fleet.dialer.replace_path(fleet.now, WIFI, next);
     assert!(flows_within(&mut fleet, 3000));
 }
+
+/// The milliseconds that a message takes after a move within Wi-Fi, which loses what is sent in its first 10 ms.
+fn move_with_a_loss(silent_ms: u64) -> u64 {
+    const NEXT: u32 = 2;
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    fleet.run(silent_ms);
+    let next = Path {
+        name: NEXT,
+        ..path(WIFI)
+    };
+    fleet.dialer.path_lost(fleet.now, WIFI);
+    fleet.dialer.migrate(fleet.now, next);
+    fleet.run(10);
+    fleet.loses = Box::new(|port, _| path_of(port) != NEXT);
+    10 + fleet.await_event(10_000, finished).unwrap()
+}
+
+#[test]
+#[should_panic = "P8"]
+fn a_move_within_a_network_that_was_just_silent_soon_repeats_a_lost_packet() {
+    assert!(move_with_a_loss(0) <= 240);
+    let took = move_with_a_loss(2200);
+    assert!(took <= 240, "P8 is broken: {took} ms");
+}
