@@ -462,6 +462,17 @@ def mute_uplink_stays_ready(control: bool) -> None:
 
 
 @case()
+def lost_route_goes_unnoticed_by_default(control: bool) -> None:
+    """A balancer loses its route to phones. Only the control sets `balancer.routes_to`."""
+    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
+    fleet = routed_fleet() if control else Fleet(seeds=2).start(2, 1)
+    victim = fleet.balancers[1]
+    wait_served(dial(fleet, 2, 3))
+    refuse_routes(f"from {public(2)[0]}")
+    expect(until(lambda: not victim.is_ready(), 12), "ready while it has no route")
+
+
+@case()
 def direct_backend_cannot_reply(control: bool) -> None:
     """A backend with direct return loses its default route, and gets it back. In the control it keeps it."""
     machine, fleet, address = Device("eth"), Fleet(), "192.0.2.1"

@@ -21,3 +21,23 @@ def slow_router_prefers_a_dead_balancer(control: bool) -> None:
     scenario = HALF_LOST.replace("balancers = 2", f"balancers = {2 + control}")
     wait = simulate(scenario)["ping_ms"]["all"]["p99"]
     expect(wait < 2000, f"pings wait for the router: {wait:.0f} ms at p99")
+
+
+def expect_quick_pings(scenario: str) -> None:
+    wait = simulate(scenario)["ping_ms"]["all"]["max"]
+    expect(wait < 3000, f"pings wait for the router: {wait:.0f} ms at most")
+
+
+@case()
+def slower_router_prefers_a_dead_balancer(control: bool) -> None:
+    """One of two balancers vanishes, and the router takes 20 s to notice. In the control it takes 10 s."""
+    slower = HALF_LOST.replace('"10s"', '"20s"')
+    expect_quick_pings(HALF_LOST if control else slower)
+
+
+@case()
+def router_prefers_a_quorum_that_died_with_a_backend(control: bool) -> None:
+    """Two of three balancers vanish with a backend, and the router takes 10 s to notice. In the control the backend stays."""
+    scenario = HALF_LOST.replace("balancers = 2", "balancers = 3") + "count = 2\n"
+    backend = '[[events]]\nat = "5s"\ndo = "cut"\ntarget = "backend"'
+    expect_quick_pings(scenario + backend * (not control))

@@ -20,6 +20,13 @@ def without(scenario: str, *faults: str) -> str:
     return "[[events]]".join(kept)
 
 
+def changed(scenario: str, *changes: tuple[str, str]) -> str:
+    for old, new in changes:
+        need(old in scenario, f"the scenario lacks {old}")
+        scenario = scenario.replace(old, new)
+    return scenario
+
+
 def simulate(scenario: str, *options: str) -> dict[str, Any]:
     file, out = Path("scenario.toml"), Path("report.json")
     file.write_text(scenario)
@@ -155,9 +162,7 @@ def overload_outlasts_its_cause(control: bool) -> None:
 
 def flood_from_one_address(control: bool, *changes: tuple[str, str]) -> dict[str, Any]:
     scenario = (ROOT / "faults/scenarios/flood-from-one-address.toml").read_text()
-    for old, new in changes:
-        need(old in scenario, f"the scenario lacks {old}")
-        scenario = scenario.replace(old, new)
+    scenario = changed(scenario, *changes)
     return simulate(without(scenario, "attack") if control else scenario)
 
 

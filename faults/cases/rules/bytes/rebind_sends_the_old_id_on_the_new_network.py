@@ -4,7 +4,7 @@ import time
 from collections import defaultdict
 
 from faults.kit.peers import Peer
-from rig.case import case, expect, need, say
+from rig.case import case, expect, need, say, until
 from rig.fleet import Fleet
 from rig.network import Device
 from rig.process import run
@@ -25,10 +25,7 @@ def watch(sources: dict[bytes, set[str]]) -> None:
             sources[packet[29:45]].add(socket.inet_ntoa(packet[12:16]))
 
 
-@case()
-def rebind_sends_the_old_id_on_the_new_network(control: bool) -> None:
-    """Wi-Fi takes the default route while the session is quiet. The app calls `rebind`, as the manual says,
-    and then writes. In the control it writes only once the move is over."""
+def quiet_session_on_cellular() -> tuple[Device, Fleet, Peer, dict[bytes, set[str]]]:
     run("ip", "address", "add", PUBLIC_IP, "dev", "lo")
     device, fleet = (
         Device("cell", "wifi"),
@@ -39,7 +36,14 @@ def rebind_sends_the_old_id_on_the_new_network(control: bool) -> None:
     app = Peer("client", f"{PUBLIC_IP}:443", fleet.ca, enter=device.enter)
     app.do("rebind", "session", "open_bi", "write one", "read")
     time.sleep(2)
+    return device, fleet, app, sources
 
+
+@case()
+def rebind_sends_the_old_id_on_the_new_network(control: bool) -> None:
+    """Wi-Fi takes the default route while the session is quiet. The app calls `rebind`, as the manual says,
+    and then writes. In the control it writes only once the move is over."""
+    device, fleet, app, sources = quiet_session_on_cellular()
     device.join("wifi")
     need(
         all(it == {CELL} for it in sources.values()),
@@ -61,3 +65,37 @@ def rebind_sends_the_old_id_on_the_new_network(control: bool) -> None:
     need(any(WIFI in it for it in sources.values()), "the phone did not move")
     shared = [id.hex() for id, seen in sources.items() if len(seen) > 1]
     expect(not shared, f"the client sent {shared} both on cellular and on Wi-Fi")
+
+
+def expect_no_link(app: Peer, sources: dict[bytes, set[str]], wifi: str) -> None:
+    """The balancer is paused, so that no move ends before the app has written."""
+    app.do("write two")
+    has_moved = until(lambda: any(wifi in it for it in [*sources.values()]), 30)
+    need(has_moved, "the phone did not move")
+    is_linked = until(lambda: any(len(it) > 1 for it in [*sources.values()]), 3)
+    expect(not is_linked, "one ID links the two networks")
+
+
+@case()
+def unreported_route_links_two_networks(control: bool) -> None:
+    """Wi-Fi takes the default route, and the app writes before it has said so. In the control it has."""
+    device, fleet, app, sources = quiet_session_on_cellular()
+    fleet.balancers[0].pause()
+    device.join("wifi")
+    if control:
+        app.do("rebind")
+    expect_no_link(app, sources, WIFI)
+
+
+@case()
+def same_address_links_two_networks(control: bool) -> None:
+    """The app reports a move to a Wi-Fi that gives the phone the address that it had. In the control it gives another."""
+    device, fleet, app, sources = quiet_session_on_cellular()
+    fleet.balancers[0].pause()
+    own, public = "10.2.0.3" if control else CELL, "10.2.0.9"
+    device.sh(f"""ip link set cell down; ip address flush dev cell; ip address add {own} dev wifi
+        ip route replace default via 10.2.0.1 src {own}
+        nft 'table ip nat {{ chain out {{ type nat hook postrouting priority 100; oifname wifi snat to {public}; }}; }}'
+        ip address add {public} dev wifi""")
+    app.do("rebind")
+    expect_no_link(app, sources, public)

@@ -31,3 +31,23 @@ def one_address_sends_the_others_to_a_cordoned_backend(control: bool) -> None:
         not strays and backend.is_ready(),
         f"the cordoned backend took {strays:.0f} of 4 sessions, and the one with room says {backend.get('/ready')}",
     )
+
+
+@case()
+def fleet_that_refuses_a_proxy_says_ready(control: bool) -> None:
+    """One address, as a proxy's, dials 9 of the only backend's 10 sessions. In the control each phone has its own."""
+    fleet = Fleet().start(1, 1, settings=["backend.max_sessions=10"])
+    [backend] = fleet.backends
+    phones = []
+    for n in range(9):
+        phones.append(Stock(fleet, public(1), source=f"127.0.8.{100 + n * control}"))
+        until(
+            lambda: phones[-1].echoes or phones[-1].ended, 30 if n < 8 or control else 5
+        )
+    need(all(it.echoes for it in phones[:8]), "a phone within the share is not served")
+
+    def says_ready() -> bool:
+        return backend.is_ready() and not fleet.homing("status", check=False).returncode
+
+    is_right = phones[8].echoes or not until(says_ready, 15, 0.5)
+    expect(is_right, "a phone is refused while the fleet says ready")
