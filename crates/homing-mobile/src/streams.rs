@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use homing::{CloseReason, RecvStream, SendStream, Session, StreamError};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
 
 use crate::arrivals::{Arrival, Arrivals, InUse};
 use crate::link::Link;
@@ -26,7 +28,9 @@ pub struct StreamClient {
 #[derive(uniffi::Object)]
 pub struct ByteStream {
     link: Arc<Link>,
-    send: Half<SendStream>,
+    send: Arc<Half<SendStream>>,
+    /// It queues the rest of a long write, unless the stream is released.
+    writer: Mutex<JoinSet<()>>,
     recv: Half<RecvStream>,
     /// The bytes that have left the transport, and have not been confirmed.
     peeked: Mutex<Option<Vec<u8>>>,
@@ -36,7 +40,7 @@ pub struct ByteStream {
 /// Callers take turns, and `abort` can still reach the stream while one of them waits.
 struct Half<S> {
     stream: Mutex<S>,
-    turn: tokio::sync::Mutex<()>,
+    turn: Arc<tokio::sync::Mutex<()>>,
     aborted: tokio::sync::Notify,
 }
 
@@ -156,18 +160,29 @@ impl StreamClient {
 
 #[uniffi::export]
 impl ByteStream {
-    /// Returns once all of `data` is queued. A call that is cancelled may have queued a part.
+    /// Returns once all of `data` is queued. A call that is cancelled sends all of it or none.
     pub async fn write(&self, data: Vec<u8>) -> Result<(), HomingError> {
-        let mut rest = &data[..];
-        let write = poll_fn(|cx| {
-            let mut send = self.send.stream.lock();
-            while !rest.is_empty() {
-                rest =
-                    &rest[std::task::ready!(send.poll_write_parts(cx, &[IoSlice::new(rest)]))?..];
+        let write = async {
+            let turn = self.send.turn.clone().lock_owned().await;
+            let mut queued = self.send.write_some(&data).await?;
+            if queued == data.len() {
+                return Ok(());
             }
-            Ok(()).into()
-        });
-        self.link.run(self.send.in_turn(write)).await
+            // The rest must follow, whatever becomes of the call.
+            let (send, (tell, outcome)) = (self.send.clone(), oneshot::channel());
+            self.write_apart(async move {
+                let rest = async {
+                    while queued < data.len() {
+                        queued += send.write_some(&data[queued..]).await?;
+                    }
+                    Ok(())
+                };
+                _ = tell.send(rest.await);
+                drop(turn);
+            });
+            outcome.await.unwrap_or(Err(StreamError::Ended))
+        };
+        self.link.run(write).await
     }
 
     /// Ends the stream, and returns once the backend's transport has every byte.
@@ -219,6 +234,13 @@ fn is_spent(session: &Session) -> bool {
 }
 
 impl ByteStream {
+    fn write_apart(&self, write: impl Future<Output = ()> + Send + 'static) {
+        let mut writer = self.writer.lock();
+        // The last one has ended, since it has given up its turn.
+        *writer = JoinSet::new();
+        writer.spawn(write);
+    }
+
     async fn next_bytes(&self, give: Give<Vec<u8>>) -> Result<Option<Vec<u8>>, HomingError> {
         let next = poll_fn(|cx| {
             let mut peeked = self.peeked.lock();
@@ -235,14 +257,24 @@ impl ByteStream {
     }
 
     fn new(link: Arc<Link>, ((send, recv), in_use): Arrival) -> Self {
-        let (send, recv) = (Half::new(send), Half::new(recv));
         Self {
             link,
-            send,
-            recv,
+            send: Half::new(send).into(),
+            writer: Mutex::default(),
+            recv: Half::new(recv),
             peeked: Mutex::default(),
             _session: in_use,
         }
+    }
+}
+
+impl Half<SendStream> {
+    async fn write_some(&self, data: &[u8]) -> Result<usize, StreamError> {
+        let write = poll_fn(|cx| match data {
+            [] => Ok(0).into(),
+            _ => (self.stream.lock()).poll_write_parts(cx, &[IoSlice::new(data)]),
+        });
+        self.unless_aborted(write).await
     }
 }
 
@@ -250,7 +282,7 @@ impl<S> Half<S> {
     fn new(stream: S) -> Self {
         Self {
             stream: stream.into(),
-            turn: ().into(),
+            turn: Arc::default(),
             aborted: tokio::sync::Notify::new(),
         }
     }
@@ -260,6 +292,13 @@ impl<S> Half<S> {
         call: impl Future<Output = Result<T, StreamError>>,
     ) -> Result<T, StreamError> {
         let _turn = self.turn.lock().await;
+        self.unless_aborted(call).await
+    }
+
+    async fn unless_aborted<T>(
+        &self,
+        call: impl Future<Output = Result<T, StreamError>>,
+    ) -> Result<T, StreamError> {
         tokio::select! {
             biased;
             () = self.aborted.notified() => Err(StreamError::Ended),

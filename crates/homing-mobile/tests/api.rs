@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use homing::{Server, ServerConfig, Session};
 use homing_mobile::*;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// A server that opens a stream of its own, and echoes the client's until they begin with `!`.
 fn start_server() -> (Server, Settings) {
@@ -267,6 +267,51 @@ async fn an_old_refusal_is_no_answer_to_a_new_call() {
     while !matches!(client.next_event().await, Ok(LinkEvent::Closed { .. })) {}
 
     client.open_stream().await.unwrap().finish().await.unwrap();
+}
+
+/// A stream whose write of `data` was cancelled midway, and the server's end, which has read none of it.
+async fn cancel_a_write(data: &[u8]) -> (Server, StreamClient, ByteStream, homing::RecvStream) {
+    let (streams, mut served) = tokio::sync::mpsc::unbounded_channel();
+    let (server, settings, _) = serve_with(move |session: Session| {
+        let streams = streams.clone();
+        async move {
+            let (_send, recv) = session.accept_bi().await.unwrap();
+            streams.send(recv).unwrap();
+            drop(session.closed().await);
+        }
+    });
+    let client = connect(settings);
+    let stream = client.open_stream().await.unwrap();
+    let mut recv = served.recv().await.unwrap();
+    tokio::select! {
+        _ = stream.write(data.into()) => panic!("the write fits in the buffers"),
+        begun = recv.read_with(|_| 0) => drop(begun.unwrap()),
+    }
+    (server, client, stream, recv)
+}
+
+#[tokio::test]
+async fn a_write_that_is_cancelled_midway_goes_whole_and_before_the_next() {
+    let data = Vec::from_iter((0..16 << 20).map(|it: u32| (it % 251) as u8));
+    let (_server, _client, stream, mut recv) = cancel_a_write(&data).await;
+    let end = async {
+        stream.write(b"end".into()).await?;
+        stream.finish().await
+    };
+    let mut all = Vec::new();
+    let (ended, read) = tokio::join!(end, recv.read_to_end(&mut all));
+    assert_eq!((ended, read.unwrap()), (Ok(()), data.len() + 3));
+    assert!(all == [&data[..], b"end"].concat());
+}
+
+#[tokio::test]
+async fn a_cancelled_write_ends_with_its_streams_abort_or_release() {
+    for is_released in [false, true] {
+        let (_server, _client, stream, mut recv) = cancel_a_write(&vec![0; 16 << 20]).await;
+        let _kept = (!is_released).then_some(stream).inspect(|it| it.abort(1));
+        let mut all = Vec::new();
+        assert!(recv.read_to_end(&mut all).await.is_err() && all.len() < 16 << 20);
+    }
 }
 
 #[tokio::test]
