@@ -59,6 +59,10 @@ impl Port {
     /// lost, as it might be anywhere on the path.
     pub fn send(&self, run: &[u8], segment_len: usize) {
         let send = |contents: &[u8]| {
+            // Linux unbinds a socket that it kills, which would then send its ID on any network.
+            if self.socket.is_dead() {
+                return Ok(());
+            }
             let transmit = Transmit {
                 destination: self.destination,
                 ecn: None,
