@@ -1,6 +1,8 @@
 """What a fleet does past its capacity, or when it only seems to be. These run on the virtual clock."""
 
-from faults.cases.simulated import changed, simulate
+from typing import Any
+
+from faults.cases.simulated import ROOT, changed, simulate, without
 from rig.case import case, expect
 
 LONGER_LINKS = """
@@ -22,6 +24,13 @@ networks.cell = { rtt = ["40ms", "90ms"] }
 phones.others = { count = 50, networks = ["cell"], ramp = "1s", moves = { hard = 10 } }
 phones.load = { count = 300, networks = ["cell"], ramp = "3s", moves = { hard = 1200 } }
 """
+JUNK_UNDER_A_QUOTA = """
+duration = "45s"
+fleet = { balancers = 1, backends = 1, bridges = 0, links.bottleneck = { packets = 600, queue = "10s", of = "thread", quota = "4%" } }
+networks.cell = { rtt = "60ms" }
+phones.road = { count = 50, networks = ["cell"], ramp = "2s", ping = { size = "200B", every = "1s" } }
+events = [{ at = "5s", do = "attack", kind = "junk", rate = 20_000, for = "10s" }]
+"""
 
 
 @case()
@@ -39,3 +48,47 @@ def quota_breaks_sessions_under_too_many_moves(control: bool) -> None:
     report = simulate(whole_core if control else MOVES_UNDER_A_QUOTA, "--seed", "3")
     broken = report["sessions"]["broken"]
     expect(not broken, f"{broken} sessions broke")
+
+
+@case()
+def quota_starves_bystanders_moves(control: bool) -> None:
+    """That balancer gets more moves still, and 50 other phones move now and then. In the control only those move."""
+    more = (
+        ("count = 300", "count = 1000"),
+        ("hard = 1200", f"hard = {0 if control else 3000}"),
+    )
+    report = simulate(changed(MOVES_UNDER_A_QUOTA, *more))
+    took = report["handover"]["by_group"]["others"]["stall_ms"]["max"] / 1000
+    expect(took <= 3, f"a bystander's move takes {took:.0f} s")
+
+
+@case()
+def tiny_quota_prolongs_a_flood(control: bool) -> None:
+    """Junk swamps a balancer with a tiny CPU quota until second 15. In the control it has the same capacity, and no quota."""
+    whole_core = changed(JUNK_UNDER_A_QUOTA, (', quota = "4%"', ""))
+    for seed in range(1, 9):
+        scenario = whole_core if control else JUNK_UNDER_A_QUOTA
+        seconds = simulate(scenario, "--seed", str(seed))["work_by_second"]["road"]
+        idle = [at for at, it in enumerate(seconds[:45]) if it["pings"] < 25]
+        late = max(idle) + 1 - 15
+        expect(late <= 10, f"under half of the pings pass for {late} s after the flood")
+
+
+def lose_a_third(control: bool, packets: int) -> dict[str, Any]:
+    scenario = (ROOT / "faults/scenarios/third-is-lost.toml").read_text()
+    scenario = changed(scenario, ("packets = 1700", f"packets = {packets}"))
+    return simulate(without(scenario, "kill", "attack") if control else scenario)
+
+
+@case()
+def lost_zone_slows_moves(control: bool) -> None:
+    """A third of a fleet is lost under a flood of handshakes. The control has neither."""
+    delay = lose_a_third(control, 1700)["handover"]["all"]["excess_ms"]["p99"]
+    expect(delay <= 300, f"the handover delay is {delay:.0f} ms at p99")
+
+
+@case()
+def lost_zone_leaves_sessions_unanswered(control: bool) -> None:
+    """The same, on links that are a fifth fuller."""
+    unanswered = lose_a_third(control, 1400)["violations"]["P4"]
+    expect(not unanswered, f"sessions go unanswered {unanswered} times")

@@ -32,6 +32,19 @@ fleet = { balancers = 2, backends = 2 }
 networks.depot = { rtt = "60ms", speed = "5Mbit", flow_packets = 40 }
 phones.drivers = { count = 10, networks = ["depot"], update = { size = "1KB", every = "3s" } }
 """
+PHOTO_ON_AN_OLDER_SESSION = """
+duration = "200s"
+settle = "20s"
+fleet = { balancers = 2, backends = 1 }
+networks.depot = { rtt = "30ms", speed = "2Mbit" }
+phones.drivers = { count = 10, networks = ["depot"], ramp = "1s", ping = { size = "3KB", every = "1800ms" } }
+events = [
+    { at = "2s", do = "add", target = "backend" },
+    { at = "3s", do = "burst", group = "drivers", kind = "photo", size = "3MB" },
+    { at = "4s", do = "stop", target = "backend", grace = "400s" },
+    { at = "10s", do = "network", network = "depot", set.udp_speed = "128kbit" },
+]
+"""
 
 
 def play(name: str, control: bool, *changes: tuple[str, str]) -> dict[str, Any]:
@@ -93,6 +106,16 @@ def policer_on_a_slow_link_goes_unnoticed(control: bool) -> None:
     """UDP gets 64 kbit/s of a link of 250. In the control the link has 5,000."""
     took = play("slow-policed", control, ('"250kbit"', '"5Mbit"'))["photo_ms"]["p50"]
     expect(took <= 12_000, f"a photo stays behind the policer for {took / 1000:.0f} s")
+
+
+@case()
+def newer_sessions_messages_hide_a_policer(control: bool) -> None:
+    """In a drain, photos finish on the older sessions while the newer send 3 kB. Then UDP is policed. The control has no drain."""
+    no_drain = changed(PHOTO_ON_AN_OLDER_SESSION, ('"4s"', '"199s"'))
+    took = simulate(no_drain if control else PHOTO_ON_AN_OLDER_SESSION)["photo_ms"][
+        "max"
+    ]
+    expect(took <= 45_000, f"a photo stays behind the policer for {took / 1000:.0f} s")
 
 
 @case()

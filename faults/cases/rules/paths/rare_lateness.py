@@ -1,0 +1,32 @@
+"""Moves and updates that are late only with bad luck. These run on the virtual clock."""
+
+from faults.cases.simulated import ROOT, changed, expect_promises, simulate, without
+from rig.case import case
+
+
+def play(name: str, control: bool, change: tuple[str, str]) -> None:
+    """Plays seeds until one fails, as about half do. Only the control makes the change."""
+    scenario = (ROOT / f"faults/scenarios/{name}.toml").read_text()
+    scenario = changed(scenario, change) if control else scenario
+    for seed in range(3, 15):
+        expect_promises(simulate(scenario, "--seed", str(seed)))
+
+
+@case()
+def former_path_dies_before_a_rebinding(control: bool) -> None:
+    """In the control the former paths stay."""
+    lasting = 'linger = "2s"', 'linger = "60s"'
+    play("former-path-dies-before-a-rebinding", control, lasting)
+
+
+@case()
+def updates_pile_up_beside_a_slow_path(control: bool) -> None:
+    """In the control the Wi-Fi loses nothing."""
+    play("updates-pile-up", control, ('"40%"', '"0%"'))
+
+
+@case()
+def poor_wifi_delays_an_update(control: bool) -> None:
+    """Few seeds fail, so a change of the transport may need another. In the control the Wi-Fi stays sound."""
+    scenario = (ROOT / "faults/scenarios/poor-wifi.toml").read_text()
+    expect_promises(simulate(without(scenario, "network") if control else scenario))
