@@ -8,6 +8,11 @@ The promise: with a serving balancer, our client reports a silent owner within 1
 In two runs, 14 and 16 of 40 sending phones had no error after 36 s. On c9478e82, 10 had none, and with the client of a895c637, 15. With no balancer paused, all get one.
 With two paused and no quorum, 6 of 120 hung, against 5 on c9478e82. Their logs showed that their dials kept being refused, so they did hear the fleet.
 
-**Cause.** It was not traced. A guess is that every port for which the session has an ID leads to a paused balancer, and that it does not try the port on which a refusal came.
+**Cause.** A vigil counts rounds in which the fleet was heard, and forgives one miss. With no second session, a round checked by the session's own port and by two others in turn.
+If its own led to a paused balancer, both others did too in about a third of the rounds, so the count began again and again. The earlier guess was wrong: the port of a refusal was tried, but only once.
 
-**Open.** No fix was tried. The case of this name shows it, as an expected failure.
+**Fix.** Each round also checks by the port that last drew a doubt, unless the session's own draws them. A second session's port already served in that way.
+
+**Cost.** One more small packet every 0.9 s, while such a session is doubted.
+
+**Tests.** The case of this name, and `a_phone_that_hears_one_balancer_gives_up_though_most_are_silent`, which asks for the error within 15 s on 100 seeds.

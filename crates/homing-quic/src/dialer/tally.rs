@@ -25,6 +25,11 @@ impl Tally {
         self.doubted |= bit(port);
     }
 
+    /// Whether its last check drew one.
+    pub fn draws_doubts(&self, port: u32) -> bool {
+        self.known & bit(port) != 0
+    }
+
     /// Ends a round, and says whether more ports fell silent in it than drew doubts.
     pub fn end_round(&mut self) -> bool {
         let (checked, doubted) = (take(&mut self.checked), take(&mut self.doubted));

@@ -37,6 +37,8 @@ pub(super) struct Vigil {
     has_missed_a_round: bool,
     strikes: u8,
     last_doubt: Option<Time>,
+    /// The port that it came to.
+    doubting_port: u32,
     tally: Tally,
 }
 
@@ -60,12 +62,13 @@ impl Vigil {
             has_missed_a_round: false,
             strikes: 0,
             last_doubt: None,
+            doubting_port: 0,
             tally: Tally::default(),
         }
     }
 
     pub fn on_doubt(&mut self, now: Time, port: u32) {
-        self.last_doubt = Some(now);
+        (self.last_doubt, self.doubting_port) = (Some(now), port);
         self.tally.on_doubt(port);
     }
 
@@ -166,6 +169,14 @@ impl Vigil {
         let own = silent.active_port().filter(|_| shared.is_none());
         if let Some(port) = own {
             silent.check_by(now, port);
+        }
+        // Its own port may lead to a balancer that has hung, so with no witness it returns to one that doubts.
+        if is_doubted
+            && witness.is_none()
+            && own.is_none_or(|(_, port)| !self.tally.draws_doubts(port))
+            && let Some(way) = ways.of_port(self.doubting_port)
+        {
+            silent.check_by(now, (way.path, self.doubting_port));
         }
         if let Some((path, _)) = shared.or(own).filter(|_| is_doubted || witness.is_some()) {
             let last_rounds = is_strike.then_some(STRIKES - self.strikes);

@@ -2,6 +2,9 @@
 
 use std::cell::RefCell;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use super::world::fleet::{CELL, Fleet, WIFI, path};
 use crate::dialer::SessionNumber;
 use crate::*;
@@ -267,4 +270,22 @@ fn a_session_outlives_a_move_that_finds_its_ids_spent_on_a_last_search() {
     fleet.dialer.path_lost(fleet.now, WIFI);
     fleet.dialer.migrate(fleet.now, path(CELL));
     assert!(fleet.await_event(3000, finished).is_some(), "P3 is broken");
+}
+
+/// Three ports of five lead to a balancer that has hung, and the other backend refuses a second session.
+#[test]
+fn a_phone_that_hears_one_balancer_gives_up_though_most_are_silent() {
+    let closes_after = |seed: u64| {
+        let mut fleet = doubting();
+        fleet.cut_off[0] = true;
+        fleet.backends[1].set_accepting(false);
+        fleet.loses = Box::new(move |port, _| {
+            StdRng::seed_from_u64(seed << 32 | u64::from(port)).random_ratio(3, 5)
+        });
+        fleet.write(200);
+        fleet.await_event(36_000, Event::Closed)
+    };
+    let times = Vec::from_iter((0..100).map(closes_after));
+    let is_in_time = |it: &Option<u64>| it.is_some_and(|ms| ms < 15_000);
+    assert!(times.iter().all(is_in_time), "{times:?}");
 }
