@@ -13,10 +13,23 @@ Linux gives a bound socket a waiting pair of addresses whatever `tcp_tw_reuse` s
 **What failed.** The first fix closed in good order only while a quarter of the ports were spare. Past 117 bodies a second, or 58 small ones, the reset and the loss returned.
 To reuse every port at once was not tried, since routers that track connections may still hold the old one. To reuse them only when none is left would bind them all, and the kernel gives a bound port to nobody else.
 
-**Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to 5 s. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
+**Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to a minute. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
 
-**Tests.** The case of this name, the same by HTTP/3, `busy-gateway-cuts-an-upload-at-a-proxy` and `large-posts-use-up-the-backends-ports`.
+**Tests.** The case of this name, `left-connection-cuts-an-http3-upload-at-a-proxy`, `busy-gateway-cuts-an-upload-at-a-proxy` and `large-posts-use-up-the-backends-ports`.
 
 **An independent reading.** With 400 ports, 16,000 posts by 16 clients all succeeded, to Node and to gunicorn. But no port is won back without timestamps, or from a service that takes over 5 s to close.
-Posts then fail once a minute's worth have used every port, where c9478e82 served them all. The fix stays, since that failure is loud and the old loss was silent.
-`posts-without-timestamps-use-up-the-ports` and `late-closes-use-up-the-ports` are expected failures.
+Posts then failed once a minute's worth had used every port, where c9478e82 served them all.
+
+**Late closes, fixed.** The gateway now waits for the service's close as long as the kernel would hold the port, which is a minute. So that such waits cannot take the descriptors that streams need, they get at most half of those that streams leave.
+`late-closes-use-up-the-ports` and `many_clients_spare_places_leave_half_for_streams` test that. To close at once and ask the kernel for the port's state by `sock_diag` would need no descriptor, but a sandbox may lack that, and would then reuse no port.
+
+**Open, without timestamps.** The end that closes first holds its pair of addresses for 60 s, and Linux gives it out sooner only if the old connection had timestamps. With 28,232 ports, that is 470 connections a second to one address. Each way round it has a worse bug:
+
+| Way | What it brings back |
+|---|---|
+| Keep the connection for another request, as 0.3.0 did | [An unread body becomes part of that request](../no-request-follows-a-body.md) |
+| Have the service close first, by `Connection: close` | Node drops an upload that it has answered |
+| Reset the connection, at once or after a wait | HAProxy drops the end of an accepted upload, and the gateway cannot see what it still holds |
+
+Those are silent, and this failure is loud, so the fix stays. A socket filter could hide the service's FIN from the kernel, so that a reset could follow it and hold no port. That was not built, because its only sign would be a count of drops, which a repeated segment raises too.
+The remedy is timestamps on the service's machine. `posts-without-timestamps-use-up-the-ports` is an expected failure.

@@ -21,8 +21,6 @@ use tokio::time::{sleep, timeout};
 use crate::places::Place;
 use crate::ports;
 
-/// If a service takes longer to close its end, the kernel sees the connection out, and its port waits unused.
-const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
 const PORT_CHECK: Duration = Duration::from_millis(100);
 
 /// Each holds 448 KiB at most. Half are given only to connections that have carried [`BUSY_BYTES`],
@@ -177,12 +175,13 @@ impl Line {
     }
 
     /// Closes it in good order. If its client has a place to spare, its [port](ports) is won back.
+    /// If the service takes over a minute to close its end, the kernel sees the connection out.
     pub fn leave(self) {
         let Self { tcp, grant } = self;
         _ = SockRef::from(&tcp).set_linger(None);
         if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take_spare) {
             tokio::spawn(async move {
-                _ = timeout(CLOSE_PATIENCE, ports::reclaim(&tcp)).await;
+                _ = timeout(ports::TIME_WAIT, ports::reclaim(&tcp)).await;
                 drop((tcp, place));
             });
         }

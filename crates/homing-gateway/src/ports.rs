@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 
-const TIME_WAIT: Duration = Duration::from_secs(60);
+pub(crate) const TIME_WAIT: Duration = Duration::from_secs(60);
 const USUAL_PORTS: usize = 28_232;
 
 static PORTS: LazyLock<Mutex<Ports>> =
