@@ -34,7 +34,7 @@ The key is one service's, so that no service can forge a request to another, and
 Without a key the search stays, since the default would be less safe without it. It now reads the decoded body, HTTP/2's too, and refuses a body that ends within a head.
 
 **What no gateway can do.** Behind such a proxy, a plain form that the server leaves unread still spoils the next request on the proxy's connection, whoever sent that.
-The gateway sends and receives the same bytes for that form whether or not the server read it, and the same happens with no gateway at all.
+The gateway sends and receives the same bytes for that form whether or not the server read it, and the same happens with no gateway at all. `proxy-joins-an-unread-form-to-the-next-request` is its expected failure.
 
 ## Cost
 

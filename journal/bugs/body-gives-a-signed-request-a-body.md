@@ -10,5 +10,6 @@ Bob's `GET` then had her header and passed the manual's check. A service that re
 **Fix.** A request with no body is signed as one of length 0.
 
 **Left.** Such a body can still add the headers that proxies write, such as `via` and `x-forwarded-proto`. The manual says to trust none of them.
+The check cannot tell a proxy's header from the same bytes in a body, and the gateway cannot sign what a proxy adds later. `unread-body-adds-a-proxys-header` is an expected failure.
 
 **Test.** `rest-of-a-body-gives-a-signed-request-a-body`.

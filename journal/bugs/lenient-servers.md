@@ -23,7 +23,17 @@ So the last two cases pass, whatever the server reads. A server that skips lines
 **Open, with no key.** Take one body, `12:00 GET /inner` and a second line `12:01 done`, and two services behind the same nginx. One reads it all, and the other reads six bytes.
 nginx takes the whole body and gives the same answer in both runs, so the gateway cannot tell them apart. To pass it is right in the first, and lets `/inner` run as Bob in the second.
 With no proxy, the service's kernel takes the body in the same way. There `Connection: close` would help, but [it loses uploads at other servers](../no-request-follows-a-body.md), and to say it only for small bodies stops nobody who pads theirs.
-This shows only that no search of bodies can be both safe and pass every log. A key stops both cases, and so does reading every body. The first two cases are expected failures.
+This shows only that no search of bodies can be both safe and pass every log. A key stops both cases, and so does reading every body.
+**Fix, with no key.** So the default refuses. A word that ends in `GET`, before a line's last word, now begins a head wherever it stands, if that last word has a slash or a `%`.
+Such a body is refused if it ends within one of that head's headers. `rest-of-a-body-takes-the-next-identity` passes.
+The cost is that `12:00 GET /a` and a last line `12:01 done` with no line end are refused, as they already were with a version. A unit test had asked for such a log to pass, and now asks that only if its last line is ended.
+
+**Open, behind a proxy.** `TARGET 12` and a last line `eta: 5` is plain text that `word-that-ends-in-get-is-refused` demands should pass. A server that has read `TAR` runs `GET 12` as the next client, as `plain-words-take-the-next-identity` shows.
+That target is not valid HTTP, so it does harm only at a service that routes a name with no slash. A server that both reads part of a body and skips lines that are no headers can also still be misled, by any log that ends in a request. A key stops both.
+
+**Open, with no proxy.** Take a large upload whose second half has a request line, as a log or a batch has, and two servers that answer after its first bytes. Node reads on, and Python's runs the rest.
+The gateway must send the head before it has that half, and both servers then take and answer the same bytes until the line has been sent. If the head says `close`, Node loses the upload. If it does not, the gateway must either send the line, which Python runs, or refuse the upload that Node was owed.
+It sends it, because that request has no identity: a body that forges one is refused. `rest-of-a-body-runs-as-a-request` is an expected failure. The proof does not cover bodies small enough to hold, but a driver can pad any.
 
 **An independent reading.** The argument holds for what it claims: one body must pass in one run and be refused in the other, and a search sees only the body.
 It does not show that the bug has no fix. To demand a key, or to refuse such logs, would stop it at a cost.

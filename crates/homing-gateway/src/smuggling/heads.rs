@@ -102,21 +102,28 @@ impl Line {
         self.first_mark == Some(b':') || [" ", "\t", "From "].iter().any(begins)
     }
 
-    /// A service that has read some of the body may begin within a word, so before a version only a method's end counts.
+    /// A service that has read some of the body may begin within a word, so before a path or a version only a method's end counts.
     fn as_request(&self) -> Option<RequestLine> {
         let [method, target, version] = &self.last_words;
         let is_known = || METHODS.iter().any(|it| method.ends_with(it));
         match self.count {
-            2 if target.ends.first() == b"GET" => Some(RequestLine::Doubtful),
-            ..3 => None,
-            _ if !version.is_version() || !(target.is_path() || is_known()) => None,
+            _ if self.is_bare_get() => Some(RequestLine::Doubtful),
+            0 | 1 => None,
+            count if count == 2 || !version.is_version() || !(target.is_path() || is_known()) => {
+                (target.ends_with("GET") && version.has_slash).then_some(RequestLine::Doubtful)
+            }
             3 if method.ends.last[END_BYTES - 1].is_ascii_alphabetic() => Some(RequestLine::Plain),
             _ => Some(RequestLine::Doubtful),
         }
     }
 
     fn is_whole_request(&self) -> bool {
-        (self.as_request()).is_some_and(|it| it == RequestLine::Plain || self.count == 2)
+        self.as_request() == Some(RequestLine::Plain) || self.is_bare_get()
+    }
+
+    /// HTTP/0.9 has no version.
+    fn is_bare_get(&self) -> bool {
+        self.count == 2 && self.last_words[1].ends.first() == b"GET"
     }
 }
 
@@ -130,6 +137,8 @@ struct Word {
     ends: Ends,
     /// Past the length of [`PROTOCOL`], it has more than a number may.
     has_more: bool,
+    /// Or an escape, which may be one.
+    has_slash: bool,
 }
 
 impl Word {
@@ -137,6 +146,7 @@ impl Word {
         let skipped = PROTOCOL.len().saturating_sub(self.ends.first().len());
         let is_more = |it: &u8| !it.is_ascii_digit() && !b".+-_".contains(it);
         self.has_more = self.has_more || letters.iter().skip(skipped).any(is_more);
+        self.has_slash = self.has_slash || memchr::memchr2(b'/', b'%', letters).is_some();
         self.ends.extend(letters);
     }
 

@@ -27,7 +27,9 @@ const REQUEST_WORDS: [&[u8]; 2] = [b"HTTP/", b"GET"];
 static FINDERS: LazyLock<[Finder<'_>; 2]> = LazyLock::new(|| REQUEST_WORDS.map(Finder::new));
 
 const FORGED: NotHttp = NotHttp("a body with a forged header in it");
-const OPEN_HEAD: NotHttp = NotHttp("a body that ends within a request's head");
+const OPEN_HEAD: NotHttp = NotHttp(
+    "a body that ends within a request's head: end it with a blank line, or give the service a key_file",
+);
 const REQUEST: NotHttp = NotHttp(
     "a large or late body that begins as a request, which only a service with a key_file may get",
 );
@@ -253,6 +255,8 @@ mod tests {
             ("GET /a\n", true, false),
             ("GET a\n", true, false),
             ("TARGET 12\neta: 5", false, false),
+            ("BUDGET EUR/km\n12\n", false, false),
+            ("a note GET /a\nrest: ", true, false),
             ("GET some milk\n", false, false),
             ("DELETE FROM vans\n", false, false),
             (
@@ -325,7 +329,12 @@ mod tests {
             ("date,ms,protocol\n2027/01/09,84,HTTP/1.1\n", false),
             ("2027/01/09\t84\tHTTP/1.1\n84\t/a\tHTTP/1.1\n", false),
             ("12:00 GET /a HTTP/1.1\n12:01 GET /b HTTP/1.1\n", false),
-            ("12:00 GET /a\n12:01 GET /b", false),
+            ("12:00 GET /a\n12:01 GET /b\n", false),
+            ("12:00 GET /a\n12:01 GET /b", true),
+            ("read this far.GET api/a\r\nrest: ", true),
+            ("read this far GET %2Fa\r\nA: b\r\n ", true),
+            ("a note GET /a\r\nX-Real-IP: 1.1.1.1\r\n\r\n", true),
+            ("{\n  \"asked\": \"GET /a\",\n  \"ms\": 1\n}", false),
             ("GET /a\nGET /b?at=12:00", false),
             ("PUT / HTTP/1.1\r\nA: b\r\n\r\nForwarded: no", false),
             ("\"GET / HTTP/1.1\" 200\nWe speak HTTP/1.1\n", false),

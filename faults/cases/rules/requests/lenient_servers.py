@@ -57,6 +57,38 @@ def rest_of_a_body_takes_the_next_identity(control: bool) -> None:
 
 
 @case()
+def plain_words_take_the_next_identity(control: bool) -> None:
+    """The same, with a target that is no path, in a text that must pass. In the control the server reads none of it."""
+    service = gateway.serve(web_servers.Site if control else Sniffer)
+    ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)})["api"]
+    ann("/ann", ["our next TARGET 12\neta: 5"])
+    bob("/bob", [])
+    names = [it[2].get("homing-driver") for it in web_servers.seen() if it[1] == "12"]
+    expect("bob" not in names, "Ann's words came as a request with Bob's name")
+
+
+@case()
+def unread_body_adds_a_proxys_header(control: bool) -> None:
+    """Python's own server is behind nginx, with a key. In the control it reads none of the body."""
+    service = gateway.serve(web_servers.Site if control else Sniffer)
+    ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)}, True)["api"]
+    ann("/ann", [f"{START}GET /bob HTTP/1.1\r\nX-Forwarded-Proto: boss\r\n: "])
+    bob("/bob", [])
+    signed = [it[2] for it in web_servers.seen() if is_signed(*it)]
+    need(signed, "no request was signed")
+    expect("boss" not in str(signed), "Bob's signed request has a header of Ann's")
+
+
+@case()
+def proxy_joins_an_unread_form_to_the_next_request(control: bool) -> None:
+    """Python's own server is behind nginx, and reads no body. In the control Ann sends none."""
+    service = gateway.serve(web_servers.Site)
+    ann, bob = clients({"api": web_servers.behind_nginx(service, 8090)})["api"]
+    ann("/ann", [] if control else ["password=tulip-42"])
+    expect(bob("/bob", []) == "/bob", "Ann's form spoils Bob's request")
+
+
+@case()
 def skipped_line_joins_a_body_to_a_signed_request(control: bool) -> None:
     """The server is behind nginx, with a key. In the control it is Python's own, which stops at such a line."""
     service = gateway.serve(web_servers.Site if control else Skipper)
