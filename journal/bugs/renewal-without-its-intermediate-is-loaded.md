@@ -29,3 +29,8 @@ A running backend took a new root from the chain, from a `ca.pem` of two roots, 
 
 **Open** for a node whose certificate has no chain, as the expected failure `lone-certificate-gives-way-to-one-without-its-intermediate` shows.
 105f590c refused a lone leaf of a new issuer unless its root was in a `ca.pem` beside it. That stopped a private root from being replaced by a reload, and `a-bridge-reloads-its-certificate` failed, so it was undone.
+
+**Why it stays open.** Take a node that serves a lone leaf, and give it a lone leaf of a new issuer. In one run that issuer is a new private root, which the phones trust. In the other it is an intermediate of the old root, with the same name and key.
+The node's certificate and key files have the same bytes in both, and it must load them in the first and refuse them in the second. Only a file that nobody promised, such as the `ca.pem` of this case, could differ, so a rule about that would mend the case and not the bug.
+To load a new issuer only at a signal was rejected too. Renewal hooks send that signal unasked, and a fleet whose files are replaced with none would keep its old certificate until that expired.
+A node whose file has the issuer after the leaf is safe, so put the root there.
