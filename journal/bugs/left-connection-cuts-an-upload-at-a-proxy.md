@@ -13,14 +13,15 @@ Linux gives a bound socket a waiting pair of addresses whatever `tcp_tw_reuse` s
 **What failed.** The first fix closed in good order only while a quarter of the ports were spare. Past 117 bodies a second, or 58 small ones, the reset and the loss returned.
 To reuse every port at once was not tried, since routers that track connections may still hold the old one. To reuse them only when none is left would bind them all, and the kernel gives a bound port to nobody else.
 
-**Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to a minute. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
+**Cost.** A left connection keeps a descriptor of its client's until the service closes, for up to 5 s, or a minute more when ports are short. Towards a service without TCP timestamps, requests wait and then fail past about 470 bodies a second. That figure is arithmetic.
 
 **Tests.** The case of this name, `left-connection-cuts-an-http3-upload-at-a-proxy`, `busy-gateway-cuts-an-upload-at-a-proxy` and `large-posts-use-up-the-backends-ports`.
 
 **An independent reading.** With 400 ports, 16,000 posts by 16 clients all succeeded, to Node and to gunicorn. But no port is won back without timestamps, or from a service that takes over 5 s to close.
 Posts then failed once a minute's worth had used every port, where c9478e82 served them all.
 
-**Late closes, fixed.** The gateway now waits for the service's close as long as the kernel would hold the port, which is a minute. So that such waits cannot take the descriptors that streams need, they get at most half of those that streams leave.
+**Late closes, fixed.** Only an eighth of the ports a minute are now given up after 5 s. For the others, the gateway waits a minute more for the service's close. To wait that long for every one was tried, but an idle gateway then kept descriptors for a minute, and a test of its endings failed.
+So that such waits cannot take the descriptors that streams need, they get at most half of those that streams leave.
 `late-closes-use-up-the-ports` and `many_clients_spare_places_leave_half_for_streams` test that. To close at once and ask the kernel for the port's state by `sock_diag` would need no descriptor, but a sandbox may lack that, and would then reuse no port.
 
 **Open, without timestamps.** The end that closes first holds its pair of addresses for 60 s, and Linux gives it out sooner only if the old connection had timestamps. With 28,232 ports, that is 470 connections a second to one address. Each way round it has a worse bug:

@@ -16,7 +16,7 @@ use homing::quic::Account;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::places::Place;
 use crate::ports;
@@ -175,13 +175,12 @@ impl Line {
     }
 
     /// Closes it in good order. If its client has a place to spare, its [port](ports) is won back.
-    /// If the service takes over a minute to close its end, the kernel sees the connection out.
     pub fn leave(self) {
         let Self { tcp, grant } = self;
         _ = SockRef::from(&tcp).set_linger(None);
         if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take_spare) {
             tokio::spawn(async move {
-                _ = timeout(ports::TIME_WAIT, ports::reclaim(&tcp)).await;
+                _ = ports::reclaim(&tcp).await;
                 drop((tcp, place));
             });
         }

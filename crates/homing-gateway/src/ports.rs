@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-pub(crate) const TIME_WAIT: Duration = Duration::from_secs(60);
+const TIME_WAIT: Duration = Duration::from_secs(60);
+/// If a service takes longer to close its end, a port that can be spared is left to the kernel, which frees a descriptor.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
 const USUAL_PORTS: usize = 28_232;
 
 static PORTS: LazyLock<Mutex<Ports>> =
@@ -25,7 +28,16 @@ pub(crate) async fn reclaim(tcp: &TcpStream) -> std::io::Result<()> {
     let (service, port) = (tcp.peer_addr()?, tcp.local_addr()?.port());
     let is_reusable = has_timestamps(tcp);
     socket2::SockRef::from(tcp).shutdown(std::net::Shutdown::Write)?;
-    if is_reusable && tcp.peek(&mut [0]).await? == 0 {
+    if !is_reusable {
+        return Ok(());
+    }
+    let closed = || async { tcp.peek(&mut [0]).await };
+    let unread = match timeout(CLOSE_PATIENCE, closed()).await {
+        Ok(unread) => unread,
+        Err(_) if PORTS.lock().give_up_one(Instant::now()) => return Ok(()),
+        Err(_) => timeout(TIME_WAIT, closed()).await?,
+    };
+    if unread? == 0 {
         PORTS.lock().add(Instant::now(), service, port);
     }
     Ok(())
@@ -47,6 +59,8 @@ struct Ports {
     spare: usize,
     /// The oldest is first.
     waiting: VecDeque<Waiting>,
+    /// When each port was left to the kernel, for the last minute. As many may be as may wait.
+    given_up: VecDeque<Instant>,
 }
 
 struct Waiting {
@@ -57,8 +71,20 @@ struct Waiting {
 
 impl Ports {
     fn new(total: usize) -> Self {
-        let (spare, waiting) = (total / 8, VecDeque::new());
-        Self { spare, waiting }
+        Self {
+            spare: total / 8,
+            waiting: VecDeque::new(),
+            given_up: VecDeque::new(),
+        }
+    }
+
+    /// False if no more can be spared.
+    fn give_up_one(&mut self, now: Instant) -> bool {
+        self.given_up
+            .drain(..self.given_up.partition_point(|&it| it + TIME_WAIT <= now));
+        let may = self.given_up.len() < self.spare;
+        self.given_up.extend(may.then_some(now));
+        may
     }
 
     fn add(&mut self, now: Instant, service: SocketAddr, port: u16) {
@@ -101,6 +127,14 @@ fn local_ports() -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_eighth_of_the_ports_are_given_up_in_a_minute() {
+        let (mut ports, start) = (Ports::new(80), Instant::now());
+        for now in [start, start + TIME_WAIT] {
+            assert_eq!((0..20).filter(|_| ports.give_up_one(now)).count(), 10);
+        }
+    }
 
     #[test]
     fn a_services_oldest_port_is_reused_while_many_wait() {
