@@ -18,6 +18,10 @@ Status: fixed
 
 **Tried and undone.** With `--no-standby`, where the two families reach the fleet by the default routes of different links, the one with the higher metric gets no socket. The other must be Wi-Fi, a cable or a link of the same kind. A tunnel is never barred, nor is any route while a rule or a narrower prefix leads to the fleet, nor the only route.
 
-That barred [a proxy](no-standby-bars-a-proxy-on-the-first-link.md) and [a sound link](no-standby-bars-the-only-link-with-an-address.md), and no session is worse than a costly one. The two links are still one path, so a session that has moved to the second stays there until that fails or the routes change. Making it the standby would mend that, and was not tried.
+That barred [a proxy](no-standby-bars-a-proxy-on-the-first-link.md) and [a sound link](no-standby-bars-the-only-link-with-an-address.md), and no session is worse than a costly one.
 
-**Open.** The case `connect-stays-on-the-costly-link` is an expected failure.
+**Fix.** Nothing is barred. With `--no-standby`, once a session is answered by the second link, `homing connect` adds a path by the first link alone and chooses it. The whole uplink becomes its cold standby, so the usual rules bring the session back, and keep it on the second link while only that works. The links are ranked as before.
+
+**Cost.** Until the routes change, the session has a cold standby's keep-alives. While the first link is dead, a new session takes 0.5 s longer. Without the option nothing changes, so a session may stay on either link.
+
+**Tests.** The case of this name, which now also kills Wi-Fi for good, and the two cases that undid the first fix. In trial runs, the session also returned after a minute with Wi-Fi dead and a restart of its backend, and after four short silences. It outlived the loss of either route.

@@ -18,6 +18,6 @@
 
 **Fix.** Refuse only an address that the system routes by the barred interface.
 
-**Fix.** [The change that caused it](connect-stays-on-the-costly-link.md) was undone, so that milder bug is open again.
+**Fix.** [The change that caused it](connect-stays-on-the-costly-link.md) was undone, and that milder bug was later fixed in another way.
 
 **Test.** The case `no-standby-bars-a-proxy-on-the-first-link`.

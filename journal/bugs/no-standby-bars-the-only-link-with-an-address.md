@@ -18,6 +18,6 @@
 
 **Fix.** Leave out a route whose source is link-local. Better, bar the second link only once the first has answered.
 
-**Fix.** [The change that caused it](connect-stays-on-the-costly-link.md) was undone, so that milder bug is open again.
+**Fix.** [The change that caused it](connect-stays-on-the-costly-link.md) was undone, and that milder bug was later fixed in another way.
 
 **Test.** The case `no-standby-bars-the-only-link-with-an-address`.

@@ -1,11 +1,14 @@
 //! Keeps a client on the machine's current route to the fleet.
 
+mod first_link;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing::{Client, ClientEvent, PathId, has_mains_power};
 use tokio::sync::watch;
 
+use self::first_link::FirstLink;
 use super::route::HostRoute;
 use super::uplink::{Uplink, UplinkNetwork};
 
@@ -33,10 +36,12 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
     let mut fallbacks: Vec<Fallback> = Vec::new();
     let (mut standby, mut events) = (None, client.events());
     let announced = watch::Sender::new(Uplink::default());
-    let add = |uplink: &Uplink| {
-        let (uplink, current) = (uplink.clone(), announced.subscribe());
-        client.add_network(UplinkNetwork { uplink, current })
+    let mut first_link = None::<FirstLink>;
+    let network = |uplink: &Uplink| UplinkNetwork {
+        uplink: uplink.clone(),
+        current: announced.subscribe(),
     };
+    let add = |uplink: &Uplink| client.add_network(network(uplink));
     for check in (0..CHECKS_FOR_A_SPARE).cycle() {
         let (servers, mut is_spare_due) = (client.server_addresses(), check == 0);
         // A failed check says nothing of the routes, and the next one follows shortly.
@@ -49,6 +54,9 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
             let promoted = spare.take_if(|(known, _)| *known == uplink);
             let path = promoted.map_or_else(|| add(&uplink), |(_, path)| path);
             client.switch_to(path);
+            if let Some(link) = first_link.take() {
+                link.end(client);
+            }
             if let Some((old, old_path)) = current.replace((uplink, path)) {
                 remember(client, &mut fallbacks, old, old_path);
             }
@@ -69,6 +77,9 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
         if let Some((uplink, path)) = &current {
             if client.has_answered(*path) {
                 fallbacks.drain(..).for_each(|mut it| it.lose(client));
+                if is_spare_due && !uses_spare && uplink.0.len() > 1 && first_link.is_none() {
+                    first_link = FirstLink::seek(client, &servers, network(uplink));
+                }
             }
             for fallback in &mut fallbacks {
                 fallback.review(client, uplink, &servers, add);
@@ -82,7 +93,12 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
             fallbacks[place..].rotate_left(1);
         }
         let best = fallbacks.iter().find_map(|it| it.path);
-        let best = best.or(spare.as_ref().map(|(_, path)| *path));
+        let reserve = if first_link.is_some() {
+            &current
+        } else {
+            &spare
+        };
+        let best = best.or(reserve.as_ref().map(|(_, path)| *path));
         if let Some(path) = best.filter(|_| best != standby) {
             client.stand_by(path);
         }

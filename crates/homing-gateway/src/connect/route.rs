@@ -74,6 +74,28 @@ impl HostRoute {
             .filter(|route| route.interface == Some(interface) && present.may_give_way_to(*route)))
     }
 
+    /// The two families' routes to `servers`, the better first, if they are the default routes of
+    /// different links and neither is a tunnel.
+    pub fn first_and_second(servers: &[SocketAddr]) -> io::Result<Option<(Self, Self)>> {
+        let mut ranked = Vec::new();
+        for &server in servers {
+            if let Some((route, flow)) = Self::look_up(server, None)? {
+                let Some(entry) = default_entry_for(flow)? else {
+                    return Ok(None);
+                };
+                ranked.push((entry.number(libc::RTA_PRIORITY), route));
+            }
+        }
+        let ends = ranked.iter().min().zip(ranked.iter().max());
+        let ends = ends.filter(|((least, first), (most, second))| {
+            (least < most && first.interface != second.interface)
+                && first.source.is_ipv6() != second.source.is_ipv6()
+                && first.may_give_way_to(*second)
+                && second.is_plain_link()
+        });
+        Ok(ends.map(|(first, second)| (first.1, second.1)))
+    }
+
     /// Whether it would go round a VPN that the system now routes the server into.
     pub fn bypasses_vpn(self, server: SocketAddr) -> io::Result<bool> {
         let Some((present, flow)) = Self::look_up(server, None)? else {
@@ -153,6 +175,11 @@ impl HostRoute {
         })
     }
 
+    /// Whether it is hardware, a modem's channel or a container's cable.
+    fn is_plain_link(self) -> bool {
+        (self.link_kind()).is_some_and(|(_, kind)| matches!(&*kind, b"" | b"rmnet\0" | b"veth\0"))
+    }
+
     /// Its interface's type of hardware, and its kind if it is virtual.
     fn link_kind(self) -> Option<(u16, Vec<u8>)> {
         let mut head = [0; size_of::<libc::ifinfomsg>()];
@@ -172,9 +199,14 @@ fn is_default(entry: &RouteMessage) -> bool {
         == [0, libc::RT_TABLE_MAIN, libc::RTN_UNICAST]
 }
 
-fn takes_default_route(mut flow: RouteMessage) -> io::Result<bool> {
+fn takes_default_route(flow: RouteMessage) -> io::Result<bool> {
+    Ok(default_entry_for(flow)?.is_some())
+}
+
+fn default_entry_for(mut flow: RouteMessage) -> io::Result<Option<RouteMessage>> {
     flow.head[FLAGS..].copy_from_slice(&RTM_F_FIB_MATCH.to_ne_bytes());
-    Ok(flow.ask(libc::RTM_GETROUTE, 0)?.iter().any(is_default))
+    let entries = flow.ask(libc::RTM_GETROUTE, 0)?;
+    Ok(entries.into_iter().find(is_default))
 }
 
 fn octets(ip: IpAddr) -> Vec<u8> {

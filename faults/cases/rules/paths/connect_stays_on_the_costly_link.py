@@ -52,3 +52,6 @@ def connect_stays_on_the_costly_link(control: bool) -> None:
         count < 10,
         f"30 s after Wi-Fi is back, 20 echoes send {count} packets by cellular, in spite of --no-standby",
     )
+    if not control:
+        drop('iifname "to-wifi"')
+        expect(echo(connection, 10), "with Wi-Fi dead, cellular is not used again")
