@@ -14,10 +14,10 @@ So the backend may neither serve that token nor call it expired.
 **Fix.** A token must be good by the later of the two times, and is called expired only by the earlier. Between them its phone is [asked for another, and told to come again](../tokens-that-cannot-be-judged.md).
 An open session counts on from the time that admitted it, and jumps only to the earlier one, so a disputed step ends none. The rule that no token is invalid while the clock is wrong is gone, since `nbf` is judged by the later time.
 
-**Tests.** The case of this name, `one-slow-clock-turns-fresh-jwts-away`, `one-slow-clock-keeps-a-phone-from-its-source`, `slow-clocks-outvote-a-sound-one`, `fast-clocks-outvote-a-sound-one` and `fast-clocks-end-a-sound-backends-sessions`.
+**Tests.** The case of this name, `one-slow-clock-turns-fresh-jwts-away`, `one-slow-clock-keeps-a-phone-from-its-source`, `slow-clocks-outvote-a-sound-one`, `fast-clocks-outvote-a-sound-one`, `fast-clocks-end-a-sound-backends-sessions` and `fast-clock-keeps-drawing-phones`.
 The fifth once demanded a receipt while the clocks were wrong, which by the two runs contradicts the first. It now demands no refusal, and a receipt under the same token once they are set.
 
-**Cost.** A backend whose clock is ahead by more than a token has left takes no session under it, where it used to go by the fleet's time. It is then impaired while another is ready, so that phones go elsewhere. My first version did not ask that, and sent an expired token to a cordoned backend whose clock was slow.
+**Cost.** A backend whose clock is ahead by more than a token has left takes no session under it, where it used to go by the fleet's time. It is then impaired while another is ready and not cordoned, so that phones go elsewhere. My first version did not ask that, and sent an expired token to a cordoned backend whose clock was slow.
 It is not impaired before it has turned one away, or a clock that is two minutes fast would stall a rolling restart. Where most clocks are that far ahead, no backend takes the token.
 
 **What is left.** A backend that is wrong together with most others serves by its clock, as in a895c637. To it, the sound one looks like a single wrong clock, which must not stop the fleet.

@@ -9,8 +9,8 @@
 **Fix.** A backend remembers the last two keys that left the set. While fetches fail, a token that one of those signed is refused at once, as in 0.3.0.
 A backend that never had the old key cannot tell its token from one under a key that was published just before the outage. So it refuses neither, but [asks the phone for a fresh token](../tokens-that-cannot-be-judged.md).
 
-**What is left.** An app with no token source hears nothing until the outage ends or its token expires. Refusing it, as 0.3.0 did, would log out the app in the other run, which is worse.
+**What is left.** An app with no token source hears nothing until the outage ends or its token expires. Refusing it, as 0.3.0 did, would log out the app in the other run, which is worse. The expected failure `app-with-no-source-waits-out-a-key-outage` shows it.
 
-**Tests.** The case of this name, `unseen-keys-jwt-waits-out-a-key-outage`, and `in_an_outage_no_token_waits_and_only_a_withdrawn_keys_is_refused`.
+**Tests.** The case of this name, `unseen-keys-jwt-waits-out-a-key-outage`, `released-client-waits-out-a-key-outage` and `in_an_outage_no_token_waits_and_only_a_withdrawn_keys_is_refused`.
 
 **Cost.** In an outage, a bad token can cost two more signatures, and its phone calls its source at each dial.

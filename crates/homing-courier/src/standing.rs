@@ -79,7 +79,7 @@ impl Standing {
             let is_impaired = is_emptying
                 || comparison.is_impaired(store)
                 || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys())
-                || is_ahead && others.is_some_and(|it| it.ready > 0);
+                || is_ahead && server.has_stand_in();
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }

@@ -42,9 +42,10 @@ async fn judge(shared: &Shared, line: &Line, token: &str, mut fault: Fault) -> O
             Err(fault) => fault,
         };
     }
-    if fault != Fault::ExpiredToken || !clock.is_disputed() {
+    if fault != Fault::ExpiredToken {
         return Some(fault);
     }
+    // The session's time may also come from a clock that has been set since.
     match config.check_token(token, clock.earliest_us()) {
         Ok(()) => clock.note_lost_session(),
         Err(Fault::ExpiredToken) => return Some(fault),

@@ -59,10 +59,6 @@ impl WallClock {
         }
     }
 
-    pub fn is_disputed(&self) -> bool {
-        self.correction(own_us()).is_some()
-    }
-
     pub fn may_be_long_before(&self, unix_s: u64) -> bool {
         self.earliest_us() + TOLERANCE_US < unix_s.saturating_mul(1_000_000)
     }

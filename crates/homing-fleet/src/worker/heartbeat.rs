@@ -225,6 +225,11 @@ impl Heartbeat {
         self.count(now).map(|it| it.others)
     }
 
+    pub fn ready_weight(&self) -> u32 {
+        let ready = self.posts.iter().filter(|it| it.news.state == State::Ready);
+        ready.map(|it| u32::from(it.news.weight)).sum()
+    }
+
     pub fn ready_pool(&self, now: Time) -> Option<Pool> {
         self.count(now).map(|it| it.ready)
     }

@@ -64,6 +64,13 @@ impl Worker {
         self.heartbeat().others(now)
     }
 
+    /// Whether another backend is ready, and not cordoned.
+    pub fn has_stand_in(&self, now: Time) -> bool {
+        let heartbeat = self.heartbeat();
+        heartbeat.others(now).is_some_and(|it| it.ready > 0)
+            && (heartbeat.ready_pool(now)).is_some_and(|it| it.weight > heartbeat.ready_weight())
+    }
+
     /// An impaired backend that holds admits nobody, so to it any that admits sessions counts as ready.
     pub fn set_holding(&mut self, holding: bool) {
         self.heartbeat().is_holding = holding;

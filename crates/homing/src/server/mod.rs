@@ -196,6 +196,15 @@ impl Server {
         }
     }
 
+    /// Whether another backend is ready, and not cordoned.
+    pub fn has_stand_in(&self) -> bool {
+        let hub = &self.workers.hubs[0];
+        match &hub.state.lock().core.engine {
+            Engine::Member(worker) => worker.has_stand_in(hub.clock.now()),
+            Engine::Alone(_) => false,
+        }
+    }
+
     /// Says whether an impaired backend admits nobody. To it, any that admits sessions then counts as ready.
     pub fn set_holding(&self, holding: bool) {
         self.workers

@@ -4,10 +4,12 @@ import time
 from pathlib import Path
 
 from faults.kit.app import App
+from faults.kit.fleets import echoes
 from faults.kit.issuer import Issuer, Key, refusal, trust
+from rig import config, gateway
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING
+from rig.process import HOMING, Process, release
 
 
 def start(key: Key, backends: int) -> tuple[Issuer, Fleet]:
@@ -57,3 +59,29 @@ def unseen_keys_jwt_waits_out_a_key_outage(control: bool) -> None:
     issuer, fleet = start(new := Key("main"), 1)
     issuer.is_down = not control
     expect_answers(fleet, Key("main"), new, 1)
+
+
+@case()
+def app_with_no_source_waits_out_a_key_outage(control: bool) -> None:
+    """The same, for an app that would call `set_token` after a refusal."""
+    issuer, fleet = start(Key("main"), 1)
+    issuer.is_down = not control
+    why = refusal(fleet, Key("main").sign(), 20)
+    expect("not valid" in why, f"a dead token is not refused: {why}")
+
+
+@case()
+def released_client_waits_out_a_key_outage(control: bool) -> None:
+    """The same, for `homing connect` of 0.3.0, whose source is a file."""
+    issuer, fleet = Issuer(new := Key("main")), Fleet()
+    trust(fleet.config, issuer.url)
+    config.put(fleet.config, "services.api", f"tcp://{gateway.serve(gateway.Echo)}")
+    fleet.start(1, 1, PUBLIC, HOMING)
+    issuer.is_down = not control
+    (token := Path("token").absolute()).write_text(Key("main").sign())
+    place = "--name", "localhost", "--listen", "127.0.0.1:8000", "--ca", fleet.ca
+    words = "connect", PUBLIC, *place, "--service", "api", "--token-file", token
+    need(Process("connect", release("a895c637"), *words).line(60), "it did not start")
+    time.sleep(1)
+    token.write_text(new.sign())
+    expect(until(lambda: echoes(8000), 30), "the client keeps its dead token")
