@@ -11,7 +11,7 @@ One driver took 1.9 GB while 92 MiB were counted, or every descriptor, or a work
 |---|---|---|
 | Handshakes, streams' buffers and records, gaps, unacknowledged packets | Strangers together, a driver or a gateway's client | The worker's budget |
 | A message that is arriving, pings in custody, unread answers, a token that waits | The session | The same |
-| Items' headings, headers and lists, and whole items that wait | The session, [newly](bugs/items-headers-take-gigabytes.md) | The same, and [deferred past half](bugs/backlog-of-items-closes-sessions.md) |
+| Items' headings, headers and lists, and whole items that wait | The session, [newly](bugs/items-headers-take-gigabytes.md) | The same, and [deferred past a share](bugs/few-drivers-defer-everyones-items.md) |
 | A gateway's tasks, chunks, heads and HTTP/2 tables | The session | The worker's budget |
 | Items' bodies, and what a resumption [reads back](bugs/tiny-resumptions-take-gigabytes.md) | The driver | 36 MiB of the store's 256 |
 | Writes, commits and deletions, and so the store's threads and lookups | The driver | 16 of 256, and as many commits |

@@ -6,8 +6,11 @@
 
 **Cause.** Once waiting items took half of the budget, every session could have only one under way, whoever held that half.
 
-**Fix.** A driver that holds over a 256th of the budget has its items deferred from three eighths. The last eighth is kept for the others.
+**What failed.** Keeping the last eighth for modest drivers only raised the number to about 35. Any pool that is handed out as it is asked for can be emptied, and so can a share of what is free.
 
-**Cost.** A driver with a large backlog is deferred a little sooner. About 35 drivers together can still fill the half.
+**Fix.** A driver's room no longer depends on what others hold, but only on how many they are. Once such items take a quarter of the budget, each driver that has any may have an equal share of an eighth.
+What was taken earlier is not taken back, so the sum grows with the logarithm of their number.
 
-**Test.** The case of this name.
+**Cost.** Backlogs are deferred from a quarter, where it was three eighths or a half. On a worker of 32 MiB, each of 60 such drivers may have 11 items of 4 kB under way, and each of 700 has one, as every session always may.
+
+**Tests.** The case of this name, and `dozens-of-drivers-defer-everyones-items`.

@@ -1,6 +1,7 @@
 //! The memory that a server's session holds, and whose it is.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZeroU16;
 
 use super::{Connection, Intake};
 use crate::paths::Paths;
@@ -57,8 +58,8 @@ pub(super) struct Holdings {
     lasting_bytes: u32,
     upload_kib: u16,
     kernel_kib: u16,
-    /// What the worker's sessions hold for uploads leaves no room for this one's.
-    are_uploads_crowded: bool,
+    /// How far `upload_kib` may grow, while the worker is short of room for uploads.
+    upload_share_kib: Option<NonZeroU16>,
     is_evicted: bool,
     pub intake: Intake,
     pub starves_a_reader: bool,
@@ -100,9 +101,9 @@ impl Connection {
     }
 
     /// Server: whether a new upload should be put off, since such bytes take their part of the worker's budget
-    /// and this session has some. No event tells of a change.
+    /// and this session has its share of them. No event tells of a change.
     pub fn has_its_share_of_uploads(&self) -> bool {
-        self.holdings.are_uploads_crowded && self.holdings.upload_kib >= LEAST_UPLOAD_KIB
+        (self.holdings.upload_share_kib).is_some_and(|it| self.holdings.upload_kib >= it.get())
     }
 
     /// Server: counts what a reset of this [lasting](Self::mark_lasting) stream would free outside the
@@ -111,8 +112,9 @@ impl Connection {
         self.streams.set_outside_bytes(id, bytes);
     }
 
-    pub(crate) fn set_uploads_crowded(&mut self, are_crowded: bool) {
-        self.holdings.are_uploads_crowded = are_crowded;
+    pub(crate) fn set_upload_share(&mut self, kib: Option<usize>) {
+        let kib = kib.map(|it| u16::try_from(it).unwrap_or(u16::MAX).max(LEAST_UPLOAD_KIB));
+        self.holdings.upload_share_kib = kib.and_then(NonZeroU16::new);
     }
 
     pub(crate) fn upload_kib(&self) -> u16 {

@@ -67,6 +67,11 @@ const BURST_SIXTEENTHS: [usize; 3] = [17, 18, 18];
 /// So that those steps can work, sessions are closed this much later for what gateways' clients hold.
 const RESPITE_SIXTEENTHS: usize = 3;
 
+/// Once uploads hold this part of the budget, each account that has any may have an equal share of the next.
+/// What was taken earlier cannot be taken back, so the sum grows with the logarithm of their number.
+const CROWDED_UPLOADS_PART: usize = 4;
+const SHARED_UPLOADS_PART: usize = 8;
+
 /// What one packet can add to a gateway's stream, by doubling its buffer.
 const LARGEST_GROWTH: usize = 128 << 10;
 
@@ -183,6 +188,7 @@ pub(super) struct Ledger {
     last_tight: Option<Time>,
     accounts: Holders,
     accounts_remains: Holders,
+    accounts_upload_kib: Holders,
     pub evictions: u64,
     /// When handshakes were last searched for some to displace.
     pub handshakes_searched: Time,
@@ -240,11 +246,13 @@ impl Ledger {
         self.is_past(WAITING_SIXTEENTHS[0], budget)
     }
 
-    /// Modest accounts' uploads are put off last, so that a few others cannot slow them all.
-    fn defers(&self, account: Account, budget: usize) -> bool {
-        let uploads = self.upload_kib << 10;
-        uploads > budget / 8 * 3
-            && (uploads > budget / 2 || self.held(account) > budget / MODEST_PART)
+    /// What a session may hold for uploads, if that is limited. It does not depend on how much others hold.
+    fn upload_share_kib(&self, charge: Charge, budget: usize) -> Option<usize> {
+        let (holders, budget_kib) = (&self.accounts_upload_kib, budget >> 10);
+        (self.upload_kib > budget_kib / CROWDED_UPLOADS_PART).then(|| {
+            let share = budget_kib / SHARED_UPLOADS_PART / holders.0.len().max(1);
+            (share + usize::from(charge.upload_kib)).saturating_sub(holders.held(charge.account))
+        })
     }
 
     fn held_with_remains(&self, account: Account) -> usize {
@@ -362,6 +370,8 @@ impl Ledger {
         self.accounts.adjust(new.holder(), 0, new.bytes());
         self.accounts_remains.adjust(old.account, old.remains(), 0);
         self.accounts_remains.adjust(new.account, 0, new.remains());
+        (self.accounts_upload_kib).adjust(old.account, old.upload_kib.into(), 0);
+        (self.accounts_upload_kib).adjust(new.account, 0, new.upload_kib.into());
         self.is_overdrawn |= self.pressing(budget) > self.most(budget)
             || self.held(new.holder()) > self.limit(new, budget)
             || (self.handshakes > 0 && self.held(Account::Stranger) > self.strangers_most(budget))
@@ -494,7 +504,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             self.ledger.replace(old, charge, self.config.memory);
         }
         let (ledger, budget) = (&self.ledger, self.config.memory);
-        (slot.session).set_uploads_crowded(ledger.defers(charge.account, budget));
+        (slot.session).set_upload_share(ledger.upload_share_kib(charge, budget));
         if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
             let is_in_spell = !is_gateway && ledger.last_tight.is_some();
             (slot.session.streams).set_tight(is_in_spell || ledger.is_nearly_full(budget));

@@ -1,4 +1,4 @@
-"""Four drivers begin 3,000 small items, and send none of their bodies."""
+"""Some drivers begin thousands of small items, and send none of their bodies."""
 
 from faults.kit.raw_phones import RECEIPT, Phone, heading, pump
 from rig.case import case, expect, need
@@ -8,11 +8,21 @@ from rig.process import HOMING
 
 @case()
 def few_drivers_defer_everyones_items(control: bool) -> None:
-    """In the control they begin 300."""
+    """Four drivers have 34 sessions. In the control they begin a tenth as many."""
+    crowd_out(4, 34, control)
+
+
+@case()
+def dozens_of_drivers_defer_everyones_items(control: bool) -> None:
+    """Sixty drivers have a session each. In the control they begin a tenth as many."""
+    crowd_out(60, 60, control)
+
+
+def crowd_out(drivers: int, sessions: int, control: bool) -> None:
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, ["backend.memory_mib=32"])
     phones = []
-    for session in range(34):
-        phones.append(phone := Phone(fleet, fleet.token(f"d{session % 4}")))
+    for session in range(sessions):
+        phones.append(phone := Phone(fleet, fleet.token(f"d{session % drivers}")))
         need(pump([phone], phone.is_settled, 30), "no welcome")
         for number in range(9 if control else 90):
             phone.open(heading(f"{session}-{number}", 4096, "scan"), False)
