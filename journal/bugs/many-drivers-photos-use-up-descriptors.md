@@ -11,6 +11,6 @@ Spools may also use half of the reserve, so connections cannot shut them out.
 
 **Cost.** A spool takes one more lock and one `getrlimit`. Under a limit of 1,024, one driver gets 167 spools in place of 256. Enough drivers can still take every spool, which defers others' slow or large photos.
 
-**Test.** The case of this name.
+**Test.** The case of this name. `enough-drivers-photos-take-every-spool` is an expected failure, which shows what is left.
 
-**An independent reading.** The changed test of places keeps its bounds, but no longer checks that the count falls when a place is given back. On a backend with 160 open files, 30 photos got receipts between 30 uploads that were given 0.15 s, so photos do give theirs back.
+**An independent reading.** The changed test of places keeps its bounds, but no longer checks that the count falls when a place is given back. On a backend with 160 open files, 30 photos got receipts between 30 uploads that were given 0.15 s, so photos do give theirs back. A test in `descriptors.rs`, where the count now lives, checks it exactly again.

@@ -40,3 +40,26 @@ impl Drop for Descriptor {
         *TAKEN.lock() -= 1;
     }
 }
+
+#[test]
+fn a_descriptor_counts_from_its_taking_until_it_is_dropped() {
+    let free = || {
+        let mut free = 0;
+        let refused = Descriptor::for_socket(|it| {
+            free = it;
+            false
+        });
+        assert!(refused.is_none());
+        free
+    };
+    let before = free();
+    let mut held = Vec::from_iter((0..5).flat_map(|_| {
+        [
+            Descriptor::for_socket(|_| true),
+            Descriptor::for_photo(|_| true),
+        ]
+    }));
+    assert_eq!((free(), *TAKEN.lock()), (before - 10, 10));
+    held.truncate(1);
+    assert_eq!((free(), *TAKEN.lock()), (before - 1, 1));
+}
