@@ -53,6 +53,8 @@ struct Waiting {
     size: u64,
     /// How often a store has failed it.
     failures: u32,
+    /// It was refused for room, so its next try [only asks](Outgoing::question) whether there is any.
+    asks: bool,
     body: Body,
 }
 
@@ -89,6 +91,7 @@ impl Items {
             rank,
             size: 0,
             failures: 0,
+            asks: false,
             body: Body::OnDisk,
         });
     }
@@ -128,6 +131,7 @@ impl Items {
             size: item.contents.size(),
             item,
             failures: 0,
+            asks: false,
             body: Body::OnlyInMemory,
         });
     }
@@ -149,20 +153,32 @@ impl Items {
             .iter()
             .enumerate()
             .filter(|it| may_have_begun(it.1));
-        let begun = waiting.filter_map(|(index, &Waiting { ref item, size, .. })| {
-            let carriers = links.iter_mut().filter(|link| link.carries(&item.id));
-            let delivered = carriers.filter_map(|link| {
-                link.act(sessions, |protocol, it| {
-                    protocol.items.delivered_bytes(it, &item.id)
+        let begun = waiting.filter_map(
+            |(
+                index,
+                &Waiting {
+                    ref item,
+                    size,
+                    asks,
+                    ..
+                },
+            )| {
+                let carriers = links
+                    .iter_mut()
+                    .filter(|link| !asks && link.carries(&item.id));
+                let delivered = carriers.filter_map(|link| {
+                    link.act(sessions, |protocol, it| {
+                        protocol.items.delivered_bytes(it, &item.id)
+                    })
+                });
+                let sent = delivered.chain(item.saved.map(|it| it.bytes)).max()?;
+                (self.position(&item.id) == Some(index)).then(|| Progress {
+                    id: item.id.clone(),
+                    sent: sent.min(size),
+                    size,
                 })
-            });
-            let sent = delivered.chain(item.saved.map(|it| it.bytes)).max()?;
-            (self.position(&item.id) == Some(index)).then(|| Progress {
-                id: item.id.clone(),
-                sent: sent.min(size),
-                size,
-            })
-        });
+            },
+        );
         begun.collect()
     }
 
@@ -227,6 +243,8 @@ impl Items {
             {
                 return;
             }
+            let question = waiting.asks.then(|| item.question());
+            let item = question.as_ref().unwrap_or(item);
             newest.act(sessions, |protocol, it| protocol.send_item(it, item));
             events.push(PhoneEvent::ItemBegan {
                 id: id.clone(),
@@ -257,6 +275,7 @@ impl Items {
             self.large_ones_fail = matches!(outcome, Err(Refusal::StoreFailed | Refusal::DiskFull));
         }
         match outcome {
+            Err(Refusal::PiecesLost) if waiting.asks => waiting.asks = false,
             Err(Refusal::PiecesLost) => waiting.item.saved = None,
             Err(Refusal::Deferred) => self.pauses.begin(waiting.group(), 0, now_us, luck),
             Err(Refusal::StoreFailed | Refusal::DiskFull) => {
@@ -264,6 +283,7 @@ impl Items {
                     self.pauses.begin(group, waiting.failures, now_us, luck);
                 }
                 waiting.failures = waiting.failures.saturating_add(1);
+                waiting.asks = outcome == Err(Refusal::DiskFull) && waiting.size > LEAD_BYTES;
                 // It goes to the back, so that those which have failed take turns.
                 let behind = self.waiting.split_off(index).into_iter();
                 let (delivery, others): (VecDeque<_>, _) =
