@@ -44,13 +44,20 @@ So the ledger's record now says exactly what the store must and may hold, and a 
 - **A clone on another machine that has the latest mark and the newest photo, while nobody answers.** In one run the fleet's machine is dead, and a backend starts on its disk. In another it is paused, and the backend starts on a clone. Both read the same bytes, and the first must go on.
   Its first mark then makes the original the copy. The clone can lack only photos that were being written at that moment, which `verify` names and `import` brings over.
 - **Such a clone beside backends of the last release alone.** They read no ask, write no mark and hold no socket, so the joiner reads the same on the store and on the clone, until they store another photo.
-  The ledger then names a photo that the clone lacks. A backend looks for that only as it joins, so that part is an open bug.
+  The ledger then names a photo that the clone lacks, and [the next mark finds that](bugs/fresh-clone-serves-on-beside-the-last-release.md). A clone of a folder with its own ledger never sees their photos.
 - **A bucket's address that is turned to such a clone.** A bucket has no device, so the backend reads what it would have read without the turn. Whichever side gets the next mark stays the store.
 - **An address that alternates between two buckets.** The write and the last read can reach one, and the label's read the other. Each answer is then the one that a single sound bucket gives.
 - **A ledger and a store that go back together,** once every backend that knew has lost its disk. What is left is exactly a fleet that stopped at the time of the backup.
 - **A lost small item that no mark followed,** once its backend has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
   Only a receipt that waited for a write to the store would differ, and small items get theirs while the store is full. A mark follows within about a second.
+  While the store has room, each receipt could wait for such a write. That was weighed and not built: marks would add up to two seconds to each receipt, and a write of its own would double the store's writes and tie small items to a stalled store.
+  So for that second the bug is a choice, and only for a full store is it forced. It takes the loss of the backend's disk as well, and a restore that skips `recover` or a failover with `standby=asynchronous`.
 - **The `fsync` of a standby that it has never reached.** With that on or off, the standby sends its primary the same words, and the backend none. Going on is a choice for availability, and not forced: waiting would stop receipts whenever a listed host is down as a backend starts.
+  The primary's list of standbys does not settle it. In one run the silent host is cut off, and confirms commits. In another it is the dead former primary, and a sound standby that the URL does not list has replaced it.
+  A role without `pg_monitor` sees no standby's address, so both show one standby that the backend has not reached, and the second is an ordinary failover that must go on.
+
+Expected failures show these: `clone-takes-over-from-a-stopped-fleet`, `clone-with-its-own-ledger-serves-beside-the-last-release`, `address-turns-to-a-fresh-clone`, `address-alternates-between-two-buckets`,
+`restore-before-any-mark-goes-unseen` and `unreached-standby-without-fsync-gives-receipts`.
 
 ## The ledger's side
 
@@ -65,7 +72,7 @@ So the ledger's record now says exactly what the store must and may hold, and a 
 A receipt takes one more read of the ledger and three more of the store, of which all but one are shared. They are three round trips in a row.
 On a local MinIO, one phone's median receipt went from 13 to 19 ms. That is one run of 60 photos on a busy machine, and the later build was the less optimized.
 The whole fleet writes about four marks a second while photos come, and one in 15 s otherwise. A look reads the ledger and the store once more each.
-A mark takes two commits and a reading of the clock, and one read of each later part. Small items are followed by marks as photos are. Neither adds a round trip to a receipt.
+A mark takes two commits and a reading of the clock, one read of each later part, and a search of each part for photos of the last release. Small items are followed by marks as photos are. Neither adds a round trip to a receipt.
 
 **An independent reader's verdict.** The arguments for the clone that nobody answers, the turned and alternating addresses, and both unseen restores hold.
 Those for the last release and the standby claimed too much, and are narrowed above as that reader said.

@@ -6,8 +6,8 @@
 
 **Cause.** No answer counted as a safe answer.
 
-**Fix.** A standby's last answer stands. A backend that has never reached it, as after a restart during the cut, still cannot know.
+**Fix.** A standby's last answer stands. A backend that has never reached it, as after a restart during the cut, still [cannot know](../proof-after-the-write.md#what-no-backend-can-tell).
 
 **Cost.** A standby that dies with `fsync` off must be taken out of the URL.
 
-**Test.** The case `cut-hides-a-standby-without-fsync`.
+**Tests.** The case `cut-hides-a-standby-without-fsync`. `unreached-standby-without-fsync-gives-receipts` is an expected failure, which shows what is left.

@@ -16,7 +16,7 @@ Cause: the ledger shares the photos' disk, and nothing keeps room for it. `Folde
 
 Revocations and kept updates need commits too, and a takeover needs room for a whole copy.
 
-**Fix.** Once less than 4 GiB is free, backends keep a file of up to 16 MiB, which `delete` removes first. It also removes each photo's link at once, so that room grows as it goes.
+**Fix.** Once less than 4 GiB is free, backends keep a file of up to 16 MiB, which `delete` [frees first](spent-ballast-leaves-a-folder-full-for-good.md). It also removes each photo's link at once, so that room grows as it goes.
 
 **What failed.** Refusing photos below a reserve broke `store-stays-full`, which demands a receipt for any photo that fits. Nor would it have held against other programs.
 

@@ -1,13 +1,17 @@
-# `import` put a padded file in a sound photo's place
+# `import` and `recover` put a grown file in a sound photo's place
 
 **Found by** the independent test of the fixes to moves and restores, which brought it.
 
 **How it showed.** `recover` had rebuilt a receipt from the whole photo. The damaged folder's file was filled up to a block with zeros. `import` gave that file the receipt, and the true photo was then refused.
+A first fix left out zeros, and a file that had grown by any other bytes was still taken.
 
-**Cause.** [A longer file corrects a rebuilt receipt](import-sets-aside-what-recover-got-damaged.md), whatever its further bytes are.
+**Cause.** [A longer file corrected a rebuilt receipt](import-sets-aside-what-recover-got-damaged.md), on no evidence. With no digest in either ledger, a whole photo beside a grown copy reads just as half a photo does beside the whole.
 
-**Fix.** Zeros alone correct nothing, so such a file is set aside as a conflict, unless its own ledger vouches for it.
+**Fix.** Only a ledger's digest corrects a receipt. Otherwise both copies are kept, the delivery is `undecided`, and the operator removes the wrong one, as for any other such delivery.
+The announced key keeps its bytes and is not barred, so it can get the receipt back. A file that has gained only zeros is still set aside as a conflict.
 
-**What cannot be fixed.** A file that has grown by other bytes is still taken. With no digest in either ledger, it reads just as a whole photo does beside half of one.
+**What was set aside.** Undoing the earlier fix serves half a photo as whole. A key has no bits to spare for a size. `Supplant` bars the old key as erased, so a repeated `import` would have deleted a candidate.
 
-**Test.** The case of this name.
+**Cost.** If a backup was cut short and the ledger is PostgreSQL's, the operator must choose, where the commands used to guess rightly.
+
+**Tests.** The case of this name, `import-takes-a-grown-copy`, `recover-takes-a-grown-copy` and `import-leaves-the-receipt-with-half-a-photo`.

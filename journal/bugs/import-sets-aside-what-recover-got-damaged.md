@@ -10,7 +10,7 @@ Then `recover` called all photos whole, `read` gave the half, and the true photo
 
 **Cause.** `recover` takes a rebuilt row's digest from the file. In `Taking::prepare`, a row gives way only if its key differs, so `compare` judges the true receipt by that guess.
 
-**Fix.** No two photos have one key. So a rebuilt row gives way to a source's receipt of that key, and to any longer bytes of that key that begin with its own. `recover` does the latter too, once a bucket's remains have been copied in. The photo is announced anew, and the wrong event is dropped if it still waits.
+**Fix.** No two photos have one key. So a rebuilt row gives way to a source's receipt of that key. The photo is announced anew, and the wrong event is dropped if it still waits. Longer bytes that no ledger vouches for make the delivery [undecided](import-pads-a-sound-photo.md).
 
 **Test.** The case `import-sets-aside-what-recover-got-damaged`. In its control, the backup has none of that photo.
 

@@ -16,4 +16,4 @@ It first reads the copy, so a store that fails for every object is left alone. A
 
 **Tests.** The case of this name, `import-cannot-mend-a-rotten-photo` and `verify-cannot-mend-a-rotten-photo`.
 
-**An independent reading.** If a bucket fails to serve a key even after it is written again, the repeat waits, and each try leaves a copy for `verify`. That was 8 copies in 40 s.
+**An independent reading.** If a bucket fails to serve a key even after it is written again, the repeat waits, and each try leaves a copy for `verify`. That was 8 copies in 40 s. Discarding them would drop the only readable bytes of a photo whose phone may never return. `repeats-of-an-unreadable-photo-pile-up` shows it, as an expected failure.

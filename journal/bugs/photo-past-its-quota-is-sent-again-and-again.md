@@ -2,23 +2,15 @@
 
 **Found by** the independent test of the operator's tools.
 
-**Kind:** broken promise. **It takes** plain use.
+**How it showed.** A photo of 2 MB was queued under a daily quota of 1 MiB. The balancer forwarded 8.6 times its bytes in 40 s, and that went on about once a minute. The manual says that it "waits on the phone".
 
-The promise, in docs/photo-store.md: it "waits on the phone until the next day, a `delete` or a higher quota".
+**Cause.** The quota is checked only with the claim, after the write, and the phone retried as for any failure.
 
-Steps: queue a photo of 2 MB under a daily quota of 1 MiB.
+**What failed.** The backend refused such an item at its heading. In the 1 to 13 ms that the ledger took, up to half of the photo came over loopback, since an upload has a head start of 512 KiB.
 
-Expected: it is sent about once. Got: the balancer forwards 8.6 times its bytes in 40 s. The independent test of the ledger saw that go on about once a minute.
+**Fix.** After a refusal for room, the phone's next try resumes at the item's end, from a draft that nobody has, so it has no body. A backend that lacks an item's pieces now checks the quota before it asks for the item from its start.
+That needs no new message. An earlier backend just asks for the item, and the answer already keeps later items in their order.
 
-It showed in 3 of 3 runs. The control, which the case describes, was quiet in each of at least 2.
+**Cost.** Such an item takes one more round trip once there is room. The phone does not save that it was refused, so a restarted app sends it once more. Apps of 0.3.0 still send it at every try.
 
-Cause: the quota is checked only after the write (crates/homing-store/src/upload.rs:310-324), and the phone retries as for any failure.
-
-Fix: refuse at the item's heading, by its size, unless that delivery has a row. Have the phone stop sending at that answer.
-
-**Open.** The case `photo-past-its-quota-is-sent-again-and-again` shows it, as an expected failure.
-
-**Tried and undone.** After a session's first such refusal, the backend asked the ledger about each item as its heading came, and refused one that could not fit.
-That took 1 to 13 ms on a busy machine, in which up to half of the photo came over loopback. The photo still crossed 2.1 and 3.3 times in two runs, so the outcome rested on a race.
-
-**What is left to try.** With that early refusal, the phone must also hold back the body of an item that was refused for room, until its heading has been judged.
+**Tests.** The case of this name, and `photo-that-asks-goes-on-under-a-higher-quota`.

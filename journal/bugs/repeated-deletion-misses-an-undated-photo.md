@@ -8,6 +8,6 @@
 
 **Fix.** `delete` says that it does not know. If its `--before` lies between the ledger's last receipt and a recovery, it names each such photo that it spares, and exits with 1.
 
-**Test.** The case of this name.
+**Test.** The case of this name. `repeated-deletion-leaves-an-undated-photo-to-the-operator` is an expected failure, which shows what is left.
 
 **An independent reading.** The proof holds. Such a key names the ledger's age, but a deletion need not change that.

@@ -12,6 +12,6 @@ Expected: a refusal. Got: the snapshot is ready, while a backend of a895c637 ser
 
 Cause: `ReadNewestPhoto` (crates/homing-ledger/src/rules/marks.rs) takes 256 rows of each table before it leaves out the small ones, and finding none counts as a pass.
 
-**Fix.** The newest photo is sought among a part's last 100,000 receipts, as part of [the rule](../proof-after-the-write.md#silence-is-no-proof). The bound keeps one query from holding up the ledger, so a snapshot still passes behind that many small items in a row.
+**Fix.** The newest photo is sought among a part's last 100,000 receipts, as part of [the rule](../proof-after-the-write.md#silence-is-no-proof). That bound keeps one query from holding up the ledger. At first a snapshot still passed behind more small items, so the search now goes on, page by page.
 
-**Test.** The case of this name.
+**Test.** The case of this name, and `stale-clone-passes-behind-100000-small-items`.

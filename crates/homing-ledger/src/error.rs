@@ -33,7 +33,7 @@ pub enum Refusal {
         expected: LedgerId,
     },
     #[error(
-        "{place} holds {found} of the ledger, but the settings name it as {expected}. List every part in courier.ledger, in order"
+        "{place} holds {found} of the ledger, but the settings name it as {expected}. List every part in courier.ledger, in order. If this one was restored from before a split, run deploy/split-ledger.sql on it again"
     )]
     OtherPart {
         place: String,

@@ -7,10 +7,10 @@
 //! | Concern | Operations |
 //! |---|---|
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`], [`ReadClock`], [`CountCommits`] |
-//! | Receipts | [`Claim`], [`Get`], [`List`], [`Erase`], [`ListRemnants`], [`DropRemnant`] |
+//! | Receipts | [`Claim`], [`IsOverQuota`], [`Get`], [`List`], [`Erase`], [`Checkpoint`], [`ListRemnants`], [`DropRemnant`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`FindDrafts`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
-//! | Migration and mending | [`Import`], [`Supplant`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
+//! | Migration and mending | [`Import`], [`Supplant`], [`Unsettle`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
 //! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Vanished`], [`Announced`] |
 //! | Kept updates | [`Keep`], [`Collect`], [`ClearExpired`] |
@@ -55,7 +55,7 @@ pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, FindDrafts, ForgetDraft, ListDrafts, Piece,
     ReadDraft, TakeDueDraft,
 };
-pub use rules::epochs::{SkipEpochs, WasSkipped};
+pub use rules::epochs::{EndEpoch, ReadEpochEnd, SkipEpochs, WasSkipped};
 pub use rules::events::{
     Event, EventCursor, EventPage, MarkRelay, NumberEvents, Origin, ReadEvents, TrimEvents,
 };
@@ -70,12 +70,13 @@ pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanish
 pub use rules::marks::{ReadClock, ReadHolders, ReadNewestPhoto, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};
 pub use rules::photos::{
-    Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest, Supplant,
+    Digest, Erase, FillHeaders, Get, Import, List, Photo, PhotoKey, ReplaceKey, SetDigest,
+    Supplant, Unsettle,
 };
-pub use rules::receipts::{Claim, Claimed, Quota};
+pub use rules::receipts::{Claim, Claimed, IsOverQuota, Quota};
 pub use rules::remnants::{DropRemnant, ListRemnants};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
-pub use rules::room::TryRoom;
+pub use rules::room::{Checkpoint, TryRoom};
 pub use rules::witness::CountCommits;
 pub use script::Operation;

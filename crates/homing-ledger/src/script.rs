@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use aws_lc_rs::digest::{SHA256, digest};
 
-use crate::Error;
+use crate::{Checkpoint, Error};
 
 /// A small item's body.
 const ORDINARY_VALUE_BYTES: usize = 4096;
@@ -137,6 +137,8 @@ pub struct Script {
     pub(crate) must_last: bool,
     /// It means the same however the ledger is split, so a process whose setting is from before a split may run it.
     pub(crate) ignores_parts: bool,
+    /// It follows the commit.
+    pub(crate) checkpoint: Option<Checkpoint>,
     /// Where a database may commit and free its locks, as counts of statements.
     pub(crate) ends: Vec<usize>,
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use homing_ledger::{Claim, Digest, Import, Origin, Part, Photo, PhotoKey};
-use tokio::sync::oneshot;
-use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::folder::Folder;
@@ -138,12 +137,17 @@ impl Inner {
         sender: &Sender,
         item: &Item,
         photo: Vec<Bytes>,
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> io::Result<Claim> {
         let mut claim = self.claim_for(sender, item, &photo);
         if item.is_small {
             claim.digest = shelf::digest(&photo);
             claim.label = self.health.label().await;
+            if let Err(full) = self.spare_ballast(claim.bytes).await
+                && self.row(&claim.driver, &item.id).await?.is_none()
+            {
+                return Err(full);
+            }
             // Its key only tells this claim from any other.
             claim.key = self.key_for(&claim, unwanted).await?;
             return Ok(claim);
@@ -208,7 +212,7 @@ impl Inner {
         &self,
         claim: &Claim,
         photo: &[Bytes],
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> io::Result<(String, Digest, String)> {
         let given_up = || io::Error::other("the photo was given up");
         let content_type = content_type(&claim.extras);
@@ -223,7 +227,7 @@ impl Inner {
             let (turn, store) = tokio::select! {
                 biased;
                 ready = async { (self.writer.turn(bytes).await, self.health.usable().await) } => ready,
-                _ = &mut *unwanted => return Err(given_up()),
+                _ = unwanted.changed() => return Err(given_up()),
             };
             let key = self.fresh_key(&claim.driver, &claim.item).await?;
             let mut written = self.write_in_turn(turn, &key, photo, store.written).await;
@@ -252,7 +256,7 @@ impl Inner {
                     sleep(pause.ok_or(error)?).await;
                 }
             }
-            if unwanted.try_recv() != Err(TryRecvError::Empty) {
+            if unwanted.has_changed().is_err() {
                 return Err(given_up());
             }
         }
@@ -261,7 +265,7 @@ impl Inner {
     pub async fn settle(
         &self,
         claim: &Claim,
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> io::Result<Answer> {
         let services = Settling(self, claim);
         let settle = || async {
@@ -287,7 +291,7 @@ impl Inner {
     async fn key_for(
         &self,
         claim: &Claim,
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> io::Result<String> {
         let key = || async { Ok(self.fresh_key(&claim.driver, &claim.item).await?) };
         self.outlast_failover(key, unwanted).await
@@ -297,13 +301,12 @@ impl Inner {
     async fn outlast_failover<T, F: Future<Output = io::Result<T>>>(
         &self,
         step: impl Fn() -> F,
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> io::Result<T> {
         for _ in 1..CLAIM_TRIES {
             match step().await {
                 Err(error)
-                    if Cause::of(&error) == Cause::Ledger
-                        && unwanted.try_recv() == Err(TryRecvError::Empty) =>
+                    if Cause::of(&error) == Cause::Ledger && unwanted.has_changed().is_ok() =>
                 {
                     self.health.suspect();
                     sleep(CLAIM_PAUSE).await;

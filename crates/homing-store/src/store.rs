@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use homing_ledger::{Error, Ledger, LedgerId, Part, Quota, Refusal};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 
 use crate::budget::Budget;
 use crate::health::{Health, Stats, Trouble};
@@ -89,9 +89,10 @@ impl Inner {
         Ok(layout::fresh_key(driver, item, age, at_us))
     }
 
-    /// Whether the store may give receipts.
+    /// Whether the store may give receipts. A command must see a restore as a backend that joins would.
     pub async fn look(&self) -> Result<Accepted, Trouble> {
-        self.look_at(Needs::EveryPart).await
+        let store = self.look_at(Needs::EveryPart).await?;
+        self.expect_no_restore().await.map(|()| store)
     }
 
     pub async fn look_at(&self, needs: Needs) -> Result<Accepted, Trouble> {
@@ -290,7 +291,7 @@ impl PhotoStore {
     pub async fn put(&self, driver: &str, delivery: &str, photo: Bytes) -> Result<(), StoreError> {
         let (store, sender, delivery) =
             (self.clone(), without_a_token(driver), Item::from(delivery));
-        let (_is_wanted, mut unwanted) = oneshot::channel();
+        let (_is_wanted, mut unwanted) = watch::channel(());
         let receipt = async move {
             let claim = store
                 .0

@@ -9,14 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use homing_host::Descriptor;
-use homing_ledger::Claim;
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use homing_ledger::{Claim, IsOverQuota};
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Sleep, sleep};
 
 use crate::budget::{BLOCK_BYTES, Grant, Share};
 use crate::layout::INCOMING;
 use crate::pieces::{MAX_PIECE_BYTES, OwnDraft, Resuming};
-use crate::rules::Answer;
+use crate::rules::{Answer, Services};
 use crate::spool::Spool;
 use crate::threads::{RUNTIME, blocking, detached};
 use crate::unwritten::Unwritten;
@@ -313,7 +313,7 @@ impl Job {
             if !whole && kept.2.is_none() {
                 kept.2 = Some(self.share.descriptor().map_err(io::Error::from)?);
             }
-            let (job, (_is_wanted, unwanted)) = (self.clone(), oneshot::channel());
+            let (job, (_is_wanted, unwanted)) = (self.clone(), watch::channel(()));
             let written = detached(async move {
                 let spool = kept.0.take();
                 let pieces = blocks.into_iter().map(Bytes::from_owner).collect();
@@ -369,7 +369,7 @@ impl Job {
         &self,
         start: Option<Start>,
         pieces: Vec<Bytes>,
-        unwanted: &mut oneshot::Receiver<()>,
+        unwanted: &mut watch::Receiver<()>,
     ) -> Result<Claim, StoreError> {
         let store = &self.store.0;
         let mut photo = match start {
@@ -379,8 +379,11 @@ impl Job {
         };
         if let Some(resumption) = &self.item.resumption {
             let names = (&*self.sender.driver, &self.item.id);
-            let whole = drafts::complete(&Resuming(store), names, resumption, photo).await?;
-            photo = whole.ok_or(StoreError::PiecesLost)?;
+            let bytes = resumption.offset + photo.iter().map(|it| it.len() as u64).sum::<u64>();
+            match drafts::complete(&Resuming(store), names, resumption, photo).await? {
+                Some(whole) => photo = whole,
+                None => return Err(self.without_pieces(bytes).await?),
+            }
         }
         match store
             .write_photo(&self.sender, &self.item, photo.clone(), unwanted)
@@ -397,12 +400,26 @@ impl Job {
         }
     }
 
+    /// Has an item sent from its start, unless that would be in vain.
+    async fn without_pieces(&self, bytes: u64) -> io::Result<StoreError> {
+        let question = IsOverQuota {
+            driver: self.sender.driver.clone(),
+            item: self.item.id.clone(),
+            bytes,
+            quota: self.store.0.quota(),
+        };
+        Ok(match self.store.0.run(&question).await? {
+            true => StoreError::OverQuota,
+            false => StoreError::PiecesLost,
+        })
+    }
+
     async fn store(
         &self,
         start: Option<Start>,
         pieces: Vec<Bytes>,
         (room, write): (Grant, Grant),
-        mut unwanted: oneshot::Receiver<()>,
+        mut unwanted: watch::Receiver<()>,
     ) -> Result<(), StoreError> {
         let claim = self.claim(start, pieces, &mut unwanted).await?;
         let (store, mut may_commit) = (&self.store.0, self.may_commit.subscribe());
@@ -412,7 +429,7 @@ impl Job {
         let is_allowed = tokio::select! {
             biased;
             _ = may_commit.wait_for(|it| *it) => true,
-            _ = &mut unwanted => false,
+            _ = unwanted.changed() => false,
         };
         // Many may be woken at once.
         let _write = match write {

@@ -219,6 +219,7 @@ impl Watch {
         let mut trial = pin!(async {
             let object = Leftover(shelf.clone(), layout::trial_key());
             shelf.in_folder(Folder::sweep).await?;
+            self.store.spare_ballast(TRIAL_BYTES as u64).await?;
             trial::try_spool(&self.store.failed_spool).await?;
             let began = Instant::now();
             trial::write_and_read(shelf, &object.1, TRIAL_BYTES, Some(store.written)).await?;

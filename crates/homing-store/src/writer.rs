@@ -109,6 +109,8 @@ impl Inner {
         label: Written,
     ) -> io::Result<Option<Digest>> {
         let writer = &self.writer;
+        self.spare_ballast(photo.iter().map(|it| it.len() as u64).sum())
+            .await?;
         let (began, mut write) = (
             Instant::now(),
             pin!(self.shelf.put_typed(key, photo, content_type, Some(label))),

@@ -11,7 +11,7 @@ use super::Database;
 use super::takeover::{self, Current, Version};
 use crate::rules::{head, schema};
 use crate::script::{Rows, Script, Statement, Value};
-use crate::{Error, LedgerId, Part, Refusal};
+use crate::{Checkpoint, Error, LedgerId, Part, Refusal};
 
 /// Waits about 3 s for another process's transaction. SQLite's own handler sleeps for up to 100 ms at a
 /// time, and a busy neighbour takes the lock again meanwhile.
@@ -75,6 +75,9 @@ impl Sqlite {
                 }
                 .into()
             }
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => otherwise(format!(
+                "{place}: {cause}. Move that ledger's files away, and put any backup in their place. Then run `homing photos recover`, or repeat the `import` that read it"
+            )),
             _ if cause.starts_with("no such table") => Refusal::Missing(place).into(),
             _ => otherwise(format!("{place}: {cause}")),
         }
@@ -129,6 +132,16 @@ impl Database for Sqlite {
                 None => self.connect().await?,
             }
         };
+        if let Some(((connection, _), kind)) = self.open.as_mut().zip(script.checkpoint)
+            && let Err(error) = checkpoint(connection, kind)
+        {
+            let ledger = self.place();
+            tracing::warn!(
+                ledger,
+                error,
+                "cannot empty its log, which may have what was erased: repeat any deletion later"
+            );
+        }
         let unknown = |cause| Error::Unknown(format!("{}: {cause}", self.place()));
         takeover::withdraw_offers(&self.path).map_err(|error| unknown(error.to_string()))?;
         match self.is_connected() {
@@ -142,7 +155,9 @@ fn connection(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
     let mut connection =
         Connection::open_with_flags(file, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.busy_handler(Some(wait_for_lock))?;
-    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+    connection.execute_batch(
+        "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON",
+    )?;
     prepare(&connection);
     Ok(connection)
 }
@@ -158,6 +173,27 @@ fn use_log(connection: &Connection) -> rusqlite::Result<()> {
         }
         std::thread::sleep(Duration::from_millis(1));
     }
+}
+
+/// It waits between tries and not in them, since each holds up the writers.
+fn checkpoint(connection: &mut Connection, kind: Checkpoint) -> Result<(), String> {
+    let pragma = match kind {
+        Checkpoint::Reuse => "PRAGMA wal_checkpoint(PASSIVE)",
+        Checkpoint::Wipe => "PRAGMA wal_checkpoint(TRUNCATE)",
+    };
+    let mut is_busy = || {
+        connection.busy_handler(None::<fn(i32) -> bool>)?;
+        let is_busy = connection.query_row(pragma, [], |it| it.get::<_, bool>(0));
+        connection.busy_handler(Some(wait_for_lock)).and(is_busy)
+    };
+    let began = Instant::now();
+    while is_busy().map_err(|it| it.to_string())? {
+        if began.elapsed() > Duration::from_secs(1) {
+            return Err("another process is using it".into());
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
 }
 
 pub(crate) fn prepare(connection: &Connection) {

@@ -204,6 +204,7 @@ impl<D: Database> Worker<D> {
                     }
                     callers.push((script.results(), answer));
                     whole.must_last |= script.must_last;
+                    whole.checkpoint = whole.checkpoint.max(script.checkpoint);
                     let start = whole.statements.len();
                     whole.ends.extend(script.ends.iter().map(|end| start + end));
                     whole.statements.extend(script.statements);

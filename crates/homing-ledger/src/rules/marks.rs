@@ -67,29 +67,42 @@ impl Operation for ReadClock {
     }
 }
 
-/// The last photo after this time that a backend wrote to the store, and that is not erased.
-/// It looks at a part's last 100,000 receipts.
+/// The last photo after this time that a backend wrote to the store, and that is not erased. It looks at 100,000
+/// receipts, and if there are more, also gives the request for the earlier ones.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadNewestPhoto {
     pub after_us: u64,
+    pub until_us: u64,
+    /// Only the photos of the first release with a ledger count. Their keys have no time.
+    pub is_undated: bool,
 }
 
 impl Operation for ReadNewestPhoto {
-    type Output = Option<Photo>;
+    type Output = (Option<Photo>, Option<Self>);
 
     fn write(&self, script: &mut Script) {
         sql!(
             script,
             "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras
-             FROM (SELECT * FROM photos WHERE at_us > :after ORDER BY at_us DESC LIMIT 100000) AS latest
+             FROM (SELECT * FROM photos WHERE at_us > :after AND at_us <= :until ORDER BY at_us DESC LIMIT 100000) AS latest
              WHERE erased = 0 AND (length(extras) = 0 OR substr(extras, 1, 1) = :headers)
+               AND (:is_undated = 0 OR substr(object, length(object) - 24, 2) = :undated)
              ORDER BY at_us DESC LIMIT 1",
+            "SELECT at_us FROM photos WHERE at_us > :after AND at_us <= :until ORDER BY at_us DESC LIMIT 1 OFFSET 100000",
             after = self.after_us,
+            until = self.until_us,
             headers = &[super::items::HEADERS][..],
+            is_undated = self.is_undated,
+            undated = &b".0"[..],
         );
     }
 
-    fn read(&self, results: &mut Results) -> Option<Photo> {
-        results.optional().map(Photo::from_row)
+    fn read(&self, results: &mut Results) -> Self::Output {
+        let photo = results.optional().map(Photo::from_row);
+        let next = results.optional().map(|mut it| Self {
+            until_us: it.count().min(self.until_us - 1),
+            ..*self
+        });
+        (photo, next)
     }
 }

@@ -319,6 +319,36 @@ impl Operation for Supplant {
     }
 }
 
+/// Gives a photo a key that names no object, and no digest, since nothing shows which bytes were its own. An event that
+/// waits is dropped. Unlike [`Supplant`] it bars nothing, so the old key can get the receipt back.
+#[derive(Clone, Debug)]
+pub struct Unsettle {
+    pub old: PhotoKey,
+    pub new_key: String,
+}
+
+impl Operation for Unsettle {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        let PhotoKey { driver, item, key } = &self.old;
+        lock_driver(script, driver);
+        sql!(
+            script,
+            "DELETE FROM pending WHERE object = :key",
+            "UPDATE photos SET object = :new_key, digest = :none
+             WHERE driver = :driver AND delivery = :delivery AND object = :key AND erased = 0",
+            driver = driver,
+            delivery = item,
+            key = key,
+            new_key = &self.new_key,
+            none = &b""[..],
+        );
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
 /// Records the headers of a photo that has this key and digest, if they are unknown. If there are any,
 /// it announces the photo again, with the default origin.
 #[derive(Clone, Debug)]

@@ -162,3 +162,43 @@ impl Operation for Claim {
         }
     }
 }
+
+/// Whether a [`Claim`] of an item of this size would surely be over its quota now, even without the item's own pieces.
+#[derive(Clone, Debug)]
+pub struct IsOverQuota {
+    pub driver: String,
+    pub item: ItemId,
+    pub bytes: u64,
+    pub quota: Quota,
+}
+
+impl Operation for IsOverQuota {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        let id = fingerprint(&self.driver);
+        script.drivers.push(id);
+        sql!(
+            script,
+            "SELECT 1 FROM (
+                 SELECT :bytes - coalesce(sum(pieces.bytes + :overhead), 0) AS more FROM drafts, pieces
+                 WHERE drafts.driver = :driver AND delivery = :delivery AND ended = 0
+                   AND pieces.driver = :driver AND pieces.number = drafts.number
+             ) AS item LEFT JOIN drivers ON id = :id
+             WHERE NOT EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery)
+               AND (more > :stored_limit - coalesce(stored_bytes, 0)
+                    OR more > :daily_limit - CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END)",
+            id = &id[..],
+            driver = &self.driver,
+            delivery = &self.item,
+            bytes = Quota::charge(self.bytes),
+            overhead = Quota::charge(0),
+            stored_limit = self.quota.stored_bytes,
+            daily_limit = self.quota.daily_bytes,
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        results.optional().is_some()
+    }
+}

@@ -1,4 +1,4 @@
-//! Whether a claim would find room on the database's disk.
+//! What the database has on its disk: room for a claim, and what was erased.
 
 use crate::script::{Operation, Results, Script, sql};
 
@@ -19,6 +19,25 @@ impl Operation for TryRoom {
             nobody = &[0xff][..],
             none = &b""[..],
         );
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
+/// Moves SQLite's log into its tables. It logs a warning if it cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Checkpoint {
+    /// The log keeps its room, for the next commits.
+    Reuse,
+    /// The log is emptied, since it has the earlier contents of rows.
+    Wipe,
+}
+
+impl Operation for Checkpoint {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        script.checkpoint = Some(*self);
     }
 
     fn read(&self, _: &mut Results) {}

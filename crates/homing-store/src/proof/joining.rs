@@ -9,9 +9,10 @@
 
 use std::io;
 use std::os::unix::net::UnixDatagram;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use homing_ledger::{ReadHead, ReadHolders, ReadNewestPhoto};
+use homing_ledger::{Head, ReadHead, ReadHolders, ReadNewestPhoto};
 use tokio::time::Instant;
 
 use super::devices::Device;
@@ -62,6 +63,7 @@ impl Joining {
                 ..Self::default()
             };
         }
+        self.has_joined &= !inner.proofs.lacks_photo.swap(false, Relaxed);
         if !self.has_joined {
             let joined = self.join(inner, &store).await;
             joined.inspect_err(|it| self.trusts_ledger &= it.cause != Cause::Wrong)?;
@@ -203,14 +205,33 @@ impl Inner {
     /// A snapshot can have the latest mark and lack later photos. The last release's backends write no marks at all.
     pub async fn find_newest_photos(&self) -> Result<Result<(), Mismatch>, Trouble> {
         let head = self.ledger.run(&ReadHead).await?;
+        Ok((self.find_newest(&head, false).await?).and(self.find_newest(&head, true).await?))
+    }
+
+    /// Looks for each part's newest photo that no mark covers, or for the newest that the last release wrote.
+    pub(super) async fn find_newest(
+        &self,
+        head: &Head,
+        is_undated: bool,
+    ) -> Result<Result<(), Mismatch>, Trouble> {
         let label = head.site.as_ref().map_or("", |it| &it.label);
-        // That release's `recover` records what it has accepted only by the epoch, which is its second.
-        let after_us = (record_of(&head, label)?.1.covers_us).max((head.epoch + 1) * 1_000_000);
+        let all = ReadNewestPhoto {
+            // That release's `recover` records what it has accepted only by the epoch, which is its second.
+            after_us: (record_of(head, label)?.1.covers_us).max((head.epoch + 1) * 1_000_000),
+            until_us: u64::MAX,
+            is_undated,
+        };
         for part in (0..self.ledger.parts()).filter(|&it| !self.parts.is_away(it)) {
-            if let Some(photo) = self.ledger.run_on(part, &ReadNewestPhoto { after_us }).await?
+            let mut page = (None, Some(all));
+            while let (None, Some(read)) = page {
+                page = self.ledger.run_on(part, &read).await?;
+            }
+            if let Some(photo) = page.0
                 && !self.shelf.holds(&photo.key, photo.bytes).await?
                 // One that is there with another size is damaged, which is no sign of a copy.
                 && self.shelf.digest(&photo.key).await?.is_none()
+                // It may just have been erased or mended.
+                && self.row(&photo.driver, &photo.item).await?.as_ref() == Some(&photo)
             {
                 return Ok(Err(Mismatch::Stale(photo.key)));
             }

@@ -10,6 +10,7 @@ mod joining;
 mod marks;
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -35,6 +36,8 @@ pub(crate) struct Proofs {
     seen: Mutex<Option<Seen>>,
     /// A receipt has been given, so the copies of the store and the ledger that lack it need to be outdated.
     wants_mark: Notify,
+    /// A photo was missed as a mark was written, so the backend must join again.
+    lacks_photo: AtomicBool,
 }
 
 impl Inner {

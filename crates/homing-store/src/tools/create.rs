@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{
-    AcceptLoss, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part, Photo, ReadBar,
-    ReadClock, ReadHead, Refusal, Seal, SetSite, SetState, SkipEpochs, State,
+    AcceptLoss, EndEpoch, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part, Photo,
+    ReadBar, ReadClock, ReadEvents, ReadHead, Refusal, Seal, SetSite, SetState, SkipEpochs, State,
 };
 
 use super::earlier::{self, Found};
@@ -333,7 +333,12 @@ impl Inner {
         for (part, head) in heads.iter().enumerate() {
             let now_s = self.ledger.run_on(part, &ReadClock).await? / 1_000_000;
             let skipped = SkipEpochs(head.epoch + 1..now_s);
-            self.ledger.run_on(part, &(AcceptLoss, skipped)).await?;
+            let read = (ReadEvents { after: 0, limit: 0 }, ReadHead);
+            let (events, head) = self.ledger.run_on(part, &read).await?;
+            let ended = EndEpoch(head, events.cursor.numbered);
+            self.ledger
+                .run_on(part, &(AcceptLoss, (skipped, ended)))
+                .await?;
         }
         // A copy may have the times of its copying. An epoch is the second of a recovery, and until
         // the next receipt more may be copied in.

@@ -4,8 +4,8 @@ use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use homing_ledger::{
-    Banish, Barred, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar, ReadHead,
-    TrimEvents, key_times_us,
+    Banish, Barred, Checkpoint, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar,
+    ReadHead, TrimEvents, key_times_us,
 };
 
 use super::rebuild::is_rebuilt;
@@ -14,7 +14,7 @@ use crate::layout::{self, NAMED};
 use crate::reconcile::{self, is_undecided, key_by_content};
 use crate::rules::Services;
 use crate::store::Inner;
-use crate::{PhotoStore, ballast, drafts};
+use crate::{PhotoStore, drafts};
 
 impl PhotoStore {
     /// Erases photos with all their copies, and says how many. Each delivery keeps its photo's digest, and so takes no
@@ -22,7 +22,7 @@ impl PhotoStore {
     /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
         let (store, driver) = (&self.0, selection.driver.as_deref());
-        store.shelf.in_folder(ballast::drop_if_full).await?;
+        let _ballast = store.free_ballast().await?;
         store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
         store.remove_moved_ledger().await?;
@@ -71,6 +71,9 @@ impl PhotoStore {
                 .iter()
                 .any(|&it| it > 0)
             {}
+        }
+        if store.settings.ledger.is_none() {
+            store.run(&Checkpoint::Wipe).await?;
         }
         Ok(erased)
     }

@@ -74,6 +74,7 @@ impl Inner {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, remedy));
         }
         let accepted = self.compare(None).await??;
+        self.expect_no_restore().await?;
         self.shelf.in_folder(|it| it.expect_owner()).await?;
         self.shelf.in_folder(|it| it.sweep()).await?;
         let ledger = self.run(&ReadHead).await?.id;

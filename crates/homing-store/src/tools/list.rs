@@ -45,7 +45,7 @@ impl Inner {
         }
     }
 
-    pub(super) async fn row(&self, driver: &str, item: &ItemId) -> io::Result<Option<Photo>> {
+    pub(crate) async fn row(&self, driver: &str, item: &ItemId) -> io::Result<Option<Photo>> {
         let (driver, item) = (driver.into(), item.clone());
         self.run(&Get { driver, item }).await
     }

@@ -3,9 +3,14 @@
 use std::io;
 
 use bytes::Bytes;
-use homing_ledger::{Banish, Barred, Origin, Photo, ReadBar, ReadHead, Supplant, key_times_us};
+use homing_ledger::{
+    Banish, Barred, Origin, Photo, ReadBar, ReadHead, Supplant, Unsettle, key_times_us,
+};
 
 use super::places;
+use super::take::stand_in;
+use crate::label::Written;
+use crate::layout::{self, NAMED};
 use crate::reconcile::{self, Held, is_undecided, key_by_content};
 use crate::rules::Services;
 use crate::shelf::{self, Shelf};
@@ -30,9 +35,9 @@ pub(super) struct Loss {
     pub is_store_whole: bool,
 }
 
-/// Whether a receipt was rebuilt from only the start of these bytes, which have its key.
-/// Zeros alone do not show that, since a damaged disk pads files with them.
-pub(super) fn was_cut_short(row: &Photo, whole: &Bytes) -> bool {
+/// Whether a receipt was rebuilt from the start of these bytes, which have its key. Either that copy was cut short,
+/// or this one has grown. Zeros alone raise no doubt, since a damaged disk pads files with them.
+pub(super) fn may_be_cut_short(row: &Photo, whole: &Bytes) -> bool {
     let is_start = |it| it == shelf::digest(&[whole.slice(..row.bytes as usize)]);
     let has_more = whole.iter().skip(row.bytes as usize).any(|&it| it != 0);
     is_rebuilt(row) && has_more && row.digest.is_none_or(is_start)
@@ -136,25 +141,49 @@ impl Inner {
         Ok(is_later && made_us / 1_000_000 <= self.run(&ReadHead).await?.epoch)
     }
 
-    /// Corrects a receipt whose whole photo has been copied over its start.
-    async fn lengthen(&self, row: &Photo) -> io::Result<()> {
-        if let Some(whole) = self
-            .get(&row.key)
-            .await?
-            .filter(|it| was_cut_short(row, it))
-        {
-            let corrected = Supplant {
-                old_key: Some(row.key.clone()),
-                announce: Some(Origin::default()),
-                photo: Photo {
-                    bytes: whole.len() as u64,
-                    digest: Some(shelf::digest(&[whole])),
-                    ..row.clone()
+    /// Keeps both a rebuilt receipt's bytes and the `longer` ones that have its key, and leaves the choice to the
+    /// operator. Gives the key of the longer ones.
+    pub(super) async fn doubt(
+        &self,
+        row: &Photo,
+        longer: Bytes,
+        store: Option<Written>,
+    ) -> io::Result<String> {
+        let mut both = [longer.slice(..row.bytes as usize), longer].map(|bytes| {
+            let (digest, photo) = (shelf::digest(std::slice::from_ref(&bytes)), row.clone());
+            (
+                Photo {
+                    digest: Some(digest),
+                    ..photo
                 },
-            };
-            self.run(&corrected).await?;
+                bytes,
+            )
+        });
+        let moves = usize::from(self.digest(&row.key).await? != both[1].0.digest);
+        let (other, key) = (&mut both[moves].0, stand_in(row.photo_key()));
+        let is_free = self.run(&ReadBar(key.clone())).await?.is_none()
+            && (self.digest(&key.key).await?).is_none_or(|it| Some(it) == other.digest);
+        other.key = match other.digest.filter(|_| !is_free) {
+            Some(digest) => key_by_content(row, &digest).key,
+            None => key.key,
+        };
+        let link = layout::under(NAMED, &row.driver, &row.item);
+        for (photo, bytes) in both.clone() {
+            if self.digest(&photo.key).await? != photo.digest {
+                self.shelf.put(&photo.key, &[bytes], store).await?;
+            }
         }
-        Ok(())
+        // A link would pass for proof of the receipt.
+        if self.shelf.folder().is_some() {
+            let linked = self.digest(&link).await?;
+            if both.iter().any(|it| it.0.digest == linked) {
+                self.shelf.delete(&link).await?;
+            }
+        }
+        let both = both.map(|it| it.0);
+        let (old, new_key) = (row.photo_key(), reconcile::undecided(&both).key);
+        self.run(&Unsettle { old, new_key }).await?;
+        Ok(both[1].key.clone())
     }
 
     /// Gives an item its receipt back, if it has lost it. Says whether one of these writes then has it.
@@ -168,8 +197,10 @@ impl Inner {
             if writes
                 .iter()
                 .any(|it| it.key == row.key && it.bytes > row.bytes)
+                && let Some(longer) = self.get(&row.key).await?
+                && may_be_cut_short(row, &longer)
             {
-                self.lengthen(row).await?;
+                return self.doubt(row, longer, None).await.map(|_| false);
             }
             return Ok(true);
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use homing_ledger::{Barred, Origin, Photo, PhotoKey, ReadBar, Supplant};
 
-use super::rebuild::{is_rebuilt, was_cut_short};
+use super::rebuild::{is_rebuilt, may_be_cut_short};
 use super::source::Source;
 use super::{AT_ONCE, Imported, places};
 use crate::label::Accepted;
@@ -95,10 +95,22 @@ impl Taking<'_> {
             || (self.source.is_own
                 && store.run(&ReadBar(photo.photo_key())).await? == Some(Barred::AsErased));
         let row = store.row(&photo.driver, &photo.item).await?;
-        let corrects = match row.as_ref().filter(|it| it.key == key.key) {
-            Some(row) => self.was_found_damaged(row, &photo, &bytes).await?,
-            None => false,
-        };
+        let mut corrects = false;
+        if let Some(row) = (row.as_ref()).filter(|it| it.key == key.key && is_rebuilt(it)) {
+            // A recovery may have rebuilt it from a damaged copy. Only a receipt that a phone got vouches for other bytes.
+            let mut row = row.clone();
+            let is_vouched = photo.extras.is_some();
+            if row.digest.is_none() && (is_vouched || bytes.len() as u64 > row.bytes) {
+                row.digest = store.digest(&row.key).await?;
+            }
+            corrects = is_vouched && row.digest.is_some() && row.digest != photo.digest;
+            if !is_vouched && may_be_cut_short(&row, &bytes) {
+                let key = store
+                    .doubt(&row, bytes, Some(self.accepted.written))
+                    .await?;
+                return Ok(Step::Done(Imported::Conflict(key)));
+            }
+        }
         if let Some(row) = row.as_ref().filter(|_| !corrects) {
             // The source has mended this row's photo or replaced it, or knows which had the receipt.
             let stays_erased = row.erased && (row.at_us == photo.at_us || is_undecided(row));
@@ -113,6 +125,7 @@ impl Taking<'_> {
                     && bar.is_none()
                     && !photo.erased
                     && photo.body().is_none()
+                    && !is_undecided(row)
                     && store.may_be_resent(row, &photo).await?
                 {
                     match row.erased {
@@ -149,24 +162,6 @@ impl Taking<'_> {
             old_key: row.map(|it| it.key),
             announce,
         })))
-    }
-
-    /// Whether a recovery rebuilt this row from a damaged copy of the source's photo, which has the same key.
-    async fn was_found_damaged(
-        &self,
-        row: &Photo,
-        photo: &Photo,
-        bytes: &Bytes,
-    ) -> io::Result<bool> {
-        // Only a receipt that a phone got vouches for its bytes.
-        if !is_rebuilt(row) || photo.extras.is_none() {
-            return Ok(was_cut_short(row, bytes));
-        }
-        let found = match row.digest {
-            None => self.store.digest(&row.key).await?,
-            known => known,
-        };
-        Ok(found.is_some() && found != photo.digest)
     }
 
     /// The last release imported photos under fresh keys. A source that has forgotten these bytes too was sent them again.

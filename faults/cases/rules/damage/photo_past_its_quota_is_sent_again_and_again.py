@@ -4,8 +4,10 @@ import random
 import time
 from pathlib import Path
 
-from rig.case import case, expect, need
+from faults.kit.tools import Site
+from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 PHOTO = random.Random(1).randbytes(2_000_000)
@@ -28,3 +30,26 @@ def photo_past_its_quota_is_sent_again_and_again(control: bool) -> None:
         times < 2,
         f"a photo that should wait on the phone crossed the network {times:.1f} times in 40 s",
     )
+
+
+@case()
+def photo_that_asks_goes_on_under_a_higher_quota(control: bool) -> None:
+    """Two items of a delivery wait for it, and keep their order. In the control they fit at once."""
+    site = Site(ledger=Ledger())
+    site.stop()
+    site.put("courier.quota_mib", 10 if control else 1)
+    site.start()
+    Path("photo").write_bytes(PHOTO)
+    app = Probe("items", PUBLIC, site.fleet.ca, site.fleet.token())
+    app.do("queue 1 - photo", "queue 1 later photo")
+    until(
+        lambda: control or site.backend.process.log().count("refused a photo") > 3, 60
+    )
+    need(control or not site.listed(), "the quota does not hold")
+    site.stop()
+    site.put("courier.quota_mib", 10)
+    site.start()
+    until(lambda: len(site.listed()) == 2, 120, 1)
+    names = [it.get("name") for it in site.listed()]
+    expect(names == [None, "later"], f"a higher quota lets in {names}")
+    expect(site.read("ann", "1") == PHOTO, "the photo has other bytes")

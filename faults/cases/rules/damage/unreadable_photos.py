@@ -1,10 +1,13 @@
 """A bucket cannot serve one stored photo."""
 
 import random
+from pathlib import Path
 
 from faults.kit.tools import Site
 from rig import photos
-from rig.case import case, expect, need
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC
+from rig.process import Probe
 from rig.service import Answer, Objects, Request, Service
 
 PHOTO = random.Random(1).randbytes(500_000)
@@ -79,3 +82,21 @@ def verify_cannot_mend_a_rotten_photo(control: bool) -> None:
     s3.fput_object("photos", spare, str(site.folder / key))
     expect(not site.photos("verify", check=False).returncode, "it is not mended")
     expect(site.read("ann", "parcel") == PHOTO, "it has other bytes")
+
+
+@case()
+def repeats_of_an_unreadable_photo_pile_up(control: bool) -> None:
+    """Reads of its key fail for good, and its phone tries three times. In the control they do not fail."""
+    service = Service()
+    service.RequestHandlerClass = Failing
+    site = Site(on_service=True)
+    site.store("ann", "parcel", b"porch")
+    Failing.unreadable = "" if control else site.listed()[0]["key"]
+    written: set[str] = set()
+    service.hold = lambda _, key: written.update([key] * ("photos/ann/" in key))
+    app = Probe("items", PUBLIC, site.fleet.ca, site.fleet.token())
+    Path("item").write_bytes(b"porch")
+    app.tell("upload parcel - item")
+    until(lambda: len(written) > 3 or app.line(0.1), 120)
+    copies = sum("photos/ann/" in it for it in [*service.objects])
+    expect(copies < 3, f"each try leaves a copy, and the store has {copies}")

@@ -50,3 +50,17 @@ def first_part_keeps_an_erased_items_body(control: bool) -> None:
     answer = site.events({"part": 0, "after": 1, "limit": 1})
     bodies = [b64decode(it["body_base64"]) for it in answer.get("events", [])]
     expect(bodies == [b"shed"], f"the first part gives {answer}")
+
+
+@case()
+def erased_items_event_waits_for_the_new_part(control: bool) -> None:
+    """A moved item is erased, and the new part then goes away. In the control it stays."""
+    site = Site(dispatch=True, ledger=Ledger())
+    site.store(driver_in(2), "early", b"photo")
+    need(until(lambda: site.events()["events"], 30), "there is no event")
+    second = split(site.fleet)
+    site.photos("delete", "--driver", driver_in(2))
+    if not control:
+        second.kill()
+    answer = site.events({"part": 0})
+    expect(answer["result"] == "events", f"for 30 s the first part gives {answer}")

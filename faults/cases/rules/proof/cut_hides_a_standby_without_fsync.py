@@ -19,3 +19,20 @@ def cut_hides_a_standby_without_fsync(control: bool) -> None:
     has_receipt = Probe("courier", PUBLIC, fleet.ca, fleet.token()).does("upload 1", 20)
     need(ledger.standby.sql("SHOW fsync") == "off", "the standby syncs")
     expect(not has_receipt, "a receipt rests on a standby that does not sync")
+
+
+@case()
+def unreached_standby_without_fsync_gives_receipts(control: bool) -> None:
+    """The cut comes before the backend starts. In the control there is none."""
+    ledger = Ledger(standby=True)
+    fleet = Fleet(ledger=ledger)
+    fleet.balancer(listen=PUBLIC).start()
+    ledger.standby.set("fsync", "off")
+    if not control:
+        network.cut_tcp([ledger.standby.port], "127.0.3.1")
+    backend = fleet.backend(program=HOMING).start()
+    words = "fsync", "photo store is ready"
+    until(lambda: any(it in backend.process.log() for it in words), 60)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    has_receipt = app.does("upload 1", 10 if control else 60)
+    expect(not has_receipt, "a receipt rests on a standby that does not sync")

@@ -54,7 +54,22 @@ class WithoutTabs(Request):
 @case()
 def earlier_create_takes_back_a_bucket_without_tabs(control: bool) -> None:
     """The service takes no key with a tab, and release 0.2's `create` is run. In the control its `list` is."""
-    Service().RequestHandlerClass = WithoutTabs
+    run_the_earlier_release(WithoutTabs, control)
+
+
+class WithPlainKeys(WithoutTabs):
+    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
+        return super().act(objects, key.replace("//", "\t"), body)
+
+
+@case()
+def earlier_create_takes_back_a_bucket_with_plain_keys(control: bool) -> None:
+    """The same, but the service takes no key with `//` either."""
+    run_the_earlier_release(WithPlainKeys, control)
+
+
+def run_the_earlier_release(kind: type[Request], control: bool) -> None:
+    Service().RequestHandlerClass = kind
     site, earlier = Site(on_service=True), release("c18dcb62")
     settings = site.fleet.config.with_name("earlier.toml")
     lines = site.fleet.config.read_text().splitlines()

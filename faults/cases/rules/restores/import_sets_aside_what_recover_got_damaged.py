@@ -65,7 +65,14 @@ def recover_keeps_the_digest_of_half_a_photo(control: bool) -> None:
     given(site.fleet.ledger).restore(backup)
     site.photos("recover")
     service.objects[key] = whole
-    site.photos("recover", check=False)
+    named = site.photos("recover", check=False).stdout
+    if not control:
+        # It cannot tell this from a photo that has grown, so the operator chooses.
+        [start] = [k for k, it in service.objects.items() if it[0] == photo[:131_072]]
+        expect(key in named and start in named, "the two copies are not named")
+        expect(site.read("ann", "parcel") is None, "one of them is served meanwhile")
+        del service.objects[start]
+    site.photos("verify")
     expect(site.read("ann", "parcel") == photo, "the whole photo is called damaged")
     site.start()
     sizes = [it["bytes"] for it in site.events()["events"]]

@@ -1,7 +1,9 @@
 //! Answers `homing.photos`, by which a program fetches the photos' events that it has missed.
 
 use futures_util::StreamExt;
-use homing_ledger::{Error, EventPage, NumberEvents, ReadEvents, ReadHead, WasSkipped};
+use homing_ledger::{
+    Error, EventPage, Head, NumberEvents, ReadEpochEnd, ReadEvents, ReadHead, WasSkipped,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -134,6 +136,14 @@ async fn last_in_common(
             highest = tried - 1;
         }
         tried = common + (highest - common).div_ceil(2);
+    }
+    // No event may be left to show its epoch.
+    if common < seen {
+        let head = ledger.run_on(part, &ReadHead).await?;
+        let end = ledger
+            .run_on(part, &ReadEpochEnd(Head { epoch, ..head }))
+            .await?;
+        common = end.clamp(common, seen);
     }
     Ok(common)
 }

@@ -1,0 +1,69 @@
+"""Phones fill a folder that has its own ledger."""
+
+import os
+from pathlib import Path
+
+from faults.kit.dispatch import App
+from faults.kit.split import start_app
+from rig.case import case, expect, need, say
+from rig.fleet import PUBLIC, Fleet, drain
+from rig.process import HOMING, sh
+
+DISK_MIB = 40
+
+
+def start_on_a_small_disk() -> Fleet:
+    sh(
+        f"mkdir -p fleet/photos; mount -t tmpfs -o size={DISK_MIB}m,mode=700 none fleet/photos"
+    )
+    settings = "courier.quota_mib=100", "backend.drain=1s"
+    return Fleet().start(1, 1, PUBLIC, HOMING, settings)
+
+
+def fill(fleet: Fleet, driver: str) -> None:
+    """Sends photos until one waits, and then small items until one does."""
+    for who, name, size in (driver, "-", 100_000), (f"{driver}s", "status", 1000):
+        app = start_app(fleet, who)
+        Path(who, "body").write_bytes(os.urandom(size))
+        for delivery in range(3000):
+            app.tell(f"upload {delivery} {name} body")
+            if not app.line(5):
+                break
+        say(f"{who} stored {delivery}")
+        app.kill()
+    disk = os.statvfs("fleet/photos")
+    # The ballast's room, a 32nd, may be free.
+    need(disk.f_bavail < disk.f_blocks / 24, "the disk is not full")
+
+
+@case()
+def restart_on_a_full_folder_admits_nobody(control: bool) -> None:
+    """Its backend is then restarted. In the control it runs on."""
+    fleet = start_on_a_small_disk()
+    fill(fleet, "ann")
+    if not control:
+        drain(fleet.backends[0])
+        fleet.backends[0].start()
+    need(fleet.homing("photos", "list").stdout, "the ledger cannot be read")
+    expect(
+        App(fleet, "cat").does("ping", 30),
+        "the ledger can be read, but a driver is not admitted in 30 s",
+    )
+
+
+@case()
+def spent_ballast_leaves_a_folder_full_for_good(control: bool) -> None:
+    """The nightly deletion by age finds nothing, and the operator then deletes more. In the control only the latter runs."""
+    fleet = start_on_a_small_disk()
+    fill(fleet, "ann")
+    need(Path("fleet/photos/v2/ballast").exists(), "there is no ballast")
+    if not control:
+        say(fleet.homing("photos", "delete", "--before", "90d").stdout)
+    fill(fleet, "bob")
+    deleted = fleet.homing("photos", "delete", "--driver", "ann", check=False)
+    expect(
+        deleted.returncode == 0,
+        f"`delete` frees nothing: {deleted.stderr.strip().rpartition('/')[2]}",
+    )
+    app = start_app(fleet, "cat")
+    expect(app.does("upload 1 - ../ann/body", 60), "no receipt follows the deletion")
