@@ -448,6 +448,21 @@ mod tests {
     }
 
     #[test]
+    fn an_empty_member_says_nothing_of_a_keys_use() {
+        let (key, jwks) = new_key("a");
+        let jwks = String::from_utf8(jwks).unwrap();
+        for member in [r#""key_ops":[]"#, r#""use":"""#, r#""alg":"""#] {
+            let verifier = JwtVerifier::new("login", "homing", "sub");
+            let jwks = jwks.replace(r#""crv""#, &format!(r#"{member},"crv""#));
+            verifier.set_keys(jwks.as_bytes()).unwrap();
+            assert!(
+                verifier.verify(&sign(&key, "a", &json!({})), 0).is_ok(),
+                "{member}"
+            );
+        }
+    }
+
+    #[test]
     fn a_modulus_may_have_a_leading_zero() {
         use aws_lc_rs::signature::{KeyPair, RSA_PKCS1_SHA256};
         use aws_lc_rs::{rand::SystemRandom, rsa};

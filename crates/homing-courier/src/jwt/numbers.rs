@@ -31,6 +31,9 @@ pub fn mend(listed: &Value) -> Option<Value> {
     if key["alg"] == "Ed25519" {
         key["alg"] = "EdDSA".into();
     }
+    // Some write every member, and leave those empty that say nothing.
+    let says_nothing = |it: &Value| it == "" || it.as_array().is_some_and(Vec::is_empty);
+    key.as_object_mut()?.retain(|_, it| !says_nothing(it));
     is_sound.then_some(key)
 }
 
