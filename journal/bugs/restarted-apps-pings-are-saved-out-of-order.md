@@ -22,7 +22,7 @@ That word came too late if the stream had just returned, and it stopped when the
 **Fix.** The pings move, so that nobody waits for another's stream. A backend that takes a run's first ping holds that run, and asks every backend for copies of the driver's unsaved pings.
 It queues those that came before the run, and then the run's own. Both backends publish the earlier ones in order and under the same IDs, so the stream keeps one of each.
 A roll call follows the question, so a backend of 0.3.0 answers too, though with no pings. A backend is waited for until NATS drops it or it has been silent for 8 s.
-A run that has had another session waits only 400 ms, since a phone sends its first ping again after a crash of its backend.
+A run that had had another session at first waited only 400 ms, which [broke the order](restarted-apps-pings-pass-older-ones.md).
 
 Having the phone keep its pings in its folder would have covered every pause. But a run of the next day would send old positions again, after the stream had forgotten their IDs.
 

@@ -123,9 +123,15 @@ pub(crate) fn prepare(token: &str, expected: Option<&Name>) -> Option<(Name, Str
     (token.len() <= MAX_JWT_BYTES).then_some((driver, carried))
 }
 
-#[cfg(feature = "client")]
 pub(crate) fn is_jwt(token: &str) -> bool {
     token.len() <= MAX_JWT_BYTES && claims_of(token).is_some()
+}
+
+/// Whether it is a JWT with some claim that could be a driver's name.
+#[cfg(feature = "client")]
+pub(crate) fn may_name_a_driver(token: &str) -> bool {
+    let has_name = |it: Value| Some(it.as_object()?.values().any(|it| name_in(it).is_some()));
+    is_jwt(token) && claims_of(token).and_then(has_name) == Some(true)
 }
 
 /// A JWT's claims, whoever signed it.

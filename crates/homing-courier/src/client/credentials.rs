@@ -87,7 +87,7 @@ enum Doubt {
     Grave,
 }
 
-const SOMEONE_ELSE: &str = "the bearer of the last token";
+pub(super) const SOMEONE_ELSE: &str = "the bearer of the last token";
 
 impl Credentials {
     pub fn new(
@@ -179,6 +179,10 @@ impl Credentials {
             return Ok(());
         }
         let Some((named, token)) = token::prepare(&token, self.driver.as_ref()) else {
+            // A JWT that does not name the driver is another's, though no claim may say whose.
+            if self.driver.is_some() && token::may_name_a_driver(&token) {
+                return Err(Fault::InvalidToken.into());
+            }
             self.refusal = Some(ClientError::MalformedToken);
             return Err(ClientError::MalformedToken);
         };
@@ -256,14 +260,14 @@ impl Credentials {
         (self.fetching, self.awaits_source) = (None, false);
         if let Some(token) = answer {
             let named = token::prepare(&token, self.driver.as_ref()).map(|(named, _)| named);
-            if self.set(token).is_ok() {
-                return true;
+            match self.set(token) {
+                Ok(()) => return true,
+                Err(ClientError::MalformedToken) => {}
+                Err(_) => {
+                    let other = named.filter(|it| Some(it) != self.driver.as_ref());
+                    self.stranger = Some(other.map_or(SOMEONE_ELSE.into(), |it| it.to_string()));
+                }
             }
-            let describe = |it: Name| match Some(&it) == self.driver.as_ref() {
-                true => SOMEONE_ELSE.to_owned(),
-                false => it.to_string(),
-            };
-            self.stranger = named.map(describe).or(self.stranger.take());
         }
         match (&self.token, self.refusal.clone()) {
             (Some(_), _) => {}

@@ -332,8 +332,12 @@ impl CourierClient {
             .as_deref()
             .and_then(|it| token::prepare(it, driver.as_ref()))
             .map(|(it, _)| it);
-        if let (Some(driver), Some(bearer)) = (&driver, &bearer) {
-            check_driver(driver, bearer)?;
+        match (&driver, &bearer) {
+            (Some(driver), Some(bearer)) => check_driver(driver, bearer)?,
+            (Some(driver), None) if token.as_deref().is_some_and(token::may_name_a_driver) => {
+                return Err(owner::not_for(driver, credentials::SOMEONE_ELSE));
+            }
+            _ => {}
         }
         let driver = driver.or(bearer);
         // A later run could not tell whose the photos are: see journal/one-driver-for-each-courier.md.
@@ -370,6 +374,7 @@ impl CourierClient {
         let (mut phone, mut tasks) = (Phone::new(instance), Vec::new());
         let folder = folder.map(|(folder, logged)| {
             logged.into_iter().for_each(|it| phone.remember_update(it));
+            phone.remember_unconfirmed(folder.update_log.lock().unconfirmed.clone());
             let sender = folder.queue.clone().send_all(commands.clone());
             tasks.push(tokio::spawn(sender).abort_handle());
             Arc::new(folder)

@@ -3,6 +3,7 @@
 //! Each update takes one record, one for its digest, and one if its identity is not its ID. They are reused once
 //! the memory has given that update up.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read};
@@ -17,6 +18,9 @@ use crate::protocol::{HandedOver, Memory, REMEMBERED_SENDERS, REMEMBERED_UPDATES
 use crate::{UpdateId, UpdateLabel};
 
 const LOG_BYTES: usize = (REMEMBERED_UPDATES + REMEMBERED_SENDERS + 1) * 3 * RECORD_BYTES;
+
+/// So many keys' unconfirmed updates are remembered. A run leaves one at most.
+const UNCONFIRMED_KEYS: usize = 16;
 
 #[derive(Debug)]
 struct HandOver {
@@ -39,6 +43,8 @@ pub(super) struct UpdateLog {
     handing_over: Option<HandOver>,
     /// Records that the disk is not known to have, by offset.
     unsaved: BTreeMap<u64, Encoded>,
+    /// Kept updates that earlier runs may have shown, and did not confirm. The latest is first.
+    pub unconfirmed: Vec<UpdateId>,
     /// Why the last save failed, if it did.
     pub failure: Option<String>,
 }
@@ -63,9 +69,10 @@ impl UpdateLog {
             end: size_of_val(stored) as u64,
             handing_over: None,
             unsaved: BTreeMap::new(),
+            unconfirmed: Vec::new(),
             failure: None,
         };
-        let (mut records, mut notes) = (Vec::new(), HashMap::new());
+        let (mut records, mut unconfirmed, mut notes) = (Vec::new(), Vec::new(), HashMap::new());
         for (bytes, offset) in stored.iter().zip((0..).step_by(RECORD_BYTES)) {
             let Some(record) = Record::decode(bytes) else {
                 log.free.push(offset);
@@ -76,7 +83,7 @@ impl UpdateLog {
                 log.write(offset, record.encode());
             }
             match record.says {
-                Says::KeptAndUnconfirmed => log.free.push(offset),
+                Says::KeptAndUnconfirmed => unconfirmed.push((record, offset)),
                 Says::Identity | Says::Digest => {
                     _ = notes.insert((record.count, record.says), (record.id, offset))
                 }
@@ -85,6 +92,14 @@ impl UpdateLog {
         }
         // An earlier run may have died short of this step, and its updates will be called read.
         log.file.sync_data()?;
+        unconfirmed.sort_by_key(|(record, _)| Reverse(record.count));
+        for (Record { id, .. }, offset) in unconfirmed {
+            let is_known = log.unconfirmed.iter().any(|it| it.sender == id.sender);
+            match is_known || log.unconfirmed.len() == UNCONFIRMED_KEYS {
+                true => log.free.push(offset),
+                false => log.unconfirmed.push(id),
+            }
+        }
         records.sort_by_key(|(record, _)| record.count);
         let mut updates = Vec::new();
         for (record, offset) in records {
@@ -270,6 +285,31 @@ mod tests {
             UpdateLog::open(&path).unwrap().1,
             labels.map(HandedOver::confirmed)
         );
+    }
+
+    #[test]
+    fn each_keys_latest_unconfirmed_update_outlasts_any_number_of_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("updates");
+        let mut latest = Vec::<UpdateId>::new();
+        let mut dice = fastrand::Rng::with_seed(1);
+        for sequence in 1..100 {
+            let (mut log, _) = UpdateLog::open(&path).unwrap();
+            assert_eq!(log.unconfirmed, latest);
+            let sender = dice.u64(..24);
+            let id = UpdateId { sender, sequence };
+            log.begin(UpdateLabel {
+                is_kept: true,
+                ..id.into()
+            });
+            if dice.bool() {
+                log.confirm();
+                continue;
+            }
+            latest.retain(|it| it.sender != sender);
+            latest.insert(0, id);
+            latest.truncate(UNCONFIRMED_KEYS);
+        }
     }
 
     #[test]

@@ -129,7 +129,9 @@ struct Probes {
 impl PhoneSession {
     /// Queues the hello. It is written on `Connected`, or by [`Self::flush`].
     pub fn new(token: &str, plan: Option<&LoadPlan>) -> Result<Self, Fault> {
-        let driver = token::bearer(token).ok_or(Fault::InvalidToken)?;
+        // The name only seeds a load test's patterns, and a JWT's claims need not show it.
+        let unnamed = || "bearer".parse().ok().filter(|_| token::is_jwt(token));
+        let driver = (token::bearer(token).or_else(unnamed)).ok_or(Fault::InvalidToken)?;
         let session = plan.map_or(0, |plan| plan.session);
         let pattern = |flow| Pattern::of_session(&driver, session, flow);
         let mut control = Outbox::default();

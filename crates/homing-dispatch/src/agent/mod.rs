@@ -301,7 +301,7 @@ impl<H: Host> Agent<H> {
             Message::Route(push) => self.route(now, push),
             Message::Deliver(push) => self.deliver(now, push),
             Message::Unanswered(driver) => self.calls.ask(driver),
-            Message::WantPings(runs) => self.send_stranded(from, &runs),
+            Message::WantPings(runs) => self.send_stranded(now, from, &runs),
             Message::Pings(pings) => pings.into_iter().for_each(|it| self.host.adopt_ping(it)),
             Message::Former(gone) => self.former.learn(&gone),
             Message::Leaseless(backends) => {
@@ -311,6 +311,7 @@ impl<H: Host> Agent<H> {
             Message::Outranked(drivers) => self.yield_to_newer(now, from, drivers),
             Message::Here(drivers) => self.found(now, from, drivers),
             Message::Gone(driver) => self.hints.forget(&driver, from),
+            Message::Call { number, .. } if self.puts_off(now, from, number) => {}
             Message::Call {
                 number,
                 drivers,

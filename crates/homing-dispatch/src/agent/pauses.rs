@@ -1,5 +1,6 @@
 //! Whether what an agent reads may have waited for it through a pause of its process.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::backlog;
@@ -13,13 +14,17 @@ pub struct Pauses {
     /// When it woke, until NATS has brought back a heartbeat that it sent since.
     woke_at: Option<Duration>,
     clear_at: Duration,
+    /// From the start of the last pause until what waited in the process's sockets has been read.
+    unread: Range<Duration>,
 }
 
 impl Pauses {
     /// Says whether the agent has just woken.
     pub fn run(&mut self, now: Duration) -> bool {
-        let has_woken = now > std::mem::replace(&mut self.ran_at, now) + PAUSE;
+        let ran_at = std::mem::replace(&mut self.ran_at, now);
+        let has_woken = now > ran_at + PAUSE;
         if has_woken {
+            self.unread = ran_at..now + PAUSE;
             self.woke_at = Some(now);
         }
         has_woken
@@ -29,6 +34,14 @@ impl Pauses {
     pub fn hear_echo(&mut self, now: Duration, sent_at: Duration) {
         if self.woke_at.take_if(|woke| *woke <= sent_at).is_some() {
             self.clear_at = now + backlog::STALE;
+        }
+    }
+
+    /// The earliest that something may have come which the process read at this time.
+    pub fn earliest(&self, read_at: Duration) -> Duration {
+        match self.unread.contains(&read_at) {
+            true => self.unread.start,
+            false => read_at,
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{Agent, Host, PAGE};
+use super::{Agent, FIRST_DIAL, Host, PAGE};
 use crate::lease::{TERM, couriers};
 use crate::message::{BackendId, Message, Run};
 
@@ -14,8 +14,6 @@ use crate::message::{BackendId, Message, Run};
 const GAP_PER_BACKEND: Duration = Duration::from_millis(5);
 /// An answer is taken for lost if a heartbeat comes without it, this long after the question.
 const LOST: Duration = Duration::from_millis(500);
-/// How long a run waits that has had another session, whose backend may be the one that is silent.
-const MOVED_PATIENCE: Duration = Duration::from_millis(400);
 /// So many of the largest pings fit in a message.
 const PINGS_PER_MESSAGE: usize = 8;
 
@@ -25,7 +23,7 @@ pub struct Inquiries {
     open: BTreeMap<u64, Inquiry>,
     made: u64,
     next_at: Duration,
-    /// When this backend was last without the NATS that it once had.
+    /// When this backend was last without NATS, other than while it first dialled.
     unconnected_at: Option<Duration>,
 }
 
@@ -61,7 +59,7 @@ impl Inquiries {
 impl<H: Host> Agent<H> {
     pub(super) fn review_inquiries(&mut self, now: Duration) {
         let is_connected = self.host.is_connected();
-        if !is_connected && self.echo_at.is_some() {
+        if !is_connected && (self.echo_at.is_some() || now >= FIRST_DIAL) {
             self.inquiries.unconnected_at = Some(now);
         }
         // NATS says that it has dropped a backend only to one who writes to it.
@@ -115,8 +113,20 @@ impl<H: Host> Agent<H> {
         }
     }
 
-    pub(super) fn send_stranded(&mut self, to: BackendId, runs: &[Run]) {
-        for page in self.host.stranded_pings(runs).chunks(PINGS_PER_MESSAGE) {
+    /// Pings may have waited in this backend's sockets through a pause. It leaves an inquiry's call
+    /// unanswered then, so that the question comes again when they have been read.
+    pub(super) fn puts_off(&mut self, now: Duration, from: BackendId, call: u64) -> bool {
+        self.notice_pause(now);
+        call > u64::MAX / 2 && from != self.id && !self.pauses.is_clear(now)
+    }
+
+    pub(super) fn send_stranded(&mut self, now: Duration, to: BackendId, runs: &[Run]) {
+        self.notice_pause(now);
+        let mut pings = self.host.stranded_pings(runs);
+        for ping in &mut pings {
+            ping.age = now - self.pauses.earliest(now.saturating_sub(ping.age));
+        }
+        for page in pings.chunks(PINGS_PER_MESSAGE) {
             self.send(to, Message::Pings(page.to_vec()));
         }
     }
@@ -132,20 +142,14 @@ impl<H: Host> Agent<H> {
                 - inquiry
                     .made_at
                     .max(self.inquiries.unconnected_at.unwrap_or_default());
-            inquiry.runs.retain(|run| {
-                let has_moved = || {
-                    let origin = self.host.session(&run.driver).and_then(|it| it.origin);
-                    origin.is_some_and(|it| it.0 == run.instance && it.1 > 0)
-                };
-                let is_over = is_whole
-                    || waited >= TERM
-                    || outage.is_none() && waited >= MOVED_PATIENCE && has_moved();
-                if is_over {
-                    self.host.release_pings(run);
-                }
-                !is_over
-            });
-            !inquiry.runs.is_empty()
+            let is_over = is_whole || waited >= TERM;
+            if is_over {
+                inquiry
+                    .runs
+                    .iter()
+                    .for_each(|it| self.host.release_pings(it));
+            }
+            !is_over
         });
     }
 }

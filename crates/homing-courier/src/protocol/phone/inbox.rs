@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use super::Sessions;
 use super::link::Link;
 use super::memory::{HandedOver, Memory};
-use crate::protocol::{UpdateLabel, UpdateOutcome};
+use crate::protocol::{UpdateId, UpdateLabel, UpdateOutcome};
 
 /// Past this, a session's control stream is left unread. A backend that waits for answers stops
 /// well before it.
@@ -23,6 +23,8 @@ const MAX_ORPHAN_BYTES: usize = 4 * 1024 * 1024;
 pub(super) struct Inbox {
     unread: VecDeque<Update>,
     pub read: Memory,
+    /// Kept updates that earlier runs may have shown.
+    pub unconfirmed: Vec<UpdateId>,
 }
 
 #[derive(Debug)]
@@ -83,8 +85,18 @@ impl Inbox {
         sessions: &mut impl Sessions,
         links: &mut [Link],
     ) -> Option<(UpdateLabel, &[u8])> {
-        while let Some(answer) = self.read.recall(self.unread.front()?.label) {
-            self.answer(sessions, links, Some(answer));
+        loop {
+            let label = self.unread.front()?.label;
+            let replaces =
+                |it: &UpdateId| it.sender == label.id.sender && it.sequence > label.id.sequence;
+            match self.read.recall(label) {
+                Some(answer) => self.answer(sessions, links, Some(answer)),
+                // Nobody knows whether its replacement was shown, so it gets no outcome.
+                None if self.unconfirmed.iter().any(replaces) => {
+                    self.finish(sessions, links, false)
+                }
+                None => break,
+            }
         }
         let next = self.unread.front()?;
         Some((next.label, &next.bytes))
@@ -131,7 +143,6 @@ impl Update {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::UpdateId;
 
     #[test]
     fn ended_sessions_leave_plain_updates_and_an_unbroken_run_of_kept_ones() {

@@ -339,6 +339,12 @@ impl Phone {
         self.inbox.get_or_insert_default().read.remember(update);
     }
 
+    /// Takes the kept updates that earlier runs may have shown, and did not confirm. Those that they
+    /// replace are not shown, and stay kept.
+    pub fn remember_unconfirmed(&mut self, updates: Vec<crate::UpdateId>) {
+        self.inbox.get_or_insert_default().unconfirmed = updates;
+    }
+
     /// Whether a probe waits for its echo, or an item for its receipt.
     pub fn awaits_answer(&self) -> bool {
         self.awaits_echo || !self.items.is_empty()

@@ -1,0 +1,123 @@
+"""Ann's app restarts onto another backend. The first is never given up, and the stream still has her newer ping first."""
+
+import base64
+import hmac
+import time
+
+from faults.kit import app as sourced
+from faults.kit.dispatch import App, add_backend, start, stored
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.nats import Nats
+from rig.network import cut_tcp, resolve
+from rig.process import Probe
+
+NAMED = "dispatch.streams.ping=E"
+
+
+def check(server: Nats, count: int) -> None:
+    need(until(lambda: len(stored(server)) >= count, 30), "the stream lacks some")
+    time.sleep(1)
+    kept = [int(it) for it in stored(server)]
+    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
+
+
+def begin(has_stream: bool) -> tuple[Nats, Fleet, App]:
+    server = Nats(jetstream=True).start()
+    if has_stream:
+        server.add_stream("E", "homing.ping.*")
+    fleet, dispatcher = start(1, NAMED, "backend.weight=1", server=server)
+    pings, app = dispatcher.follow("ping.ann"), App(fleet)
+    app.do("say 0")
+    need(until(lambda: pings, 30), "the first ping is not heard")
+    return server, fleet, app
+
+
+def add_second(fleet: Fleet) -> None:
+    wait_ready(add_backend(fleet, NAMED, "backend.weight=1000").start())
+    time.sleep(2)
+
+
+@case()
+def pings_sent_into_a_short_pause_are_saved_late(control: bool) -> None:
+    """NATS and the stream are well. The first backend pauses for 2 s, and the app pings and restarts. In the control it runs."""
+    server, fleet, app = begin(True)
+    add_second(fleet)
+    if not control:
+        fleet.backends[0].pause()
+    app.tell("\n".join(f"say {it}" for it in range(1, 41)))
+    need(all(app.line(5) for _ in range(40)), "the app takes no pings")
+    time.sleep(0.1)
+    app.kill()
+    App(fleet).do("say 99")
+    time.sleep(2)
+    fleet.backends[0].resume()
+    check(server, 4)
+
+
+@case()
+def pings_sent_into_a_balancers_pause_are_saved_late(control: bool) -> None:
+    """The same with one backend, which runs. The first run's balancer pauses for 2 s, and the second run has another."""
+    server, fleet, app = begin(True)
+    wait_ready(fleet.balancer().start())
+    time.sleep(2)
+    if not control:
+        fleet.balancers[0].pause()
+    app.do("say 1", "say 2")
+    time.sleep(0.2)
+    app.kill()
+    enter = ["env", "-C", str(app.home)]
+    resolve("127.0.9.2 fleet.test")
+    token = fleet.token()
+    Probe("courier", "fleet.test:4433", fleet.ca, token, enter=enter).do("say 99")
+    need(until(lambda: b"99" in stored(server), 30), "the new ping is not saved")
+    fleet.balancers[0].resume()
+    check(server, 4)
+
+
+@case()
+def app_restarts_with_an_expired_token_during_a_short_pause(control: bool) -> None:
+    """As `app-restarts-during-a-short-pause`, but the new run first shows its cached token, which has expired. The control's is good."""
+    server, fleet, app = begin(False)
+    app.do("say 1", "say 2")
+    add_second(fleet)
+    app.kill()
+    key = bytes.fromhex((fleet.home / "token.key").read_text().split()[0])
+    claim = f"v1.YW5u.{int(time.time()) + (600 if control else -5)}"
+    mac = base64.urlsafe_b64encode(hmac.digest(key, claim.encode(), "sha256"))
+    fresh, later = fleet.token(), sourced.App(fleet, PUBLIC)
+    later.do(f"open ann {app.home}/queue {claim}.{mac.rstrip(b'=').decode()}")
+    need(
+        control or until(lambda: "Expired" in later.ask("rejection"), 9), "it is taken"
+    )
+    later.do(f"token {fresh}")
+    time.sleep(1)
+    fleet.backends[0].pause()
+    server.add_stream("E", "homing.ping.*")
+    later.do("ping 99")
+    time.sleep(2)
+    fleet.backends[0].resume()
+    check(server, 4)
+
+
+@case()
+def app_restarts_onto_a_backend_that_began_without_nats(control: bool) -> None:
+    """As `app-restarts-while-nats-is-away`, but the second backend starts during the outage. The control's starts before it."""
+    server, fleet, app = begin(False)
+    app.do("say 1", "say 2")
+    if control:
+        add_second(fleet)
+    mends = [cut_tcp([4222], f"127.0.2.{it}") for it in (1, 2)]
+    time.sleep(4)
+    if not control:
+        add_second(fleet)
+    app.kill()
+    server.add_stream("E", "homing.ping.*")
+    App(fleet).do("say 99")
+    time.sleep(1)
+    log = fleet.backends[1].process.log
+    mends[1]()
+    need(until(lambda: log().count("connected to NATS") > control, 30), "no NATS")
+    time.sleep(2)
+    mends[0]()
+    check(server, 4)
