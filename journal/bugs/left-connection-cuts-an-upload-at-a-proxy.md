@@ -34,3 +34,6 @@ So that such waits cannot take the descriptors that streams need, they get at mo
 
 Those are silent, and this failure is loud, so the fix stays. A socket filter could hide the service's FIN from the kernel, so that a reset could follow it and hold no port. That was not built, because its only sign would be a count of drops, which a repeated segment raises too.
 The remedy is timestamps on the service's machine. `posts-without-timestamps-use-up-the-ports` is an expected failure.
+
+**Open, with few descriptors.** A port is safe to reuse only once the service has closed, and the gateway learns that from an open socket. A client with none to spare loses the port for a minute.
+The remedy is a higher limit of open files. With 400 files, 200 ports and a close after 3 s, 400 posts took 75 s in place of 21, and one failed in one run of four. That is too unsteady for a case.
