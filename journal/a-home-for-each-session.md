@@ -28,7 +28,7 @@ where the resolver gives only public addresses, which spares most split DNS that
 
 ## What is left
 
-These come from reading, and have no case. A session whose region has only IPv4 cannot follow a move to a NAT64 network that names only the other region, nor a move in the other direction.
+These came from reading, and `faults/run session_reaches_the_wrong_region` now [shows them](cases-for-the-open-bugs.md). A session whose region has only IPv4 cannot follow a move to a NAT64 network that names only the other region, nor a move in the other direction.
 A proxy resolves the name itself, and may choose the other region. So may a session's first lookup of a bridges' own name that lists both.
 Where UDP is blocked and the name lists both regions, a paused backend looks like a cut-off bridge, so its session may be taken to the other region's and end.
 

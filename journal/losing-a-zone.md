@@ -76,7 +76,7 @@ A ping that met a fault took 917 ms at p99 and 2,411 at p99.9.
 
 - The traffic is bounded and recovers by itself, but is not flat. Its peak is 1.8 times a calm fleet's packets and 4.6 times its bytes, since every balancer asks every other about every worker. Asking once for each backend would take an eighth of that, and a new message.
 - A starved machine still echoes up to 93,000 packets a second for moments, though its median stayed at 16,000. Its workers' returns probably explain the fast inquiries from 89 to 107 s, which the second run had only around the verdicts.
-- While a zone is lost, a backend of it that returns to only some balancers is noticed by the others in about 4 s, and 33 s at worst. They reset its phones meanwhile. This is reasoned, and was not played.
+- While a zone is lost, a backend of it that returns to only some balancers is noticed by the others in about 4 s, and 33 s at worst. They reset its phones meanwhile. The times are reasoned, and `a_lost_zone_does_not_hide_a_worker_that_returns_to_other_balancers` shows the resets.
 - A balancer that is cut from a whole zone's backends, and from nothing else, takes about 6 s to find all their relays, where it took 4. That too is reasoned.
 
 ## Ten million phones

@@ -11,6 +11,6 @@ That took 1.0, 1.5 and 3.5 s, against 0.3 s at c9478e82. Going by the length of 
 
 **Fix.** Of several loaded sessions, the newest is watched. Five runs took 0.4 to 0.5 s.
 
-**Cost.** By the code, a newer session's large messages can hide an older one's transfer, which at c9478e82 was never watched at all. That was not run.
+**Cost.** A newer session's large messages can hide an older one's transfer, which at c9478e82 was never watched at all. `faults/run newer-sessions-messages-hide-a-policer` shows that.
 
 **Test.** `an_older_sessions_messages_do_not_hide_a_newer_ones_transfer` holds the rule, and was written after the fix. `older-sessions-messages-hide-a-policer` prints the time, and fails only at 25 s, so it passed before too.

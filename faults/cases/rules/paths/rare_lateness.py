@@ -1,7 +1,7 @@
 """Moves and updates that are late only with bad luck. These run on the virtual clock."""
 
 from faults.cases.simulated import ROOT, changed, expect_promises, simulate, without
-from rig.case import case
+from rig.case import case, expect
 
 
 def play(name: str, control: bool, change: tuple[str, str]) -> None:
@@ -30,3 +30,12 @@ def poor_wifi_delays_an_update(control: bool) -> None:
     """Few seeds fail, so a change of the transport may need another. In the control the Wi-Fi stays sound."""
     scenario = (ROOT / "faults/scenarios/poor-wifi.toml").read_text()
     expect_promises(simulate(without(scenario, "network") if control else scenario))
+
+
+@case()
+def dead_balancer_makes_a_rare_move_slow(control: bool) -> None:
+    """One seed in 40 fails, so a change of the transport may need another. In the control the balancer stays."""
+    scenario = (ROOT / "faults/scenarios/moves-beside-a-dead-balancer.toml").read_text()
+    report = simulate(without(scenario, "cut") if control else scenario)
+    took = report["handover"]["interrupted_ms"]["max"] / 1000
+    expect(took <= 5, f"a move takes {took:.1f} s")
