@@ -1,8 +1,9 @@
 //! A folder's own ledger must commit before anything can be deleted, and before a backend that starts admits a driver.
+//! And any folder needs room for a new label before a restored ledger lets anything be deleted.
 //! So on a disk that is nearly full, backends keep a file that holds nothing, the *ballast*.
 //!
-//! Its room is the ledger's. Backends free half of it once the ledger is full, and `delete` all of it.
-//! No new item takes that room, so the ballast is whole again before the store is.
+//! A command that needs its room frees it. Backends free half of it once a folder's own ledger is full.
+//! No new item takes that ledger's room, so the ballast is whole again before the store is.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -89,12 +90,7 @@ impl Inner {
         &self,
         work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
     ) -> io::Result<Option<T>> {
-        match self
-            .shelf
-            .folder()
-            .filter(|_| self.settings.ledger.is_none())
-            .cloned()
-        {
+        match self.shelf.folder().cloned() {
             Some(folder) => blocking(move || work(&folder)).await.map(Some),
             None => Ok(None),
         }
@@ -106,6 +102,9 @@ impl Inner {
 
     /// Fails as a full disk does if so many bytes would take the ledger's room.
     pub async fn spare_ballast(&self, bytes: u64) -> io::Result<()> {
+        if self.settings.ledger.is_some() {
+            return Ok(());
+        }
         match self.at_ballast(Sizes::of).await {
             Ok(Some(it)) if it.lent() > 0 && it.room < it.lent() + bytes => Err(io::Error::new(
                 ErrorKind::StorageFull,
@@ -116,7 +115,7 @@ impl Inner {
     }
 
     pub async fn keep_ballast(&self) {
-        while self.settings.ledger.is_none() {
+        while self.shelf.folder().is_some() {
             if let Err(error) = self.review_ballast().await {
                 tracing::debug!(%error, "cannot keep room for the ledger");
             }
@@ -133,10 +132,11 @@ impl Inner {
         if sizes.held.is_none() {
             self.health.usable().await;
         }
-        let is_full = sizes.room < FULL && self.run(&TryRoom(Vec::new())).await.is_err();
+        let is_own = self.settings.ledger.is_none();
+        let is_full = is_own && sizes.room < FULL && self.run(&TryRoom(Vec::new())).await.is_err();
         self.at_ballast(move |it| resize(it, is_full)).await?;
         // Leases' commits would otherwise fill that room with the log.
-        if sizes.room < sizes.lent() {
+        if is_own && sizes.room < sizes.lent() {
             self.run(&Checkpoint::Reuse).await?;
         }
         Ok(())

@@ -57,6 +57,7 @@ impl PhotoStore {
     /// endpoint. A bucket must exist already. It refuses a ledger and a store that do not go together.
     pub async fn create(&self) -> io::Result<Created> {
         let store = &self.0;
+        let _ballast = store.free_ballast().await?;
         let mut mismatch = store.compare(None).await?.err();
         if mismatch.is_none() && store.has_marks() {
             mismatch = (store.find_newest_photos().await?.err()).map(|_| Mismatch::Copy);
@@ -96,6 +97,7 @@ impl PhotoStore {
     /// receipt to each delivery that has a photo and none. [`verify`](Self::verify) then says what is missing.
     pub async fn recover(&self) -> io::Result<Created> {
         let store = &self.0;
+        let _ballast = store.free_ballast().await?;
         let (mismatch, head) = (store.compare(None).await?.err(), store.head().await?);
         match mismatch {
             // A folder that is not mounted must not pass for one that has lost everything.

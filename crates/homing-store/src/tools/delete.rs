@@ -22,8 +22,11 @@ impl PhotoStore {
     /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
         let (store, driver) = (&self.0, selection.driver.as_deref());
-        let _ballast = store.free_ballast().await?;
-        store.look().await?;
+        let _ballast = match store.settings.ledger {
+            None => store.free_ballast().await?,
+            Some(_) => None,
+        };
+        let accepted = store.look().await?;
         store.shelf.in_folder(|it| it.expect_owner()).await?;
         store.remove_moved_ledger().await?;
         store.record_hidden(driver).await?;
@@ -44,6 +47,17 @@ impl PhotoStore {
         copies.try_for_each_concurrent(AT_ONCE, erase_copy).await?;
         for part in 0..store.ledger.parts() - 1 {
             store.clear_remnants(part, Some(selection)).await?;
+        }
+        // Deleting from another store succeeds too.
+        let again = "so the photos may be left: run this again on the fleet's store";
+        match store.look().await {
+            Ok(found) if found == accepted => {}
+            Ok(_) => return Err(io::Error::other(format!("the store was replaced, {again}"))),
+            Err(error) => {
+                return Err(io::Error::other(format!(
+                    "{error}. That came meanwhile, {again}"
+                )));
+            }
         }
         if forget {
             let rows = store

@@ -81,6 +81,7 @@ impl Inner {
         let source = Source::open(folder, ledger).await?;
         let from = &*source.store.0;
         let hands_over = is_final && source.has_ledger;
+        let mut _ballast = None;
         if hands_over {
             if source.is_own {
                 return Err(io::Error::other(
@@ -88,6 +89,7 @@ impl Inner {
                 ));
             }
             self.expect_rights().await?;
+            _ballast = from.free_ballast().await?;
             from.expect_rights().await?;
             from.run(&Seal(true)).await?;
         } else if is_final && source.label.is_some() && !source.is_own && source.fault.is_none() {

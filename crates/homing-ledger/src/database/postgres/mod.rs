@@ -211,6 +211,9 @@ impl Postgres {
             _ if cause.contains("does not support TLS") => {
                 "Turn on its TLS, or add `sslmode=disable` to the URL's parameters"
             }
+            _ if cause.contains("CaUsedAsEndEntity") => {
+                "Its certificate is a CA's. Have a CA sign another, or make it with `-addext basicConstraints=critical,CA:FALSE`"
+            }
             _ if cause.contains("invalid peer certificate") => {
                 "Use a name that its certificate has, and give its CA as `sslrootcert`"
             }
