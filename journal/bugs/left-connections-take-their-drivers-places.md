@@ -11,3 +11,7 @@
 **Cost.** The port of such a connection is not reused within its minute.
 
 **Test.** The case of this name.
+
+**An independent reading.** The case fails without the fix. But a share shrinks as others take descriptors, and can then be less than what its client's left connections hold.
+A driver who had posted 100 times was refused a second stream once others had opened about 370. Left connections now count apart from streams, so they cost their client no more than they cost anyone.
+`left-connections-outgrow-their-drivers-share` failed before that change.

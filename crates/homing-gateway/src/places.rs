@@ -15,7 +15,8 @@ static PLACES: LazyLock<Mutex<Places>> = LazyLock::new(Mutex::default);
 
 #[derive(Default)]
 struct Places {
-    clients: HashMap<Account, usize>,
+    /// A client's spare ones count apart, since its share can shrink to less than those.
+    clients: HashMap<(Account, bool), usize>,
     /// How many of them are spare.
     spares: usize,
 }
@@ -32,7 +33,7 @@ impl Place {
         Self::within(client, false)
     }
 
-    /// For a socket that could be closed instead. Such sockets leave half for streams, of the client's share and of the whole.
+    /// For a socket that could be closed instead. Such sockets have half as large a share, and leave half of the whole for streams.
     pub fn take_spare(client: Account) -> Option<Self> {
         Self::within(client, true)
     }
@@ -66,10 +67,10 @@ impl Places {
             Account::Gateway(_) => free.saturating_mul(4).min(MOST_OF_A_CLIENT),
             _ => free.div_ceil(4).min(MOST_OF_A_DRIVER),
         } / (1 + usize::from(is_spare));
-        let held = self.clients.get(&client).copied().unwrap_or(0);
+        let held = self.clients.get(&(client, is_spare)).copied().unwrap_or(0);
         let may = held < share && !(is_spare && self.spares >= free);
         if may {
-            self.clients.insert(client, held + 1);
+            self.clients.insert((client, is_spare), held + 1);
             self.spares += usize::from(is_spare);
         }
         may
@@ -77,8 +78,8 @@ impl Places {
 
     fn give_back(&mut self, client: Account, is_spare: bool) {
         self.spares -= usize::from(is_spare);
-        if let Some(held @ 2..) = self.clients.remove(&client) {
-            self.clients.insert(client, held - 1);
+        if let Some(held @ 2..) = self.clients.remove(&(client, is_spare)) {
+            self.clients.insert((client, is_spare), held - 1);
         }
     }
 }
@@ -98,6 +99,13 @@ mod tests {
         assert_eq!(free, 500);
         places.give_back(Account::Named(0), true);
         assert!(places.take(Account::Named(100), free + 1, true));
+    }
+
+    #[test]
+    fn spare_places_cost_their_client_no_stream_when_its_share_shrinks() {
+        let (mut places, client) = (Places::default(), Account::Named(0));
+        while places.take(client, 1000, true) {}
+        assert!(places.take(client, 100, false));
     }
 
     #[test]
