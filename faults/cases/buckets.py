@@ -465,8 +465,11 @@ def versioned_bucket_slows_with_every_photo(control: bool) -> None:
     expect(sorted(requests) == needed, "a receipt takes more than one write")
     most = 2 + 4 * (time.monotonic() - began)
     expect(marks.count("PUT") <= most, "marks go by the photos")
-    listed = {prefix for prefix, _ in service.listed[listings:]}
-    expect(listed <= {"v2/marks/"}, f"{listed} were listed")
+    # Each listing walks every deleted mark, so only the rare sweep may make one.
+    listed = [prefix for prefix, _ in service.listed[listings:]]
+    expect({*listed} <= {"v2/marks/"}, f"{listed} were listed")
+    sweeps = 2 + marks.count("PUT") // 64
+    expect(len(listed) <= sweeps, f"the marks were listed {len(listed)} times")
 
 
 def copy_of(objects: Objects) -> Objects:

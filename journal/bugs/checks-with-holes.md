@@ -32,6 +32,29 @@ Independent readers found five more that were looser than they had been, or than
   That showed [a bug](restart-just-after-forget-absent.md). Its first form asked 3 nodes of 15 for a verdict, which P3 forbids, since the twelve may serve that worker beyond a cut. A test now holds them to that.
 - `backend-outside-the-network` expected service only once the network was right. The demand that it dropped is the case `lone-narrow-balancer-drops-a-backend`, which fails as [a known issue](backend-outside-the-network.md).
 
+## An independent reading of the older checks
+
+A reader who wrote none of these changes compared `docs/promises.md` and seven files of `faults/cases` with a895c637. One check was looser than it had to be, and is strict again.
+
+| What changed | Verdict |
+|---|---|
+| P3 on a quorum of 1 | No narrower. A lone balancer that cannot reach an owner was already "no running balancer". But 0.3.0 spared those sessions, and they [are now reset after 12 s](lone-balancer-never-reports-its-last-backend.md). |
+| P4 | It only says who drops the packets. |
+| What `recover` can name | Narrower than this page was, but it is what 0.3.0's `photo-store.md` said, and no record of those photos is left. |
+| `__init__.py`, `events.py`, `simulated.py` | As strict. The flood of junk keeps its bound, and now meets it. |
+| `dispatch.py` | As strict. The old case moved to a recent NATS, but `old-nats-keeps-a-hung-backend` plays its story on 2.9, and passes. |
+| `tunnels.py` | As strict. Only a reset in `connect` is passed over, and every check that wants a tunnel also wants its echo. |
+| `waits.py` | Slightly easier, and rightly. The link keeps its stated rate on a busy machine. Marks cross it free, as requests with no body always did, and photos and trials still pay. |
+| `buckets.py` | Looser. It allows one `HEAD` for each photo, reads of marks, and four marks a second, all of which the proof of a write needs. It also allowed any number of listings of the marks, though listings were its bug. It now allows only the sweeps. That bound was not seen to fail. |
+
+Three cases that nobody had seen fail were played on builds with a planted fault, and each failed.
+
+- `honest-headers-fail-the-signature`: with cookies joined by commas, with values left untrimmed, and with `te` or `expect` signed.
+- `plain-updates-below-a-key-keep-their-order`: with updates that need no check passing those that wait for one, in 3 runs of 3.
+- `filler-reaches-a-far-watcher`: with filler sent before NATS has said that nobody listens, in 3 runs of 3.
+
+## What is left
+
 These holes are left. **No case shows them,** since they are faults of the checks.
 
 - The simulator has no checker for P11.
@@ -39,3 +62,4 @@ These holes are left. **No case shows them,** since they are faults of the check
 - The audit does not cover XDP, scale, power cuts, stores other than Garage, Kotlin or Swift.
 - `queue_outlives_the_app` calls a photo lost that is still in the phone's folder when the story ends, so [a store that falls behind](photos-outrun-a-busy-garage.md) fails it.
 - `bounded_memory` samples once a second. A balancer that had grown by 2.7 MiB and then stayed level failed its 4 MiB in `keys`, by a peak of one sample just after a reload.
+- `versioned-bucket-slows-with-every-photo` would miss a mark for each photo on a machine that stores under four a second. It also ends before any mark is deleted, and by the code each sweep lists from the start, past every deleted one.
