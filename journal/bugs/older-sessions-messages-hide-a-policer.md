@@ -9,8 +9,15 @@ That took 1.0, 1.5 and 3.5 s, against 0.3 s at c9478e82. Going by the length of 
 
 **Cause.** The first session to get a full packet was watched until it had none for 2 s, so nobody saw the newer one's losses.
 
-**Fix.** Of several loaded sessions, the newest is watched. Five runs took 0.4 to 0.5 s.
+**What failed.** The first fix watched the newest of several loaded sessions. Its independent test showed the same bug the other way round: with messages on the newest,
+the older one's transfer brought half of its 500 kB in 25 s. a895c637, which never watched an older session, did the same.
 
-**Cost.** A newer session's large messages can hide an older one's transfer, which at c9478e82 was never watched at all. `faults/run newer-sessions-messages-hide-a-policer` shows that.
+**Fix.** Age does not count. The session with the largest transfer, up or down, is watched. Another takes over only with twice as many bytes, since each change begins the watch again.
+One whose full packets cannot pass outweighs any. Each way round, the transfer now takes about 0.5 s.
 
-**Test.** `an_older_sessions_messages_do_not_hide_a_newer_ones_transfer` holds the rule, and was written after the fix. `older-sessions-messages-hide-a-policer` prints the time, and fails only at 25 s, so it passed before too.
+**Cost.** None is known. Nothing changes while a phone has one session.
+
+**Tests.** `older-sessions-messages-hide-a-policer` and `older-sessions-messages-hide-a-download` fail with neither fix. `newer-sessions-messages-hold-back-a-tunnel` and the simulated
+`newer-sessions-messages-hide-a-policer` fail with only the first. `neither_sessions_messages_hide_the_others_transfer` holds the rule.
+
+**An independent reading.** The first fix's unit test failed without it, but its case could not. The messages shared the policer, so their own losses gave it away within 25 s. The case now polices each flow apart.

@@ -135,12 +135,15 @@ impl Connection {
         self.active_port().filter(|_| is_answered)
     }
 
-    /// Client: whether it is answered, and has full packets to send or cannot pass them.
-    pub(crate) fn is_loaded(&self) -> bool {
-        let has_load = |it: &ClientPaths| it.meter.is_uploading() || it.is_narrow();
-        self.paths.as_client().is_some_and(has_load)
-            && self.closing.is_none()
-            && self.answered_port().is_some()
+    /// Client: how large its transfer is, while it is answered. One whose full packets cannot pass outweighs any.
+    pub(crate) fn transfer_bytes(&self, now: Time) -> u64 {
+        let bytes = |it: &ClientPaths| match it.is_narrow() {
+            true => u64::MAX,
+            false => it.transfer_bytes(now),
+        };
+        let bytes = self.paths.as_client().map(bytes);
+        let counts = |&it: &u64| it > 0 && self.closing.is_none() && self.answered_port().is_some();
+        bytes.filter(counts).unwrap_or(0)
     }
 
     pub(super) fn review_paths(&mut self, now: Time) {

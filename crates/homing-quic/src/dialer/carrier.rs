@@ -1,5 +1,5 @@
 //! Which session is watched for signs of a firewall. Only full packets show them, so it is the one
-//! that carries a transfer, even if a newer one is open.
+//! that carries the largest transfer, even if a newer one is open.
 
 use std::time::Duration;
 
@@ -11,23 +11,37 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Carrier {
-    /// The session that carries a transfer, and when it last showed that.
-    loaded: Option<(SessionNumber, Time)>,
+    largest: Option<Transfer>,
     /// The session that is watched, unless that is the newest.
     older: Option<SessionNumber>,
 }
 
+#[derive(Clone, Copy)]
+struct Transfer {
+    session: SessionNumber,
+    bytes: u64,
+    seen_at: Time,
+}
+
 impl Carrier {
-    /// Of several, the newest is watched, since new transfers begin there.
-    pub fn on_load(&mut self, now: Time, number: SessionNumber) {
-        if self.loaded(now).is_none_or(|it| it <= number) {
-            self.loaded = Some((number, now));
+    /// Each change begins the watch again, so another session needs twice as many bytes.
+    /// A session's messages do not prolong its transfer.
+    pub fn on_load(&mut self, now: Time, session: SessionNumber, bytes: u64) {
+        let replaces = |it: Transfer| match it.session == session {
+            true => bytes >= it.bytes / 2,
+            false => bytes / 2 > it.bytes,
+        };
+        if bytes > 0 && self.largest(now).is_none_or(replaces) {
+            self.largest = Some(Transfer {
+                session,
+                bytes,
+                seen_at: now,
+            });
         }
     }
 
-    fn loaded(&self, now: Time) -> Option<SessionNumber> {
-        let (number, at) = self.loaded?;
-        (now < at + LONGEST_PAUSE).then_some(number)
+    fn largest(&self, now: Time) -> Option<Transfer> {
+        self.largest.filter(|it| now < it.seen_at + LONGEST_PAUSE)
     }
 }
 
@@ -37,10 +51,11 @@ impl Dialer {
             return;
         };
         let held = || self.slots.iter().rev().filter(|it| it.is_held());
-        for slot in held().filter(|it| it.connection.is_loaded()) {
-            self.carrier.on_load(now, slot.number);
+        for slot in held() {
+            (self.carrier).on_load(now, slot.number, slot.connection.transfer_bytes(now));
         }
-        let loaded = self.carrier.loaded(now).filter(|&it| it != leader.number);
+        let largest = self.carrier.largest(now).map(|it| it.session);
+        let loaded = largest.filter(|&it| it != leader.number);
         let older = held().find(|it| Some(it.number) == loaded);
         let number = older.map(|it| it.number);
         if std::mem::replace(&mut self.carrier.older, number) != number {
@@ -54,12 +69,24 @@ impl Dialer {
 mod tests {
     use super::*;
 
+    /// The session that is chosen after each of these loads, which come a second apart.
+    fn chosen<const N: usize>(loads: [(bool, u64); N]) -> [bool; N] {
+        let (mut carrier, mut now) = (Carrier::default(), Time::ZERO);
+        loads.map(|(is_newer, bytes)| {
+            now += Duration::from_secs(1);
+            carrier.on_load(now, SessionNumber(is_newer.into()), bytes);
+            carrier.largest(now).unwrap().session == SessionNumber(1)
+        })
+    }
+
     #[test]
-    fn an_older_sessions_messages_do_not_hide_a_newer_ones_transfer() {
-        let mut carrier = Carrier::default();
-        for number in [0, 1, 0] {
-            carrier.on_load(Time::ZERO, SessionNumber(number));
+    fn neither_sessions_messages_hide_the_others_transfer() {
+        for it in [false, true] {
+            let (message, transfer) = ((!it, 6000), (it, 500_000));
+            assert_eq!(chosen([message, transfer, message]), [!it, it, it]);
+            // The transfer has ended, and only messages follow it.
+            assert_eq!(chosen([transfer, (it, 6000), (!it, 9000)]), [it, it, !it]);
+            assert_eq!(chosen([transfer, (!it, 900_000)]), [it, it]);
         }
-        assert_eq!(carrier.loaded(Time::ZERO), Some(SessionNumber(1)));
     }
 }

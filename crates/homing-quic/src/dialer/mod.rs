@@ -339,7 +339,7 @@ impl Dialer {
         if let Ok(index) = index {
             self.ways.on_datagram(now, route.local, datagram.len());
             if datagram.len() >= MIN_DATAGRAM && self.slots[index].is_held() {
-                self.carrier.on_load(now, self.slots[index].number);
+                (self.carrier).on_load(now, self.slots[index].number, datagram.len() as u64);
             }
         }
         let slot = index.map(|index| (self.slots[index].number, self.slots[index].is_racing()));

@@ -1,4 +1,5 @@
 import socket
+import socketserver
 import threading
 import time
 from collections.abc import Callable
@@ -9,22 +10,32 @@ from rig.case import case, expect, need, say
 from rig.process import run
 
 SIZE, SECONDS = 500_000, 25
+DOWNLOAD = b"?"
+EACH_FLOW = "meter flows { udp sport . udp dport limit rate over 8000 bytes/second }"
 
 
-def echoed(connection: socket.socket) -> int:
+class Service(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        while data := self.request.recv(65536):
+            self.request.sendall(bytes(SIZE) if data == DOWNLOAD else data)
+
+
+def echoed(
+    connection: socket.socket, sent: bytes = bytes(SIZE), seconds: int = SECONDS
+) -> int:
     """How much of a transfer comes back in time."""
 
     def send() -> None:
         try:
-            connection.sendall(bytes(SIZE))
+            connection.sendall(sent)
         except OSError:
             pass
 
     count, began = 0, time.monotonic()
-    connection.settimeout(SECONDS)
+    connection.settimeout(seconds)
     threading.Thread(target=send, daemon=True).start()
     try:
-        while count < SIZE and time.monotonic() < began + SECONDS:
+        while count < SIZE and time.monotonic() < began + seconds:
             data = connection.recv(65536)
             need(data, "the connection ended")
             count += len(data)
@@ -70,10 +81,9 @@ def older_session_stays_behind_a_policer(control: bool) -> None:
     play(control, lambda: depot.police_udp("wifi", 128))
 
 
-@case()
-def older_sessions_messages_hide_a_policer(control: bool) -> None:
-    """An older session echoes 2 kB four times a second, while the newest has a transfer behind a policer. In the control it is quiet."""
-    laptop = Laptop()
+def two_sessions() -> tuple[socket.socket, socket.socket]:
+    """A connection on each, the older first."""
+    laptop = Laptop(Service)
     older = laptop.connect()
     need(echoes(older, 10), "there is no session")
     time.sleep(1)
@@ -81,18 +91,64 @@ def older_sessions_messages_hide_a_policer(control: bool) -> None:
     time.sleep(2)
     newer = laptop.device.dial(gateway.LOCAL)
     need(echoes(newer, 10), "there is no second connection")
+    return older, newer
 
-    def chat() -> None:
-        for _ in range(4 * (SECONDS + 5)):
-            older.sendall(bytes(2000))
-            time.sleep(0.25)
 
-    if not control:
-        threading.Thread(target=chat, daemon=True).start()
+def chat(connection: socket.socket) -> None:
+    def send() -> None:
+        for _ in range(SECONDS + 5):
+            connection.sendall(bytes(3000))
+            time.sleep(1)
+
+    threading.Thread(target=send, daemon=True).start()
     time.sleep(3)
-    depot.police_udp("wifi", 128)
-    count = echoed(newer)
+
+
+def expect_a_bridge(connection: socket.socket, sent: bytes = bytes(SIZE)) -> None:
+    """Each flow is policed apart, so messages lose nothing and only the transfer can show it."""
+    depot.both_ways("wifi", EACH_FLOW)
+    count = echoed(connection, sent)
     expect(
         count == SIZE,
-        f"a new connection echoes {count} bytes of {SIZE} in {SECONDS} s, though a bridge is ready",
+        f"a transfer brings {count} bytes of {SIZE} in {SECONDS} s, though a bridge is ready",
     )
+
+
+@case()
+def older_sessions_messages_hide_a_policer(control: bool) -> None:
+    """An older session echoes 3 kB a second, while the newest has a transfer behind a policer. In the control it is quiet."""
+    older, newer = two_sessions()
+    if not control:
+        chat(older)
+    expect_a_bridge(newer)
+
+
+@case()
+def older_sessions_messages_hide_a_download(control: bool) -> None:
+    """The same, but the transfer is only a download."""
+    older, newer = two_sessions()
+    if not control:
+        chat(older)
+    expect_a_bridge(newer, DOWNLOAD)
+
+
+@case()
+def newer_sessions_messages_hold_back_a_tunnel(control: bool) -> None:
+    """The newest session has the messages, and the older one the transfer. In the control the newest is quiet."""
+    older, newer = two_sessions()
+    if not control:
+        chat(newer)
+    expect_a_bridge(older)
+
+
+@case(tries=12)
+def download_after_a_pause_stays_behind_a_policer(control: bool) -> None:
+    """The pause has raised the older session's round trip. In the control, echoes bring that down before the download."""
+    older, _ = two_sessions()
+    for _ in range(80 * control):
+        need(echoes(older, 10), "there is no echo")
+        time.sleep(0.03)
+    time.sleep(3)
+    depot.police_udp("wifi", 128)
+    count = echoed(older, DOWNLOAD, 10)
+    expect(count == SIZE, f"a download stays behind the policer, with {count} bytes")

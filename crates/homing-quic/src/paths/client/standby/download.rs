@@ -24,6 +24,11 @@ pub(in crate::paths::client) struct Download {
 }
 
 impl Download {
+    pub fn bytes_left(&self, now: Time) -> u64 {
+        let goes_on = self.last.is_some_and(|(_, at)| now <= at + LONGEST_GAP);
+        self.meter.bytes_left() * u64::from(goes_on)
+    }
+
     pub fn on_arrival(&mut self, now: Time, arrival: &Arrival, least_rtt: Duration) {
         let is_full = is_full_size(arrival.len);
         let has_ended = |&mut (stream, at): &mut (StreamId, Time)| {

@@ -156,6 +156,11 @@ impl ClientPaths {
         }
     }
 
+    /// What is likely left of the upload or the download, whichever is more.
+    pub fn transfer_bytes(&self, now: Time) -> u64 {
+        (self.meter.bytes_left()).max(self.reserve.download.bytes_left(now))
+    }
+
     /// Takes the standby leg, if the session should move there now.
     pub(super) fn take_standby(&mut self, context: &mut Context<'_>) -> Option<Leg> {
         self.choice.standby?;
