@@ -10,5 +10,5 @@
 
 **Cause.** Where UDP has worked, an attempt is ended after 0.9 s. [The home's](../a-home-for-each-session.md) head start was 2 s, so no other address was tried.
 
-**Fixed.** In such an attempt the head start is 0.5 s. The case of this name shows it. With two regions, a lost SYN in that attempt can lead to the other one.
+**Fixed.** In such an attempt the next address is dialled after 0.5 s, and if it accepts, [the attempt is left to run](lost-syn-takes-a-session-to-the-other-regions-bridge.md). The case of this name shows it.
 To let the attempt run longer was rejected, since TCP would then be the first to find the end of a gap in coverage.

@@ -20,7 +20,7 @@ Status: fixed
 
 **Elsewhere.** Not run: anything else that makes an opening take over 0.9 s, such as a round trip of 450 ms, a slow resolver, or the second handshake behind a TLS inspector.
 
-**Fix.** The driver tells the dialer when an attempt goes through a proxy, and the dialer leaves such an attempt to run. Remembering a silent proxy would still have cost the 16 s until the second attempt, and would not have helped a slow one. Direct attempts stay brief, so a direct opening that takes over 0.9 s still waits for a later, longer attempt.
+**Fix.** The driver tells the dialer when an attempt goes through a proxy, and the dialer leaves such an attempt to run. Remembering a silent proxy would still have cost the 16 s until the second attempt, and would not have helped a slow one. Direct attempts stay brief, [with time for a long round trip](slow-bridge-waits-for-a-later-attempt.md).
 
 **Cost.** Behind a proxy, TCP may be the first to find the end of a long loss of coverage. The session then uses a bridge until its next try of UDP.
 

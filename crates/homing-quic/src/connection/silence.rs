@@ -51,6 +51,10 @@ impl Connection {
         self.ping_owed |= self.confirmed;
     }
 
+    pub(crate) fn least_rtt(&self) -> Duration {
+        self.recovery.least_rtt()
+    }
+
     pub(crate) fn last_answer(&self) -> Time {
         let paths = self.paths.as_client();
         paths.map_or(Time::ZERO, ClientPaths::last_answer)

@@ -25,11 +25,11 @@ impl Dialer {
         self.ways.take_tcp_dial(is_held)
     }
 
-    /// This TCP port is being opened through a proxy, which may be slow or gone. The dialer will
-    /// not cut the attempt short, so the driver must end it.
-    pub fn tcp_proxied(&mut self, local: u32) {
+    /// This TCP port waits for a proxy, or for a better bridge than one that has accepted. The
+    /// dialer will not cut the attempt short, so the driver must end it.
+    pub fn let_tcp_run(&mut self, local: u32) {
         if let Some(bridge) = self.ways.bridge(local) {
-            bridge.is_proxied = true;
+            bridge.is_left_to_run = true;
         }
     }
 
@@ -120,8 +120,10 @@ impl Dialer {
         if self.is_crowded(now) {
             standings.iter_mut().for_each(|it| it.since = Time::NEVER);
         }
-        if self.ways.tend_bridges(now, &standings)
-            && let Some(leader) = self.leader()
+        let leader = self.leader();
+        let rtt = leader.map_or(Duration::ZERO, |it| self.slots[it].connection.least_rtt());
+        if self.ways.tend_bridges(now, rtt, &standings)
+            && let Some(leader) = leader
         {
             self.slots[leader].connection.ping();
         }

@@ -13,6 +13,8 @@ use crate::Time;
 const ATTEMPTS: u8 = 3;
 /// This ends an attempt before its first packet is repeated. It doubles, for slow paths.
 const BRIEF_ATTEMPT: Duration = Duration::from_millis(900);
+/// No attempt is ended sooner than a lookup, TCP, TLS and the upgrade can take.
+const ROUND_TRIPS_TO_OPEN: u32 = 4;
 /// A connection that ends sooner than this counts as a failed attempt.
 const SETTLED: Duration = Duration::from_secs(5);
 
@@ -28,8 +30,8 @@ pub(crate) struct Bridge {
     pub(super) owes_attempt: bool,
     /// When that attempt begins, while UDP has its last try.
     begins: Option<Time>,
-    /// The latest attempt goes through a proxy, and so cannot be brief.
-    pub is_proxied: bool,
+    /// The latest attempt waits for something other than coverage, and so cannot be brief.
+    pub is_left_to_run: bool,
     pub(super) due: Option<Time>,
 }
 
@@ -48,7 +50,7 @@ impl Bridge {
     }
 
     pub(super) fn add_attempt(&mut self, port: u32) {
-        self.is_proxied = false;
+        self.is_left_to_run = false;
         self.ports.insert(0, port);
         self.ports.truncate(ATTEMPTS.into());
     }
@@ -57,7 +59,14 @@ impl Bridge {
     ///
     /// Where UDP has worked, the silence is probably lost coverage, and TCP must not be the first to
     /// find its end. So attempts there are brief, and this returns true when UDP should go ahead of one.
-    pub(super) fn tend(&mut self, now: Time, udp: Udp, needed_at: Time, dead_at: Time) -> bool {
+    pub(super) fn tend(
+        &mut self,
+        now: Time,
+        udp: Udp,
+        rtt: Duration,
+        needed_at: Time,
+        dead_at: Time,
+    ) -> bool {
         if needed_at > now {
             *self = Self::default();
         } else if self.is_open && dead_at <= now {
@@ -75,11 +84,12 @@ impl Bridge {
         }
         self.owes_attempt |= self.begins.take_if(|at| *at <= now).is_some();
         let next = (self.begins).unwrap_or(needed_at.max(self.next_attempt(udp)));
-        let ends = self.since + BRIEF_ATTEMPT * (1 << (self.attempts / ATTEMPTS).min(3));
-        let is_brief = is_wary && !self.is_proxied;
+        let brief = BRIEF_ATTEMPT * (1 << (self.attempts / ATTEMPTS).min(3));
+        let ends = self.since + brief.max(rtt * ROUND_TRIPS_TO_OPEN);
+        let is_brief = is_wary && !self.is_left_to_run;
         let due = match (self.is_open, is_brief && self.begins.is_none()) {
             (true, _) => dead_at,
-            (false, true) if now < ends && self.attempts > 0 => ends,
+            (false, true) if now < ends && self.attempts > 0 => ends.min(next),
             (false, is_over) => {
                 self.ports.retain(|_| !is_over);
                 next
@@ -107,12 +117,18 @@ impl Bridge {
 mod tests {
     use super::*;
 
+    const RTT: Duration = Duration::from_millis(100);
+
     /// When, in a minute of need, UDP is asked and attempts begin, and for how long one is under way.
     fn silence(udp: Udp) -> (Vec<u64>, Vec<u64>, usize) {
         let (mut bridge, mut asked, mut began) = (Bridge::default(), Vec::new(), Vec::new());
         let under_way = (0..60_000).filter(|&ms| {
             let now = Time::from_micros(1000 * ms);
-            asked.extend(bridge.tend(now, udp, Time::ZERO, Time::NEVER).then_some(ms));
+            asked.extend(
+                bridge
+                    .tend(now, udp, RTT, Time::ZERO, Time::NEVER)
+                    .then_some(ms),
+            );
             if std::mem::take(&mut bridge.owes_attempt) {
                 bridge.add_attempt(ms as u32);
                 began.push(ms);
@@ -133,18 +149,33 @@ mod tests {
 
     #[test]
     fn an_attempt_through_a_proxy_is_left_to_run() {
-        for is_proxied in [false, true] {
+        for is_left_to_run in [false, true] {
             let mut bridge = Bridge::default();
             for ms in 0..15_000 {
                 let now = Time::from_micros(1000 * ms);
-                bridge.tend(now, Udp::Works, Time::ZERO, Time::NEVER);
+                bridge.tend(now, Udp::Works, RTT, Time::ZERO, Time::NEVER);
                 if std::mem::take(&mut bridge.owes_attempt) {
                     bridge.add_attempt(1);
-                    bridge.is_proxied = is_proxied;
+                    bridge.is_left_to_run = is_left_to_run;
                 }
                 assert!(bridge.due > Some(now));
             }
-            assert_eq!(bridge.ports.len(), usize::from(is_proxied));
+            assert_eq!(bridge.ports.len(), usize::from(is_left_to_run));
+        }
+    }
+
+    #[test]
+    fn the_first_attempt_has_time_to_open_at_any_round_trip() {
+        for rtt_ms in [30, 300, 500, 1000, 3000] {
+            let (mut bridge, rtt) = (Bridge::default(), Duration::from_millis(rtt_ms));
+            for ms in 0..=250 + 3 * rtt_ms {
+                let now = Time::from_micros(1000 * ms);
+                bridge.tend(now, Udp::Works, rtt, Time::ZERO, Time::NEVER);
+                if std::mem::take(&mut bridge.owes_attempt) {
+                    bridge.add_attempt(1);
+                }
+            }
+            assert_eq!(bridge.ports, [1], "{rtt:?}");
         }
     }
 

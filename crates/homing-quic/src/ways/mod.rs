@@ -188,7 +188,7 @@ impl Ways {
 
     /// Keeps a TCP connection on each path where one of these needs it, and on no other. Returns
     /// whether UDP should have a last try first.
-    pub fn tend_bridges(&mut self, now: Time, standings: &[Standing]) -> bool {
+    pub fn tend_bridges(&mut self, now: Time, rtt: Duration, standings: &[Standing]) -> bool {
         let on_tcp = standings.iter().filter(|it| Kind::of(it.port) == Kind::Tcp);
         let retries = on_tcp.filter_map(|it| self.firewalls.retry_at(it.path.network));
         self.retry_at = retries.filter(|&at| at > now).min();
@@ -205,6 +205,7 @@ impl Ways {
                 asks_udp |= bridge.tend(
                     now,
                     udp,
+                    rtt,
                     needed_at.unwrap_or(never),
                     dead_at.unwrap_or(never),
                 );

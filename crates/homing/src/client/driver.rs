@@ -172,6 +172,7 @@ impl Driver {
                 let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
                 let Phone { dialer, paths, .. } = &mut state.core;
                 match news {
+                    Ok(News::HeldBack) => dialer.let_tcp_run(local),
                     Ok(News::Opened) => paths.tcp_opened(dialer, now, local),
                     Ok(News::Datagram(mut datagram)) => {
                         let route = Route { remote, local };

@@ -329,7 +329,7 @@ impl PathSockets {
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
         let is_proxied = bridges.is_proxied_on(&*network);
         if is_proxied {
-            dialer.tcp_proxied(local);
+            dialer.let_tcp_run(local);
         }
         let is_brief = !is_proxied && dialer.tcp_is_brief_on(path.identity);
         Some(TcpPort::open(

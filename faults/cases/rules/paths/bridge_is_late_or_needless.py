@@ -72,6 +72,14 @@ def slow_bridge_waits_for_a_later_attempt(control: bool) -> None:
 
 
 @case()
+def far_bridge_outlasts_each_attempt(control: bool) -> None:
+    """UDP is blocked under sessions at a round trip of 1 s. In the control it is 200 ms."""
+    expect_pings(
+        changed(BLOCKED_LATER, ('"30ms"', '"200ms"' if control else '"1s"')), 15
+    )
+
+
+@case()
 def new_firewall_costs_five_seconds(control: bool) -> None:
     """UDP is blocked under open sessions. In the control it was blocked from the start."""
     at_once = changed(BLOCKED_LATER, ('"10s"', '"0s"'))

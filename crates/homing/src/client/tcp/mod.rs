@@ -17,6 +17,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
+use tokio::sync::mpsc;
 
 pub(super) use self::opening::Bridges;
 use self::opening::Opened;
@@ -38,11 +39,16 @@ pub(super) struct TcpPort {
 }
 
 enum Stage {
-    Opening(Pin<Box<dyn Future<Output = io::Result<Opened>> + Send>>),
+    Opening(
+        Pin<Box<dyn Future<Output = io::Result<Opened>> + Send>>,
+        mpsc::Receiver<()>,
+    ),
     Open(Box<Opened>),
 }
 
 pub(super) enum News {
+    /// A bridge has accepted, so there is coverage, but it waits for a likelier one.
+    HeldBack,
     Opened,
     Datagram(Vec<u8>),
     /// The bridge is stopping.
@@ -59,9 +65,11 @@ impl TcpPort {
         home: Option<SocketAddr>,
         is_brief: bool,
     ) -> Self {
+        let (tell, told) = mpsc::channel(1);
+        let opening = bridges.open(network, addresses, home, is_brief.then_some(tell));
         Self {
             local,
-            stage: Stage::Opening(Box::pin(bridges.open(network, addresses, home, is_brief))),
+            stage: Stage::Opening(Box::pin(opening), told),
             queued: 0,
             failure: None,
         }
@@ -71,7 +79,7 @@ impl TcpPort {
     pub fn bridge(&self) -> Option<SocketAddr> {
         match &self.stage {
             Stage::Open(opened) => opened.address,
-            Stage::Opening(_) => None,
+            Stage::Opening(..) => None,
         }
     }
 
@@ -80,7 +88,10 @@ impl TcpPort {
         self.failure.take().map_or(Ok(()), Err)?;
         match &mut self.stage {
             Stage::Open(opened) => opened.poll_news(cx),
-            Stage::Opening(opening) => {
+            Stage::Opening(opening, held_back) => {
+                if held_back.poll_recv(cx) == Poll::Ready(Some(())) {
+                    return Poll::Ready(Ok(News::HeldBack));
+                }
                 self.stage = Stage::Open(Box::new(ready!(opening.as_mut().poll(cx))?));
                 Poll::Ready(Ok(News::Opened))
             }

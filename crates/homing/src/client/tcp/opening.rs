@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -68,8 +68,8 @@ struct Approach {
     /// The proxy's, or else the bridges'. With none, they are looked up.
     addresses: Vec<SocketAddr>,
     home: Option<SocketAddr>,
-    /// The dialer will end it within a second, so no address may wait long for another.
-    is_brief: bool,
+    /// With this, the dialer may end it within a second, unless it is told here that a bridge has accepted.
+    reprieve: Option<mpsc::Sender<()>>,
 }
 
 impl Bridges {
@@ -100,12 +100,12 @@ impl Bridges {
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
         home: Option<SocketAddr>,
-        is_brief: bool,
+        reprieve: Option<mpsc::Sender<()>>,
     ) -> io::Result<Opened> {
         let proxy = self.proxy_on(&*network);
         let approach = |proxy: Option<Hop>, addresses| Approach {
             home: home.filter(|_| proxy.is_none()),
-            is_brief,
+            reprieve: reprieve.clone(),
             bridges: self.clone(),
             network: network.clone(),
             proxy,
@@ -253,9 +253,9 @@ impl Approach {
         tls: Arc<ClientConfig>,
         lead: Arc<tokio::sync::Mutex<()>>,
     ) -> io::Result<Accepted> {
-        let wait = match self.is_brief {
-            true => NEXT_ADDRESS,
-            false => LIKELY_ADDRESS,
+        let wait = match self.reprieve {
+            Some(_) => NEXT_ADDRESS,
+            None => LIKELY_ADDRESS,
         };
         let turn = timeout(wait, lead.lock()).await.ok();
         let turn = turn.filter(|_| self.home == Some(address));
@@ -265,7 +265,15 @@ impl Approach {
             false => self.network.clone(),
         };
         let mut tcp = network.tcp_socket(address)?.connect(address).await?;
-        let _turn = turn.or_else(|| lead.try_lock().ok());
+        let mut turn = turn.or_else(|| lead.try_lock().ok());
+        // This may be another fleet's bridge, so the home has its whole head start in a brief attempt too.
+        if turn.is_none()
+            && self.home.is_some_and(|home| home != address)
+            && let Some(reprieve) = &self.reprieve
+        {
+            _ = reprieve.try_send(());
+            turn = timeout(LIKELY_ADDRESS - wait, lead.lock()).await.ok();
+        }
         let Bridges {
             host, port, name, ..
         } = &*self.bridges;
@@ -276,7 +284,9 @@ impl Approach {
             let tls = ClientConnection::new(tls, name.clone()).map_err(io::Error::other)?;
             TlsStream::connect(tcp, tls).await
         };
-        Ok((address, secured.await))
+        let secured = secured.await;
+        drop(turn);
+        Ok((address, secured))
     }
 }
 

@@ -120,7 +120,7 @@ async fn no_part_of_a_segment_is_held_back_where_that_could_fill_the_socket() {
     let server = std::thread::spawn(accept);
     bridges.awaits_upgrade.store(true, Relaxed);
     let opened = bridges
-        .open(Arc::new(DefaultRoute), Vec::new(), None, false)
+        .open(Arc::new(DefaultRoute), Vec::new(), None, None)
         .await
         .unwrap();
     let stream = opened.datagrams.stream();
