@@ -25,3 +25,6 @@ That barred [a proxy](no-standby-bars-a-proxy-on-the-first-link.md) and [a sound
 **Cost.** Until the routes change, the session has a cold standby's keep-alives. While the first link is dead, a new session takes 0.5 s longer. Without the option nothing changes, so a session may stay on either link.
 
 **Tests.** The case of this name, which now also kills Wi-Fi for good, and the two cases that undid the first fix. In trial runs, the session also returned after a minute with Wi-Fi dead and a restart of its backend, and after four short silences. It outlived the loss of either route.
+
+**An independent reading** found that [the links were ranked only once](connect-keeps-to-a-link-that-is-first-no-more.md). The changed case is stricter than it was.
+A connection outlived a new default route that led nowhere, four losses of the second link's route, and a block of UDP on Wi-Fi, after which it returned to Wi-Fi by TCP.

@@ -77,8 +77,13 @@ pub(super) async fn follow_routes(client: &Client, uses_spare: bool) {
         if let Some((uplink, path)) = &current {
             if client.has_answered(*path) {
                 fallbacks.drain(..).for_each(|mut it| it.lose(client));
-                if is_spare_due && !uses_spare && uplink.0.len() > 1 && first_link.is_none() {
-                    first_link = FirstLink::seek(client, &servers, network(uplink));
+                if is_spare_due && !uses_spare && uplink.0.len() > 1 {
+                    if let Some(link) = first_link.take_if(|it| it.is_first_no_more(&servers)) {
+                        client.switch_to(*path);
+                        link.end(client);
+                    } else if first_link.is_none() {
+                        first_link = FirstLink::seek(client, &servers, network(uplink));
+                    }
                 }
             }
             for fallback in &mut fallbacks {

@@ -11,7 +11,10 @@ use homing::{Client, Network, PathId, has_mains_power};
 use crate::connect::route::HostRoute;
 
 /// A path by the first link alone. While it lasts, the whole uplink must be the standby.
-pub(super) struct FirstLink(PathId);
+pub(super) struct FirstLink {
+    path: PathId,
+    route: HostRoute,
+}
 
 /// One family's route, with the uplink's names.
 struct Narrowed<N> {
@@ -30,11 +33,17 @@ impl FirstLink {
         let path = client.add_network(Narrowed { route, whole });
         client.set_standby_warm(false);
         client.switch_to(path);
-        Some(Self(path))
+        Some(Self { path, route })
+    }
+
+    /// Metrics can change while the uplink stays the same. A failed check says nothing of them.
+    pub fn is_first_no_more(&self, servers: &[SocketAddr]) -> bool {
+        HostRoute::first_and_second(servers)
+            .is_ok_and(|links| links.is_none_or(|(first, _)| first != self.route))
     }
 
     pub fn end(self, client: &Client) {
-        client.path_lost(self.0);
+        client.path_lost(self.path);
         client.set_standby_warm(has_mains_power());
     }
 }
