@@ -21,3 +21,8 @@ A balancer keeps no state for a session, so it can only answer a packet, and P2 
 The phone cannot tell a slow response from a feed that only writes, or from a long poll, and [pings for those would keep its radio on](../named-services.md). In a busy fleet they would add to the load.
 So it pings after 1, 3 and 7 s, and then at its keep-alive. Two more pings, at 15 and 31 s, would pass the case, but would only move the same delay to a longer wait. They were not added.
 This shows a trade between the delay and the radio, and not that these gaps are the best. An app that needs a tighter bound sets a timeout of its own.
+
+## An independent reading
+
+The first argument holds for the session, which is what the case counts, given that ICMP is not trusted. It does not cover the driver's presence: a phone knows that its courier is closed, and a new message could say so before the upload ends.
+The second claims only a trade, and shows that.

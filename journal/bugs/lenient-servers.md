@@ -39,3 +39,9 @@ It sends it, because that request has no identity: a body that forges one is ref
 It does not show that the bug has no fix. To demand a key, or to refuse such logs, would stop it at a cost.
 The claim about a key was too wide, since [Python's own server skips some lines too](body-gives-a-signed-request-a-body.md).
 The changed cases are as strict as before. The changed test of the search is weaker by one body, on purpose, and the signature now answers for that body.
+
+**An independent reading of the fix with no key.** The changed row of the search's test reverses one verdict on purpose, and the new verdict is right: that body is the attack. Its other rows are as they were, and the new ones fail without the rule.
+The seeded tests asked only that cuts change no verdict. `no_rest_of_a_body_that_passes_gets_a_path_with_the_next_headers` now checks the rule against a model of Python's server, at every offset.
+The cost is wider than logs, since [JSON lines and stack traces are refused too](json-lines-that-name-a-get-are-refused.md).
+What stays open is no curiosity either. `GET logout` and `GET route?driver=1` both ran as Bob, and Python's own server of files maps `secret` to `/secret`. At such a service, the fix guards only paths of two or more parts.
+The argument with no proxy holds for large bodies, as a choice between two harms. Its case has a small body, which it does not cover.

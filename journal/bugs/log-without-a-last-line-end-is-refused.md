@@ -15,3 +15,5 @@ The log of bare request lines is the same choice. A server that reads the first 
 To pass such a body changed was rejected, since an added line end is wrong data. To pass it in chunks does nothing, since nginx joins them.
 
 **Tests.** The case of this name. `log-of-requests-is-refused-without-a-key` is an expected failure.
+
+**An independent reading.** The argument holds for the log that lacks its last line end. For bare request lines it is weaker, since the refusal guards only a server that skips lines and reads whole ones. One that stops within a line is misled by logs that pass.

@@ -16,3 +16,12 @@ If its own led to a paused balancer, both others did too in about a third of the
 **Cost.** One more small packet every 0.9 s, while such a session is doubted.
 
 **Tests.** The case of this name, and `a_phone_that_hears_one_balancer_gives_up_though_most_are_silent`, which asks for the error within 15 s on 100 seeds.
+
+**An independent reading.** The unit test fails without the fix. On real processes, with three of five balancers paused, 40 of 40 sessions outlived six cuts of their owner, each of 7.5 s and 1.5 s apart.
+The count now also ends for some living owners, where it used to hang. These are from the unit tests' world, with 300 seeds each and a second session refused, and were not shown on real processes:
+
+| Fault | Before | After |
+|---|---|---|
+| Of 16 balancers, 12 have hung and 3 cannot reach the owner | 249 served in 30 s, 9 closed | 274 served, 25 closed |
+| Of 5, 4 have hung. 10% is lost, and the owner wakes for 1 s between two silences. | 1 closed | 8 closed |
+| The same with 3 hung and 20% lost | 5 closed | 4 closed |

@@ -34,3 +34,5 @@ A running backend took a new root from the chain, from a `ca.pem` of two roots, 
 The node's certificate and key files have the same bytes in both, and it must load them in the first and refuse them in the second. Only a file that nobody promised, such as the `ca.pem` of this case, could differ, so a rule about that would mend the case and not the bug.
 To load a new issuer only at a signal was rejected too. Renewal hooks send that signal unasked, and a fleet whose files are replaced with none would keep its old certificate until that expired.
 A node whose file has the issuer after the leaf is safe, so put the root there.
+
+**An independent reading** of that argument finds it sound. A leaf names its issuer, but does not say whether that is a root, and the node does not know what phones trust.

@@ -286,6 +286,34 @@ mod tests {
         }
     }
 
+    /// Whether Python's server would run this as a `GET` of a path, with the next request's headers.
+    fn takes_next_headers(rest: &str) -> bool {
+        let is_header = |line: &str| {
+            let name = line.split_once(':').map(|it| it.0);
+            line.starts_with([' ', '\t']) || name.is_some_and(|it| !it.contains([' ', '\t', '\r']))
+        };
+        rest.split_once('\n').is_some_and(|(first, head)| {
+            let words = Vec::from_iter(first.split_whitespace());
+            matches!(words[..], ["GET", path] | ["GET", path, "HTTP/1.1"] if path.contains(['/', '%']))
+                && head.split('\n').all(is_header)
+        })
+    }
+
+    #[test]
+    fn no_rest_of_a_body_that_passes_gets_a_path_with_the_next_headers() {
+        let words = "GET |GET |GET|/|%|a|abcdefghi| HTTP/1.1| |\t|\r|\n|\na:|\na:";
+        let words = Vec::from_iter(words.split('|'));
+        let (mut rng, mut harmful) = (fastrand::Rng::with_seed(3), 0);
+        for _ in 0..100_000 {
+            let body = String::from_iter((0..rng.u8(..14)).map(|_| *rng.choice(&words).unwrap()));
+            if (0..body.len()).any(|read| takes_next_headers(&body[read..])) {
+                harmful += 1;
+                assert!(is_refused(&body, rng.usize(1..40)), "{body:?}");
+            }
+        }
+        assert!(harmful > 1000, "{harmful}");
+    }
+
     /// A body that comes byte by byte has no line skipped.
     #[test]
     fn skipping_lines_changes_no_verdict() {

@@ -42,3 +42,14 @@ def log_of_requests_is_refused_without_a_key(control: bool) -> None:
         "12:00 GET /a HTTP/1.1\n12:01 done",
     ]
     upload(logs, is_signed=control)
+
+
+@case()
+def json_lines_that_name_a_get_are_refused(control: bool) -> None:
+    """So are a stack trace and a note, if the service has no key. The control ends each last line."""
+    bodies = [
+        '{"msg":"GET /route"}' + '\n{"msg":"done"}' * 500,
+        "Error: Cannot GET /route\n    at main (app.js:9:2)",
+        "ON-TIME TARGET 95%\nActual: 93%",
+    ]
+    upload([it + "\n" * control for it in bodies], is_signed=False)
