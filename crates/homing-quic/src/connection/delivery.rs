@@ -5,6 +5,9 @@ use crate::paths::{Awaited, COPY_BYTES};
 use crate::recovery::{Fate, SentFrame};
 use crate::{Load, Route, Time};
 
+/// The largest update that P12 covers, with its headers.
+const UPDATE_BYTES: u64 = 4800;
+
 impl Connection {
     #[inline]
     pub(super) fn measure(&mut self, frame: SentFrame, fate: Fate) {
@@ -43,11 +46,17 @@ impl Connection {
         self.follow_upload(now);
     }
 
-    /// The data that a standby path would copy. A busy fleet is late for its own reasons.
+    /// The data that a standby path would copy. A busy fleet is late for its own reasons, so it
+    /// copies only as much as one update, which a quiet phone would otherwise never ask after.
     #[inline]
     pub(super) fn awaited(&self, now: Time) -> Option<Awaited> {
         let since = self.recovery.oldest.since()?;
-        (self.homing && self.fleet_load(now) == Load::Normal).then(|| Awaited {
+        let may_copy = match self.fleet_load(now) {
+            Load::Normal => true,
+            Load::Busy => self.paths.is_server() && self.streams.awaited_bytes() <= UPDATE_BYTES,
+            Load::Full => false,
+        };
+        (self.homing && may_copy).then(|| Awaited {
             since,
             least_rtt: self.recovery.least_rtt(),
             ack_wait: self.recovery.ack_wait(),

@@ -116,7 +116,7 @@ impl Idle {
         self.since + self.timeout.max(3 * probe_timeout)
     }
 
-    /// `load` gives what was known of the fleet's load at a time. A `quick` keep-alive yields to it.
+    /// `load` gives what was known of the fleet's load at a time. A `quick` keep-alive yields to a full fleet.
     pub fn ping_at(&self, quick: Option<Duration>, load: impl Fn(Time) -> Load) -> Time {
         // A packet that is unanswered has timers of its own, which back off.
         let gap = match self.awaits_answer && !self.sent_since_receive {
@@ -127,7 +127,7 @@ impl Idle {
             false => Duration::MAX,
         };
         let is_wanted = self.keep_alive != Duration::MAX && !self.sent_since_receive;
-        let quick = quick.filter(|_| is_wanted && load(self.last_sent) == Load::Normal);
+        let quick = quick.filter(|_| is_wanted && load(self.last_sent) < Load::Full);
         // Only what is heard shows that the path works.
         let quick_at = self.last_sent.min(self.since) + quick.unwrap_or(Duration::MAX);
         (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check.min(quick_at))

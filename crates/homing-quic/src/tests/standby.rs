@@ -1,7 +1,7 @@
 //! Late data takes the standby path, so that it reaches a phone that has nothing to send.
 
 use super::world::*;
-use crate::{Dir, Event, StreamId};
+use crate::{Dir, Event, Load, StreamId};
 
 /// On Wi-Fi with this round trip, beside a validated cellular path. Gives the latter's name.
 fn with_standby(rtt_ms: u64, standby_rtt_ms: u64) -> (World, u32) {
@@ -263,6 +263,36 @@ fn a_cold_standby_carries_nothing_until_the_path_dies_and_nothing_once_that_is_l
     let before = bytes_on(&world, cell);
     world.run(600_000);
     assert!(world.has_followed() && bytes_on(&world, cell) == before);
+}
+
+/// The milliseconds that an update takes if the path dies while the worker is busy, and never full.
+fn update_beside_a_busy_worker(mut world: World, len: usize) -> u64 {
+    world.phone.send(0, 20_000);
+    for _ in 0..3000 {
+        let queue = std::time::Duration::from_millis(140);
+        (world.server.listener).on_own_queue(world.now, queue, false);
+        world.run(1);
+    }
+    assert_eq!(world.phone.session.fleet_load(world.now), Load::Busy);
+    assert_eq!(world.server.session().fleet_load(world.now), Load::Busy);
+    world.link().loss = 1.0;
+    update(&mut world, len)
+}
+
+#[test]
+fn a_busy_worker_does_not_delay_an_update_by_a_cold_standby() {
+    for len in [100, 1000, 4000] {
+        let took = update_beside_a_busy_worker(with_rates(false, [20_000, 5000], 60).0, len);
+        assert!(took <= 5 * 60 + 2200, "{took} ms for {len} bytes");
+    }
+}
+
+#[test]
+fn a_busy_worker_does_not_delay_an_update_by_a_warm_standby() {
+    for len in [100, 1000, 4000] {
+        let took = update_beside_a_busy_worker(with_standby(25, 60).0, len);
+        assert!(took <= 3 * 60 + 200, "{took} ms for {len} bytes");
+    }
 }
 
 #[test]
