@@ -27,3 +27,12 @@ median of 0.49 s and failed, and the new one had 0.08 s and passed its three tri
 As a control, each ran alone on one core beside a spinning process, and all 52 passed. That is how Cargo runs them on one core, so the main cause is 52 fleets on a core.
 
 **What is left.** Two of the 53 were failed assertions and not timeouts, and neither was traced. One was in `a_backend_that_cannot_wait_for_nats_says_what_it_drops`, which reads the log as soon as the backend has exited.
+
+## Two expected failures that could pass
+
+Each passed once in a full run on a busy machine, which turns CI red. Both faults were in the set-up, and neither check was changed.
+
+- `restore-before-any-mark-goes-unseen` filled its bucket by changing the service's handler, which missed the connections that were already open. A mark could get through on one, and the restore was then noticed. The bucket now fills by a flag.
+- `killed-backend-loses-the-arrival-that-it-holds` mended its cut just after the kill, and the dead process's kernel could then still send the arrival. The case now destroys that connection, as the machine's loss would.
+
+Each then failed for its stated reason in twelve runs of twelve, and passed its control.

@@ -10,7 +10,7 @@ from rig.case import case, expect, need, until
 from rig.fleet import setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp
-from rig.process import HOMING
+from rig.process import HOMING, sh
 
 
 @case()
@@ -40,6 +40,8 @@ def killed_backend_loses_the_arrival_that_it_holds(control: bool) -> None:
     app.kill()
     if not control:
         backend.kill()
+        # Its kernel would send what it had written, unless the machine went too.
+        sh("ss -K dst 127.0.2.1")
         backend.start()
     mend()
     expect(until(lambda: arrivals, 20), "her arrival is never announced")

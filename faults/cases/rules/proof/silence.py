@@ -1,5 +1,6 @@
 """Copies and restores that no running backend can speak of."""
 
+import time
 from pathlib import Path
 
 import faults.cases.events  # noqa: F401  # The kit cannot be imported before it.
@@ -15,9 +16,15 @@ from rig.service import Answer, Objects, Request, Service
 RECORD = "convert_from(label_written, 'UTF8')::json"
 
 
-class Full(Request):
+class Filling(Request):
+    """It fills by a flag, which also reaches the connections that are open."""
+
+    is_full = False
+
     def act(self, objects: Objects, key: str, body: bytes) -> Answer:
-        return (507, b"") if self.command == "PUT" else super().act(objects, key, body)
+        if self.is_full and self.command == "PUT":
+            return 507, b""
+        return super().act(objects, key, body)
 
 
 def lose_memory() -> None:
@@ -84,15 +91,18 @@ def restore_of_a_folders_ledger_goes_unseen(control: bool) -> None:
 @case()
 def restore_before_any_mark_goes_unseen(control: bool) -> None:
     """A ledger loses a receipt that no mark has followed, and the backend its state. In the control it keeps that."""
-    service, site = Service(), Site(on_service=True)
+    Service().RequestHandlerClass = Filling
+    site = Site(on_service=True)
     assert site.fleet.ledger
-    service.RequestHandlerClass = Full
+    Filling.is_full = True
+    # The backup must have the record of any mark that was already on its way.
+    time.sleep(2)
     backup = site.fleet.ledger.back_up()
     need(has_receipt(site.fleet, "ann", "porch"), "no receipt")
     site.backend.kill()
     if not control:
         lose_memory()
-    service.RequestHandlerClass = Request
+    Filling.is_full = False
     site.fleet.ledger.restore(backup)
     site.backend.start()
     is_twice = has_receipt(site.fleet, "ann", "shed")
