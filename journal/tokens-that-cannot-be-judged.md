@@ -10,7 +10,7 @@
 | Go on with the session once the key has come | The hello's reader would have to stop and resume, to save one dial for each backend and new key |
 | **Keep the session until the next fetch, and if that does not decide, send *token wanted* before `Busy`** | Chosen. It needs no record, and apps of 0.3.0 obey that message at any time |
 
-The session has no welcome, so its phone counts nothing as delivered. It is a stranger's, and is charged for its token. It lasts for at most 11 s, where one that sends half a hello may last for 150.
+The session has no welcome, so its phone counts nothing as delivered. It is a stranger's, and is charged for its token. It lasts for at most 16 s, where one that sends half a hello may last for 150.
 Once a fetch has failed, no hello waits for the next, so a backend that alone cannot reach the login service keeps a phone for only a second.
 
 A renewal that no key fits is tried every 5 s, at its driver's expense, until a newer one comes or the session ends.

@@ -12,3 +12,6 @@ Holding would stop the region in every outage of the ledger, which is one ordina
 The roll's names would help a backend that has `[dispatch]`, but has had no NATS since it started. That needs a new column, and was not tried.
 
 **Tests.** The expected failure of this name, and `cut-off-region-that-never-had-nats-serves-on`. `region-without-dispatch-serves-through-an-outage` plays the outage, and passes.
+
+**An independent reading.** The argument holds for a ledger that falls silent. The case of the outage kills the ledger, so it does not play quite the same packets as the cut, but a firewall that rejects would make them the same.
+The cases' set-up now retries its first echo, and what they expect after the revocation has not changed.

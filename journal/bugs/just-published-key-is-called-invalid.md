@@ -14,3 +14,7 @@ Its unit tests hid that, since they let each token come twice. They now demand t
 **Tests.** The case of this name, `key-that-reuses-a-kid-is-called-invalid` and `refused-jwt-stays-refused-once-its-key-is-published`.
 
 **Cost.** A JWT with a wrong signature is refused up to 5 s and one fetch later than in a895c637.
+
+**An independent reading.** The case no longer waits for a further fetch, but its key is still published just after one, and it still fails on a895c637. The unit tests ask for more than before, since no token may come twice.
+Eight faults were planted in the verifier, such as trusting a fetch that was under way, and each of the six rewritten tests caught at least one. None got through. They do not reach the session's own limit, which [was too short](slow-fetches-outlast-a-dead-jwts-visit.md).
+By the code, a program that sets the keys once and never fetches now refuses no wrong signature, and tells its phone to come again. Release a895c637 refused one under a known `kid`.

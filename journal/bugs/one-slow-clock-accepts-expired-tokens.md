@@ -23,3 +23,11 @@ It is not impaired before it has turned one away, or a clock that is two minutes
 **What is left.** A backend that is wrong together with most others serves by its clock, as in a895c637. To it, the sound one looks like a single wrong clock, which must not stop the fleet.
 A lone backend that starts in a tie with its balancer goes by its own clock, as in a895c637 (`lone-backend-goes-by-its-wrong-clock`). Doubting it would let the balancer's clock alone stop the fleet.
 Certificates are judged by each backend's own clock (`slow-clock-admits-an-expired-certificate`). No fix was tried for that.
+
+**An independent reading.** The two runs are alike to every node, so the old `fast-clocks-outvote-a-sound-one` and the case of this name could not both pass. The new one is weaker by just that much, and still fails on 83efc869.
+The price is new since a895c637, which passes the old case: in a fleet of two backends, one machine with a fast clock that runs a backend and the balancer stops all new sessions.
+
+The same argument has two more pairs, and in each the fix serves, as a895c637 does, where 83efc869 did not.
+An open session outlives its token if all clocks were slow and only the others are set (`clock-that-alone-stays-slow-keeps-its-sessions`), since that looks like `fast-clocks-end-a-sound-backends-sessions`.
+A fast clock admits a JWT before its `nbf` (`one-fast-clock-admits-a-jwt-early`), since that looks like `one-slow-clock-turns-fresh-jwts-away`. Both are expected failures.
+Two other faults could be fixed: [a session from a tie](session-from-a-tie-of-clocks-outlives-its-token.md), and [a step that is undone](clock-that-is-set-back-ends-a-session-early.md).

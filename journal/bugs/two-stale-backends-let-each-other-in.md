@@ -17,3 +17,6 @@ The promise: removing a token key ends its tokens' use.
 **Tests.** The case of this name, `long-pause-lets-two-stale-backends-in`, `wrong-token-key-is-undone-by-a-restart`, and `token-key-brought-back-on-new-backends-has-no-remedy`, which follows the new remedy.
 
 **Cost.** If an old key is brought back only on new disks, and those that withdrew it are gone, a rolling restart no longer lets the backends in. Their log names the remedy.
+
+**An independent reading.** The changed case follows the log's new remedy and expects the same service, so it is as strict, though the remedy asks more of the operator. The new unit test fails without either half of the rule.
+The cost is wider than stated, since [a mistake that has been undone](second-restart-forgets-a-restored-token-key.md) can need that remedy too.

@@ -14,3 +14,7 @@ These two cases kill the servers, so their ports are closed, which a cut's are n
 **Why the hold stays.** The old bug took one fault, a cut, and served a revoked driver for as long as that lasted, after dispatch had been told `revoked`. This one takes two or three faults at once, and gives no wrong answer. It closes no session, and ends when any one of them does.
 
 **Tests.** The expected failures `two-regions-stop-without-ledger-and-nats` and `half-a-fleet-stops-without-the-ledger`.
+
+**An independent reading.** The pair of two regions is alike once the servers fall silent. The other pair is not alike as it is played: in `half-a-fleet-stops-without-the-ledger` the backend still has NATS, and in `cut-off-zone-serves-a-revoked-driver` it has none.
+It is alike only to a cut-off zone that keeps a server of NATS. A region in that state serves on, since dispatch can reach it there, so holding here is a choice, and the opposite one. Neither expected failure is proved impossible to pass as it stands.
+Nor does the hold always take two faults. If one region has both the ledger and NATS, losing that region stops the other's named services.

@@ -44,7 +44,7 @@ struct Account {
     #[serde(default)]
     stale: Vec<u64>,
     /// The keys that it has been given again since it knew them to be withdrawn.
-    #[serde(skip)]
+    #[serde(default)]
     restored: Vec<u64>,
 }
 

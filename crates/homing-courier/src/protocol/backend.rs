@@ -316,10 +316,11 @@ impl BackendSession {
         config.accepts(self.key)
     }
 
-    /// Has tokens judged by the wall clock, if that is ahead of the time that they are judged by.
+    /// Has tokens judged by a time between these two of the wall clocks, but never before the session's own.
     /// Says whether that moves the deadline.
-    pub fn follow_wall_clock(&mut self, now_us: u64, unix_us: u64) -> bool {
-        self.lease.raise_lag(unix_us.saturating_sub(now_us))
+    pub fn follow_wall_clock(&mut self, now_us: u64, unix_us: [u64; 2]) -> bool {
+        self.lease
+            .bound_lag(unix_us.map(|it| it.saturating_sub(now_us)))
     }
 
     pub fn origin(&self) -> Option<Origin> {

@@ -35,9 +35,10 @@ impl Lease {
         };
     }
 
-    /// Says whether it has grown by more than two readings of one clock differ.
-    pub fn raise_lag(&mut self, lag_us: u64) -> bool {
-        let has_stepped = lag_us.saturating_sub(self.lag_us) > LEAST_GAP_US;
+    /// Brings it within these bounds. Says whether it has changed by more than two readings of one clock differ.
+    pub fn bound_lag(&mut self, [least_us, most_us]: [u64; 2]) -> bool {
+        let lag_us = self.lag_us.max(least_us).min(most_us);
+        let has_stepped = lag_us.abs_diff(self.lag_us) > LEAST_GAP_US;
         if has_stepped {
             self.lag_us = lag_us;
         }

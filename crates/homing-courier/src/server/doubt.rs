@@ -13,8 +13,8 @@ use super::Shared;
 use super::line::Line;
 use crate::Fault;
 
-/// A fetch may have to wait 5 s for its turn, and then take as long.
-const FETCH_PATIENCE: Duration = Duration::from_secs(10);
+/// The fetch that is under way, the pause after it and the next may each take 5 s.
+const FETCH_PATIENCE: Duration = Duration::from_secs(15);
 /// The request for a fresh token has this long to arrive, since a close would drop it.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 

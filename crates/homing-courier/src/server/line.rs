@@ -201,12 +201,12 @@ impl Line {
 
     /// Says whether that moves the protocol's deadline.
     pub fn follow_wall_clock(&self, protocol: &mut BackendSession, wall: &WallClock) -> bool {
-        // A pause between the two readings must not pass for a step ahead.
-        let unix_us = match protocol.driver() {
+        // In this order, a pause between the readings passes for no step.
+        let least_us = match protocol.driver() {
             None => wall.latest_us(),
             Some(_) => wall.open_sessions_us(),
         };
-        protocol.follow_wall_clock(self.clock.now_us(), unix_us)
+        protocol.follow_wall_clock(self.clock.now_us(), [least_us, wall.latest_us()])
     }
 
     /// Judges its token again, by these settings and the wall clock.

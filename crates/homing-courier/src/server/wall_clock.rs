@@ -19,7 +19,7 @@ pub(super) struct WallClock {
     /// The earliest and the latest that the fleet's time can have been then, which no step of this clock moves.
     fleet_us: [AtomicU64; 2],
     is_wrong: AtomicBool,
-    /// The open sessions have been judged by the fleet's time.
+    /// The open sessions have been judged by a time that most clocks agree on.
     is_compared: AtomicBool,
     /// Since it was last not ahead, it has turned away a token that is good by the fleet's time.
     has_lost_session: AtomicBool,
@@ -55,7 +55,7 @@ impl WallClock {
     pub fn open_sessions_us(&self) -> u64 {
         match self.is_compared.load(Relaxed) {
             true => self.earliest_us(),
-            false => self.latest_us(),
+            false => self.unix_us(),
         }
     }
 
@@ -126,7 +126,8 @@ impl Courier {
         if has_jumped {
             self.review();
         }
-        clock.is_compared.store(true, Relaxed);
+        let is_tie = !is_wrong && fleet_us[0].abs_diff(fleet_us[1]) > TOLERANCE_US;
+        clock.is_compared.fetch_or(!is_tie, Relaxed);
     }
 
     /// Whether its clock makes it turn away phones that the other backends would serve.

@@ -62,9 +62,8 @@ def token_key_brought_back_on_new_backends_has_no_remedy(control: bool) -> None:
     expect_service(fleet, fresh[1])
 
 
-@case()
-def wrong_token_key_is_undone_by_a_restart(control: bool) -> None:
-    """One of two restarts with a wrong file, and then with the right one. The other restarts in between, but not in the control."""
+def undo_a_wrong_key(second_restarts: bool) -> Fleet:
+    """The first of two restarts with a wrong file, and then with the right one. The second may restart in between."""
     fleet = Fleet().start(1, 2, PUBLIC, HOMING)
     (first, second), right = fleet.backends, (fleet.home / "token.key").read_text()
 
@@ -75,8 +74,37 @@ def wrong_token_key_is_undone_by_a_restart(control: bool) -> None:
 
     restart_first(secrets.token_hex(32))
     need(until(first.is_ready, 20), "it does not start")
-    if not control:
+    if second_restarts:
         second.kill()
         need(stays_out(second.start(), 15), "the first has not withdrawn the key")
     restart_first(right)
+    return fleet
+
+
+@case()
+def wrong_token_key_is_undone_by_a_restart(control: bool) -> None:
+    """In the control the second runs on."""
+    fleet = undo_a_wrong_key(second_restarts=not control)
+    expect_service(fleet, fleet.backends[1])
+
+
+@case()
+def second_restart_forgets_a_restored_token_key(control: bool) -> None:
+    """The first is then killed and started once more, but not in the control."""
+    first, second = (fleet := undo_a_wrong_key(second_restarts=True)).backends
+    if not control:
+        time.sleep(2)
+        first.kill()
+        first.start()
+    expect_service(fleet, second)
+
+
+@case()
+def empty_disk_forgets_a_restored_token_key(control: bool) -> None:
+    """The first is then killed, and comes back with an empty disk. In the control it runs on."""
+    first, second = (fleet := undo_a_wrong_key(second_restarts=True)).backends
+    if not control:
+        first.kill()
+        first.lose_state()
+        first.start()
     expect_service(fleet, second)

@@ -1,5 +1,6 @@
 """A phone whose JWT's key is gone must be refused, or it never asks its source for the token that works."""
 
+import threading
 import time
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from faults.kit.issuer import Issuer, Key, refusal, trust
 from rig import config, gateway
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING, Process, release
+from rig.process import HOMING, Probe, Process, release
 
 
 def start(key: Key, backends: int) -> tuple[Issuer, Fleet]:
@@ -85,3 +86,21 @@ def released_client_waits_out_a_key_outage(control: bool) -> None:
     time.sleep(1)
     token.write_text(new.sign())
     expect(until(lambda: echoes(8000), 30), "the client keeps its dead token")
+
+
+@case()
+def slow_fetches_outlast_a_dead_jwts_visit(control: bool) -> None:
+    """A fetch takes 3 s, and a phone with a dead token comes as one begins. In the control it takes no time."""
+    issuer, fleet = start(Key("main"), 1)
+    began = threading.Event()
+
+    def linger() -> None:
+        began.set()
+        time.sleep(0 if control else 3)
+
+    issuer.on_fetch = linger
+    Probe("bare-courier", PUBLIC, fleet.ca, Key("old").sign(sub="bob")).tell("ping")
+    need(began.wait(20), "no fetch begins")
+    app = Probe("bare-courier", PUBLIC, fleet.ca, Key("old").sign())
+    expect("not valid" in app.ask("upload parcel", 40), "a dead token is not refused")
+    expect("code: 7" not in app.log(), "it is not refused on its first visit")

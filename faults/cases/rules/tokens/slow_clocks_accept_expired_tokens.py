@@ -95,3 +95,40 @@ def one_slow_clock_keeps_a_phone_from_its_source(control: bool) -> None:
     # One that was refused twice before its source changed gives an error.
     answer = app.ask("20 upload parcel normal 100 1", 30)
     expect(not answer.startswith("timeout"), "the phone keeps its expired token")
+
+
+@case()
+def session_from_a_tie_of_clocks_outlives_its_token(control: bool) -> None:
+    """The first backend is two hours behind its balancer, and admits a phone before a second starts. In the control it is right."""
+    issuer, fleet = Issuer(key := Key("only")), Fleet()
+    trust(fleet.config, issuer.url)
+    fleet.balancer(listen=PUBLIC)
+    Clock(fleet.backend(program=HOMING), 0 if control else BEHIND)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    time.sleep(3)
+    app = Probe("bare-courier", PUBLIC, fleet.ca, key.sign(exp=int(time.time()) + 8))
+    app.do("ping")
+    wait_ready(fleet.backend(*setting("backend.weight=0"), program=HOMING).start())
+    time.sleep(12)
+    expect(not app.does("upload parcel", 8), "an expired token gets a receipt")
+
+
+@case()
+def clock_that_alone_stays_slow_keeps_its_sessions(control: bool) -> None:
+    """All three clocks are two hours behind, and the other two are set under an open session. In the control all are right."""
+    behind = 0 if control else BEHIND
+    fleet, key, others = start(behind, behind)
+    app = Probe("bare-courier", PUBLIC, fleet.ca, key.sign(exp=int(time.time()) + 8))
+    app.do("ping")
+    for clock in others:
+        clock.set(0)
+    time.sleep(12)
+    expect(not app.does("upload parcel", 15), "an expired token gets a receipt")
+
+
+@case()
+def one_fast_clock_admits_a_jwt_early(control: bool) -> None:
+    """The backend's clock alone is half an hour ahead, and a JWT begins in 20 minutes. In the control it is right."""
+    fleet, key, _ = start(0 if control else 1800, 0)
+    why = refusal(fleet, key.sign(nbf=int(time.time()) + 1200))
+    expect(why, "a JWT that has not begun gets a receipt")

@@ -29,3 +29,21 @@ def stepped_clock_ends_open_sessions(control: bool) -> None:
         ann.does("ping", 20) and "code: 4" not in ann.log(),
         "a token with an hour left is called expired",
     )
+
+
+@case()
+def clock_that_is_set_back_ends_a_session_early(control: bool) -> None:
+    """The backend's clock is 50 s ahead for a moment, under a token of 62 s. In the control it does not step."""
+    fleet = Fleet()
+    fleet.balancer(listen=PUBLIC)
+    clock = Clock(fleet.backend(program=HOMING), 0)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    token = fleet.homing("token", "ann", "--valid", "62s").stdout.strip()
+    app = Probe("bare-courier", PUBLIC, fleet.ca, token)
+    app.do("ping")
+    clock.set(0 if control else 50)
+    app.do("ping")
+    clock.set(0)
+    time.sleep(16)
+    answer = app.ask("upload parcel", 20)
+    expect(answer.startswith("ok"), f"a token with 45 s left gets `{answer}`")
