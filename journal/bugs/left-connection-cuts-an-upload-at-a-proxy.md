@@ -39,6 +39,6 @@ The remedy is timestamps on the service's machine. `posts-without-timestamps-use
 The remedy is a higher limit of open files. With 400 files, 200 ports and a close after 3 s, 400 posts took 75 s in place of 21, and one failed in one run of four. That is too unsteady for a case.
 
 **An independent reading of the late closes.** With 400 ports and a close after 12 s, 900 posts all succeeded. So did 1,200 by eight drivers, with 1,024 files and a close after 20 s, and each driver could then open ten more streams.
-The tests of `places` and `ports` fail when their limits are taken out.
+The tests of `places` and `ports` fail when their limits are taken out. The first had passed even if a spare place was never given back, and no longer does.
 The argument without timestamps compares three ways, and does not prove that there is no other. Its figure is for one address of a service, so more addresses raise it.
 With `tcp_max_tw_buckets` at 100, 2,000 posts passed on 200 ports. That is not advised, since a kernel that has forgotten a half-closed connection answers a proxy's next segment with a reset. That was not tried.

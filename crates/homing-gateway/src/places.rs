@@ -98,7 +98,7 @@ mod tests {
         }
         assert_eq!(free, 500);
         places.give_back(Account::Named(0), true);
-        assert!(places.take(Account::Named(100), free + 1, true));
+        assert!(places.take(Account::Named(100), free, true));
     }
 
     #[test]
