@@ -19,3 +19,5 @@ So it would have to answer through the ledger, or promise there to admit nobody.
 | Carry roll calls through the ledger | Each call would need a commit and a poll, at up to 1,000 calls a second for each caller |
 
 **Tests.** `stopping-backend-without-nats-hides-who-is-offline`. The expected failure `backend-without-nats-hides-who-is-offline` shows the rest.
+
+That fix at first [hid a stopped backend's pings](stopped-backends-pings-are-not-waited-for.md), so it now has a note of its own.

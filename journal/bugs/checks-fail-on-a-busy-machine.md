@@ -36,3 +36,5 @@ Each passed once in a full run on a busy machine, which turns CI red. Both fault
 - `killed-backend-loses-the-arrival-that-it-holds` mended its cut just after the kill, and the dead process's kernel could then still send the arrival. The case now destroys that connection, as the machine's loss would.
 
 Each then failed for its stated reason in twelve runs of twelve, and passed its control.
+
+An independent reading of the second saw it pass 4 times in 8 before that change, and fail for its reason 12 times in 12 after it. But `ss -K` needs a kernel option, so the case now also waits for the backend to lose NATS before Ann arrives. That alone gave 8 in 8.

@@ -22,3 +22,6 @@ A second SIGTERM stops them all after one second.
 **Cost.** The old backends' drain is cut short.
 
 **Tests.** The case of this name and `last-old-balancer-is-ready-but-takes-no-session`, which holds the step between its two signals. Both follow the changelog's step. `upgrade-from-c18dcb62-loses-nothing` takes it under load.
+
+**An independent reading** found the changed cases weaker in one way. The last balancer's absence excused any failure, also in the control, which dials another, and after its restart. It now excuses only a dial to that balancer between the two signals.
+The step was followed with 16 released apps, with and without a second signal to the balancer. The 15 that were running had a ping and a photo confirmed 1.1 s after the first signal, and a paused one as soon as it woke.

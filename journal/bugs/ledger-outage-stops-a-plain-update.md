@@ -23,3 +23,6 @@ A trace that another backend left after the last reading used to be covered if i
 
 **Tests.** `ledger-outage-stops-another-senders-update`, `ledger-outage-stops-an-update-between-keys`, `ledger-outage-stops-an-update-between-earlier-keys`, the ledger's `a_key_keeps_its_highest_sequence`
 and `a_mailbox_lists_the_highest_keyed_sequences_in_whatever_order_they_come`. The expected failure `ledger-outage-stops-an-update-below-many-keys` shows the rest.
+
+**An independent reading** finds the other sender's case as strict as before: with 42 routes, update 15 lies below the list, so only the senders' ranges can let it go.
+What is left rests on a bound of memory, and is no proof that 32 is the most. Random routes with killed apps, pauses and outages of the ledger kept their order, also beside a backend of 0.3.0 on a ledger that it had made.

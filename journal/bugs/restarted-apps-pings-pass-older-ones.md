@@ -36,3 +36,5 @@ When the old ones come, the order could be kept only by dropping them, though no
 **Cost.** A run whose backend falls silent before its very first ping is saved now waits up to 8 s for that, as a new run does, where it waited 400 ms. Beside a backend that has just woken, a first ping is saved about a second later.
 
 **Tests.** The four cases above. That of the balancer's pause is an expected failure.
+
+The first part of the fix [dated some pings too early](woken-backend-dates-a-new-runs-pings-too-early.md).

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{Agent, FIRST_DIAL, Host, PAGE};
-use crate::lease::{TERM, couriers};
-use crate::message::{BackendId, Message, Run};
+use crate::lease::{TERM, publishers};
+use crate::message::{BackendId, Message, Run, Stranded};
 
 /// Inquiries are this far apart for each backend, so that each hears no more of them than of heartbeats.
 const GAP_PER_BACKEND: Duration = Duration::from_millis(5);
@@ -124,18 +124,28 @@ impl<H: Host> Agent<H> {
         self.notice_pause(now);
         let mut pings = self.host.stranded_pings(runs);
         for ping in &mut pings {
-            ping.age = now - self.pauses.earliest(now.saturating_sub(ping.age));
+            let read_at = now.saturating_sub(ping.age);
+            let waited = read_at - self.pauses.earliest(read_at);
+            ping.age += waited.min(self.session_age(ping).unwrap_or(waited));
         }
         for page in pings.chunks(PINGS_PER_MESSAGE) {
             self.send(to, Message::Pings(page.to_vec()));
         }
     }
 
+    /// How long the ping's run had had its session here when it was read. It cannot have waited for longer.
+    fn session_age(&self, ping: &Stranded) -> Option<Duration> {
+        let since = self.host.session(&ping.driver)?;
+        let age =
+            Duration::from_millis(ping.time_ms).saturating_sub(Duration::from_micros(since.micros));
+        (since.origin?.0 == ping.instance).then_some(age)
+    }
+
     /// After an outage of NATS, the backends that have yet to return to it are waited for too.
     pub(super) fn conclude_inquiries(&mut self, now: Duration) {
         let outage = self.inquiries.unconnected_at.filter(|&it| now < it + TERM);
         self.inquiries.open.retain(|_, inquiry| {
-            let returning = couriers(self.lease.last_roll()).filter(|_| outage.is_some());
+            let returning = publishers(self.lease.last_roll()).filter(|_| outage.is_some());
             let mut awaited = self.roster.reachable().chain(returning);
             let is_whole = awaited.all(|it| inquiry.answered.contains(&it));
             let waited = now

@@ -41,10 +41,11 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 /// How many revocations that the ledger lacks a leader commits at a time.
 const MAX_MENDING: usize = 16;
 
-/// The note of a backend that no call need reach: it serves only gateways, or has stopped for good and
-/// misses calls. Any other's is its [`Reach`].
+/// The note of a backend that serves only gateways, which no call need reach. Any other's is its [`Reach`].
 /// Released backends read its low byte, which says that it has no connection.
 const GATEWAY: u16 = 0x200;
+/// The note of one that has stopped for good and misses calls. It has no driver, but may still have events.
+const VACATED: u16 = GATEWAY | 0x400;
 /// It is added to the note of a backend that misses calls, and so takes no mailbox to be up to date.
 const DEAF: u16 = 0x100;
 /// It is added to the note of each other backend that is newer than 0.3.0.
@@ -52,8 +53,14 @@ const RECENT: u16 = 0x4000;
 
 /// The backends of the roll that drivers' phones can reach.
 pub fn couriers(roll: &Roll) -> impl Iterator<Item = BackendId> {
-    let couriers = roll.members.values().filter(|it| it.note != GATEWAY);
+    let couriers = roll.members.values().filter(|it| it.note & GATEWAY == 0);
     couriers.map(|it| BackendId(it.backend))
+}
+
+/// The backends of the roll that may have pings to save.
+pub fn publishers(roll: &Roll) -> impl Iterator<Item = BackendId> {
+    let publishers = roll.members.values().filter(|it| it.note != GATEWAY);
+    publishers.map(|it| BackendId(it.backend))
 }
 
 /// The backends of the roll that rely on calls for the news of kept updates.
@@ -174,7 +181,7 @@ impl Lease {
         if self.deadline().is_some_and(|due| due <= now) {
             (self.began_at, self.is_renewing, self.is_urgent) = (Some(now), true, false);
             if self.is_vacated && self.reach.misses_calls(now) {
-                self.renew.note = GATEWAY;
+                self.renew.note = VACATED;
             } else if self.renew.note != GATEWAY && self.reach.misses_calls(now) {
                 self.renew.note = DEAF | self.reach.steady(now) as u16;
                 self.is_noted_deaf = true;
@@ -384,7 +391,8 @@ impl Lease {
             .recent_roll(now)
             .into_iter()
             .flat_map(|it| it.members.values());
-        let others = members.filter(|it| it.backend != self.renew.backend && it.note != GATEWAY);
+        let others =
+            members.filter(|it| it.backend != self.renew.backend && it.note & GATEWAY == 0);
         // The note of one that has stopped renewing says nothing of the present.
         let others = others.filter(|it| !self.watch.is_quiet(it.backend));
         others.map(|it| Reach::from_note(it.note))

@@ -34,6 +34,8 @@ def killed_backend_loses_the_arrival_that_it_holds(control: bool) -> None:
     arrivals = dispatcher.follow("arrived.ann")
     [backend] = fleet.backends
     mend = cut_tcp([4222], "127.0.2.1")
+    # The kernel would send on what a killed process had written to its old connection.
+    need(until(lambda: "lost NATS" in backend.process.log(), 30), "it keeps NATS")
     app = App(fleet)
     need(until(lambda: backend.metric("homing_sessions "), 30), "she has no session")
     time.sleep(2)

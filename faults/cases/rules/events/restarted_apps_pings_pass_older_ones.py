@@ -2,6 +2,7 @@
 
 import base64
 import hmac
+import signal
 import time
 
 from faults.kit import app as sourced
@@ -121,3 +122,66 @@ def app_restarts_onto_a_backend_that_began_without_nats(control: bool) -> None:
     time.sleep(2)
     mends[0]()
     check(server, 4)
+
+
+@case()
+def app_restarts_while_its_backend_stops_without_nats(control: bool) -> None:
+    """The first backend has stopped, and waits with Ann's pings. NATS returns to it 2 s after the other. In the control it runs."""
+    server = Nats(jetstream=True).start()
+    times = 'backend.drain="100s"', "backend.weight=1"
+    fleet, dispatcher = start(1, NAMED, *times, server=server)
+    pings, app = dispatcher.follow("ping.ann"), sourced.App(fleet)
+    app.do(f"open ann phone {fleet.token()}")
+    for it in range(3):
+        app.do(f"ping {it}")
+    need(until(lambda: len(pings) >= 3, 30), "her pings are not heard")
+    wait_ready(add_backend(fleet, NAMED, "backend.weight=1000").start())
+    first, second = fleet.backends
+    mends = [cut_tcp([4222], f"127.0.2.{it}") for it in (1, 2)]
+    app.do("close")
+    if not control:
+        first.signal(signal.SIGTERM)
+        heard = fleet.balancers[0].process.log
+        need(until(lambda: "said goodbye" in heard(), 30), "it drains on")
+    time.sleep(8)
+    server.add_stream("E", "homing.ping.*")
+    later = App(fleet)
+    later.do("say 99")
+    time.sleep(1)
+    mends[1]()
+    log = second.process.log
+    need(until(lambda: log().count("connected to NATS") > 1, 30), "no NATS")
+    time.sleep(2)
+    mends[0]()
+    check(server, 4)
+
+
+@case()
+def app_restarts_onto_a_backend_that_has_just_woken(control: bool) -> None:
+    """While the stream is away, 8 apps ping on one backend, and restart as the other wakes. In the control none pauses."""
+    server = Nats(jetstream=True).start()
+    fleet, dispatcher = start(2, NAMED, server=server)
+    pings, drivers = dispatcher.follow("ping.*"), [f"d{it}" for it in range(8)]
+    opens = {it: f"open {it} {it} {fleet.token(it)}" for it in drivers}
+    earlier, later = ({it: sourced.App(fleet) for it in drivers} for _ in range(2))
+    time.sleep(2)
+    if not control:
+        fleet.backends[1].pause()
+    time.sleep(1.5)
+    for driver, app in earlier.items():
+        app.do(opens[driver])
+        app.do(f"ping {driver}-1")
+    need(until(lambda: len(pings) >= len(drivers), 30), "their pings are not heard")
+    time.sleep(1)
+    for app in earlier.values():
+        app.kill()
+    fleet.backends[1].resume()
+    time.sleep(0.1)
+    for driver, app in later.items():
+        app.tell(f"20 {opens[driver]}\n20 ping {driver}-2")
+    time.sleep(3)
+    server.add_stream("E", "homing.ping.*")
+    need(until(lambda: len(stored(server)) >= 2 * len(drivers), 30), "some are lost")
+    kept = [it.decode() for it in stored(server)]
+    in_order = all(kept.index(f"{it}-1") < kept.index(f"{it}-2") for it in drivers)
+    expect(in_order, f"the stream has the pings in the order {kept}")

@@ -57,7 +57,8 @@ def dial_in_step_6(control: bool, is_over: bool) -> None:
 
     [phone] = stock.dial(fleet, 1 if control else 3, 1)
     is_served = until(lambda: phone.echoes, 20)
-    is_avoided = not last.process.is_running() or not last.is_ready()
+    is_away = not last.process.is_running() or not last.is_ready()
+    is_avoided = is_away and not control and not is_over
     say(phone.ended)
     expect(is_served or is_avoided, "no session in 20 s at a balancer that says ready")
 
