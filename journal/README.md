@@ -114,6 +114,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-order-for-items](one-order-for-items.md) | One order for items |
 | [who-may-be-served](who-may-be-served.md) | Who may be served |
 | [withdrawn-token-keys](withdrawn-token-keys.md) | Knowing that a token key was withdrawn |
+| [tokens-that-cannot-be-judged](tokens-that-cannot-be-judged.md) | A token whose key is missing, or whose time is disputed |
 
 ## The photo store
 
@@ -165,6 +166,10 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [one-rig](one-rig.md) | One rig for real processes |
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
 | [checking-the-promises-of-0.3](checking-the-promises-of-0.3.md) | Checking the promises of 0.3 from outside |
+| [the-fourth-record](the-fourth-record.md) | The fourth independent record, and the promises that it did not check |
+| [following-the-operators-procedures](following-the-operators-procedures.md) | An independent test of upgrades, backups, restores and moves |
+| [guarantees-that-vanished](guarantees-that-vanished.md) | Guarantees that had vanished from the manual, and their tests |
+| [cases-for-the-open-bugs](cases-for-the-open-bugs.md) | Cases for the open bugs of the fleet, paths and overload |
 | [reading-the-loosened-checks](reading-the-loosened-checks.md) | Reading the loosened checks, and playing the outside ones in CI |
 | [failing-seeds](failing-seeds.md) | Why one random scenario in 2,500 broke a promise |
 | [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
@@ -185,3 +190,19 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | Costs of the bug round |
 | [measuring-the-bug-round](measuring-the-bug-round.md) | The gateways and the store, before and after those fixes |
+
+## Attachments
+
+The entries above refer to [a chart of handovers](handovers.svg), and to these patches:
+
+- [a-cold-standby](a-cold-standby.patch)
+- [a-worker-past-capacity](a-worker-past-capacity.patch)
+- [connect-speaks-early](connect-speaks-early.patch)
+- [copy-by-the-standbys-clock](copy-by-the-standbys-clock.patch)
+- [credit-in-parts](credit-in-parts.patch)
+- [fewer-bytes-on-slow-links](fewer-bytes-on-slow-links.patch)
+- [leaving-a-poor-path](leaving-a-poor-path.patch)
+- [port-checks](port-checks.patch)
+- [room-for-notices](room-for-notices.patch)
+- [sha2-in-the-handshake](sha2-in-the-handshake.patch)
+- [writing-to-a-folder](writing-to-a-folder.patch)

@@ -6,23 +6,19 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 ## Open
 
 - [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
-- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
-- [Without NATS, `homing drain` takes twice its time, and a repeat cannot find the backend](drain-by-command-counts-its-time-twice.md)
-- [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
+- [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
-- [A large fleet is slow to refuse a JWT whose key it never had](large-fleet-is-slow-to-refuse-a-dead-jwt.md)
+- [With no key, lines of JSON or a stack trace are refused if they name a `GET`](json-lines-that-name-a-get-are-refused.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
-- [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
-- [A phone whose second session is refused may get no error for a silent owner](refused-phone-never-gives-up-a-silent-owner.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
-- [In an upgrade from c18dcb62, `homing sessions` misses the old backends and exits with 0](sessions-misses-the-old-backends-in-an-upgrade.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [With a session in each region, a move can be 10 s late](two-regions-sessions-delay-a-move.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 - [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
@@ -32,30 +28,32 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
 - [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
+- [While one backend is cut from NATS, no answer is `offline`](backend-without-nats-hides-who-is-offline.md)
 - [One driver's body gives another's signed request a body](body-gives-a-signed-request-a-body.md)
 - [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
+- [A colleague's JWT passes as a renewal, and his photos are stored as the owner's](colleagues-jwt-passes-as-a-renewal.md)
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
+- [With no quorum and no ledger, one backend's crash held all the others](crash-holds-a-fleet-with-no-quorum.md)
+- [A cut hid a standby without fsync](cut-hides-a-standby-without-fsync.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
 - [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
-- [When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's](denied-drivers-items-stop-all-photo-events.md)
 - [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
+- [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
-- [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [A Wi-Fi that flapped during a gap in coverage ended living sessions](flapping-wifi-ends-a-living-session.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
+- [A follower that had caught up got `trimmed`](follower-that-has-caught-up-gets-trimmed.md)
 - [A round that the phone forgave hid its backend's waking](forgiven-round-hides-a-waking.md)
+- [A fresh clone served on beside backends of the last release](fresh-clone-serves-on-beside-the-last-release.md)
 - [Four stories of the full audit fail](full-audit-fails-four-stories.md)
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
-- [`import` put a padded file in a sound photo's place](import-pads-a-sound-photo.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
-- [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
-- [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
 - [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
 - [An outage of the ledger stops a plain update that never had a key](ledger-outage-stops-a-plain-update.md)
 - [An accepted upload loses its end at HAProxy](left-connection-cuts-an-upload-at-a-proxy.md)
@@ -67,28 +65,32 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
-- [After a backend's pause of 3 s, open connections no longer go to TCP on a narrow, policed or cutting network](older-session-never-takes-a-bridge.md)
-- [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
 - [A backend that knew its clock to be behind accepted expired tokens](one-slow-clock-accepts-expired-tokens.md)
 - [Another driver's JWT passes for the owner's](other-drivers-jwt-passes-for-the-owners.md)
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [An overloaded NATS loses arrivals, and may not recover](overloaded-nats-stays-collapsed.md)
 - [A passing read error made a repeat delete an announced key](passing-read-error-deletes-an-announced-key.md)
 - [`rebind()` sends the old ID on the new network](rebind-sends-the-old-id-on-the-new-network.md)
+- [A phone whose second session is refused may get no error for a silent owner](refused-phone-never-gives-up-a-silent-owner.md)
 - [An app of release 0.2 loses a kept update](released-app-loses-a-kept-update.md)
+- [A running backend loads a renewed certificate that lacks its intermediate, and no new phone can connect](renewal-without-its-intermediate-is-loaded.md)
 - [A repeated deletion misses a photo that was restored from a copy](repeated-deletion-misses-a-restored-photo.md)
 - [A repeated deletion silently missed photos of release 0.3](repeated-deletion-misses-an-undated-photo.md)
 - [A phone kept a replaced key's JWT for as long as the keys could not be fetched](replaced-keys-jwt-waits-out-a-key-outage.md)
 - [Four kinds of retry show a replaced route after its replacement](replaced-routes-retry-has-no-trace.md)
+- [A backend that restarts on a full folder admits no driver](restart-on-a-full-folder-admits-nobody.md)
 - [If an app restarts while the stream is away, the stream keeps its newer pings before its older ones](restarted-apps-pings-are-saved-out-of-order.md)
+- [A restarted app's ping is saved before its earlier run's, though no backend is given up](restarted-apps-pings-pass-older-ones.md)
 - [A restore by one mark goes unseen](restore-by-one-mark-goes-unseen.md)
+- [A second restart kept every backend out with the right token key](second-restart-forgets-a-restored-token-key.md)
 - [One driver adds headers to another's signed request and shortens its body, and the signature stays good](signed-request-carries-anothers-headers.md)
+- [On a far path, each attempt at a bridge was ended before it could open](slow-bridge-waits-for-a-later-attempt.md)
 - [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
-- [In an upgrade, a stale snapshot is still taken for the store if the latest events are all small items](stale-clone-passes-behind-small-items.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 - [A replaced route's plain retry is shown once the backends have forgotten its key](superseded-update-is-shown-after-a-restart.md)
-- [A backend that stays out for a withdrawn token key is let in by another stale one](two-stale-backends-let-each-other-in.md)
+- [A plain update that was `superseded` is shown when it is sent again with `Homing-Keep`](superseded-update-is-shown-once-it-is-kept.md)
+- [A vanished photo's refusal is forgotten](vanished-photos-refusal-is-forgotten.md)
 
 ## Proven impossible to fix
 
@@ -104,6 +106,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)
+- [An abandoned repeat panics in the store](abandoned-repeat-panics-in-the-store.md)
 - [Connections that were reset while held back kept their streams](aborted-connections-block-connect.md)
 - [An absent part of the ledger stops all kept updates](absent-part-stops-all-kept-updates.md)
 - [While any one part of a split ledger is away, no driver of any part gets a receipt](absent-part-stops-every-drivers-photos.md)
@@ -157,11 +160,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With `[courier.s3]` set and `courier.photos` left out or mistyped, receipts came from the local disk](bucket-settings-silently-unused.md)
 - [A burst of downloads through a gateway had sessions closed for memory](burst-of-downloads-closes-sessions.md)
 - [A busy reader behind a forwarded connection gets part of a whole stream, and a clean end](busy-reader-is-cut-off.md)
+- [A worker that was only busy made an update wait 19 s beside a sound standby](busy-worker-delays-an-update-by-a-standby.md)
 - [One client's cancelled upload destroyed another's accepted upload](cancel-cuts-another-clients-upload.md)
 - [In Kotlin, cancelling the reader of outcomes before `shutdown()` lost a receipt or a refusal](cancelled-reader-loses-an-outcome.md)
 - [An upload that was cancelled in a dead zone was sent afterwards](cancelled-upload-is-sent.md)
 - [Cancelled HTTP/3 uploads kept their streams](cancelled-uploads-block-session.md)
 - [Cancelled HTTP/3 uploads keep sockets and charges](cancelled-uploads-outlive-their-clients.md)
+- [A cancelled write left a hole in a phone's stream](cancelled-write-leaves-a-hole.md)
 - [`init`, `check` and SIGHUP passed certificates that no phone accepts](certificates-no-phone-accepts.md)
 - [A reload to another login service keeps the old issuer's sessions while the new URL is down](changed-issuer-keeps-its-sessions.md)
 - [The chart's backends could not store a large photo](chart-cannot-store-a-large-or-slow-photo.md)
@@ -188,6 +193,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A request that the client's own GOAWAY overtook was acknowledged and never served](client-goaway-drops-request.md)
 - [A backend that started with its clock ahead forgot revocations for good](clock-ahead-forgets-revocations.md)
 - [A clock that was once ahead gave picked sequences a lead for good](clock-lead-is-kept-for-ever.md)
+- [A clock that was ahead for a moment ended sessions early](clock-that-is-set-back-ends-a-session-early.md)
 - [A cloned disk passed for the store](cloned-disk-passes-for-the-store.md)
 - [A service that wrote while it read lost the end of an acknowledged upload](close-drops-acknowledged-upload.md)
 - [A close that meets a move reads as a dead backend](close-during-a-move-reads-as-a-dead-backend.md)
@@ -197,7 +203,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A connection that closed during its TLS handshake hung the client](closed-handshake-hangs-the-client.md)
 - [Closed sessions held 312 MiB for a hung service, on a budget of 32](closed-sessions-escape-budget.md)
 - [Closing the courier discards the rest of a finished stream](closing-the-courier-drops-finished-streams.md)
-- [A colleague's JWT passes as a renewal, and his photos are stored as the owner's](colleagues-jwt-passes-as-a-renewal.md)
 - [Three commands trusted a source that they had not checked](commands-leave-their-sources-unchecked.md)
 - [A backend that had been declared dead took new sessions, and they ended with the rest](condemned-backend-takes-sessions.md)
 - [A backend that was declared dead kept its sessions if a restarted balancer answered it first](condemned-sessions-linger.md)
@@ -211,12 +216,13 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing connect` gave up its working path when a route came back briefly](connect-flap-drops-working-path.md)
 - [`homing connect` drops its only working route for good after a blink of that link](connect-forgets-working-route.md)
 - [Over IPv6, `homing connect` ignores a route that a firewall's mark chooses](connect-ignores-ipv6-marks.md)
+- [`homing connect --no-standby` keeps to cellular after Wi-Fi has got the better metric](connect-keeps-to-a-link-that-is-first-no-more.md)
 - [`homing connect` reported a lifted revocation](connect-reports-a-lifted-revocation.md)
 - [`homing connect --service` resets a connection that has waited 10 s for one of the session's 64 streams](connect-resets-its-65th-connection.md)
+- [After 1 s of silence on Wi-Fi, `homing connect --no-standby` moves to an IPv6-only cellular link and does not return](connect-stays-on-the-costly-link.md)
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
-- [With no quorum and no ledger, one backend's crash held all the others](crash-holds-a-fleet-with-no-quorum.md)
 - [A crash while saving lost the JWT keys](crash-while-saving-loses-the-jwt-keys.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
@@ -226,7 +232,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`create` took back an abandoned ledger](create-takes-back-an-abandoned-ledger.md)
 - [`photos create` on a wrong clock vouched for later copies, or for nothing](create-trusts-the-operators-clock.md)
 - [A crowded backend saves a restarted app's pings out of order](crowded-backend-drops-a-restarted-apps-pings.md)
-- [A cut hid a standby without fsync](cut-hides-a-standby-without-fsync.md)
 - [A cut link sends new sessions to a cordoned backend](cut-link-sends-sessions-to-a-cordoned-backend.md)
 - [One cut link stops key rotation for the whole fleet](cut-link-stops-key-rotation.md)
 - [Half of Jetty's answer to a POST arrives as a whole 200](cut-off-answer-to-a-post-looks-whole.md)
@@ -239,9 +244,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [A backend that is cut off together with one balancer takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-zone-serves-a-revoked-driver.md)
-- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
 - [When a cut shifted, the side that had been the larger condemned a backend of the other](cut-shifts-without-restart.md)
+- [A balancer on the smaller side of a cut condemned a backend that had moved to the larger side](cut-shifts.md)
 - [A damaged owner file gives photos away](damaged-owner-file-gives-photos-away.md)
 - [A queued photo that was damaged on the phone's disk got a receipt](damaged-queue-file-gets-receipt.md)
 - [A damaged memory of updates refuses new routes](damaged-update-log-refuses-new-routes.md)
@@ -257,7 +262,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`delete --name` dropped other items' events](delete-by-name-drops-other-items-events.md)
 - [`delete` left a crashed backend's copy](delete-leaves-a-crashed-backends-copy.md)
 - [`delete` left photos that were set aside](delete-leaves-photos-that-were-set-aside.md)
+- [`delete` says that photos are erased, having deleted in a wrong bucket](delete-succeeds-in-a-wrong-bucket.md)
 - [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
+- [When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's](denied-drivers-items-stop-all-photo-events.md)
 - [Events that NATS refuses are dropped uncounted](denied-events-are-lost-uncounted.md)
 - [If NATS denies `homing.quiet.*`, a driver who has once been silent has no more arrivals announced by that backend](denied-quiet-holds-up-arrivals.md)
 - [A detached descriptor drops the rest of a whole answer when a write fails, and shows a clean end](detached-descriptor-cuts-a-whole-answer.md)
@@ -268,6 +275,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A doubted session cancels every pause between dials](doubted-session-cancels-every-backoff.md)
 - [With no token source, `enqueue` hangs for good after another driver's JWT](doubted-token-hangs-enqueue.md)
 - [A drained balancer keeps a small fleet from giving verdicts](drain-blocks-verdicts-in-a-small-fleet.md)
+- [Without NATS, `homing drain` takes twice its time, and a repeat cannot find the backend](drain-by-command-counts-its-time-twice.md)
 - [A drain at once closes a session that its handler holds](drain-closes-a-held-session-at-once.md)
 - [A drain cuts a whole upload that its service is reading](drain-cuts-a-whole-upload-that-is-being-read.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
@@ -292,8 +300,10 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An emptied key set kept its keys](emptied-key-set-keeps-its-keys.md)
 - [A drained worker's closed port condemns its living siblings](emptied-worker-condemns-its-siblings.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
+- [A key with an empty `key_ops` was skipped](empty-key-ops-skips-a-good-key.md)
 - [A response whose trailers were all hop-by-hop closed the session](empty-trailers-close-session.md)
 - [On a MinIO that encrypts, a delivery whose ID ends in `__XLDIR__` gets no answer](encrypted-minio-sticks-xldir-delivery.md)
+- [A deleted small item's body stayed in SQLite's files](erased-body-stays-in-the-ledgers-files.md)
 - [An erased photo stayed in a bucket that had been a folder](erased-photo-stays-in-a-bucket-that-was-a-folder.md)
 - [A front's error page gave false receipts and false conflicts, and then stopped the fleet's photos](error-page-gives-false-receipts.md)
 - [A short cut, stall or planned restart of NATS lost confirmed pings and photo events, uncounted](events-lost-in-a-nats-cut.md)
@@ -311,6 +321,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A far region never reached the ledger](far-region-never-reaches-the-ledger.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [While the photos' stream is away, `homing.photos` says that a program has caught up when hundreds of receipts' events are missing](fetch-is-caught-up-without-the-latest-photos.md)
+- [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [When an idle backend pauses beyond a slow link, another's filler breaks the NATS route, and a healthy driver's confirmed pings are lost](filler-breaks-a-nats-route-and-loses-sent-pings.md)
 - [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
@@ -386,6 +397,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`import` erased a photo that its source had mended](import-erases-a-photo-that-its-source-mended.md)
 - [An import of the store's own folder said that every photo was already there](import-into-itself-succeeds.md)
 - [A restore failed at `import` if the backup kept no empty directories](import-needs-incoming.md)
+- [`import` and `recover` put a grown file in a sound photo's place](import-pads-a-sound-photo.md)
 - [`import` sent a follower back to the first event](import-sends-a-follower-back.md)
 - [A photo that was erased during a move was served again](import-serves-an-erased-photo.md)
 - [`import` sets the true photo aside, after `recover` has given its receipt to half of it](import-sets-aside-what-recover-got-damaged.md)
@@ -401,6 +413,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After an outage of a NATS cluster, the events that backends kept never reached JetStream](jetstream-misses-kept-events.md)
 - [Junk that passed the search for an epoch gave made-up backends a vote](junk-gives-phantoms-a-vote.md)
 - [After every disk is lost, made-up IDs use up the search for the epoch](junk-uses-up-the-epoch-search.md)
+- [A good JWT is called invalid just after its key is published](just-published-key-is-called-invalid.md)
+- [A colleague's JWT with no usable `sub` is not seen as another driver's, so his photos are stored as the folder's owner's](jwt-without-a-usable-subject.md)
 - [The next driver inherited the last driver's session](kept-client-leaks-session.md)
 - [A fleet that kept every disk counted as blank, and a lost backend's phones got no reset](kept-disks-count-as-blank.md)
 - [While a region lacks NATS, no update is answered `kept`, though the ledger has it](kept-is-never-answered-while-a-region-lacks-nats.md)
@@ -412,14 +426,17 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [A killed import left an erased photo's bytes](killed-import-leaves-an-erased-photos-bytes.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
+- [A killed socket sends its ID on another network](killed-socket-sends-its-id-on-another-network.md)
 - [In Kotlin, `shutdown()` swallowed an update, and results that the app had were doubted](kotlin-guesses-at-dropped-results.md)
 - [In Kotlin, a timeout around `read` silently cut bytes out of a stream](kotlin-read-timeout-drops-bytes.md)
 - [A balancer that missed the new secret condemned the backends that retired the old one](lagging-balancer-condemns.md)
+- [A large fleet is slow to refuse a JWT whose key it never had](large-fleet-is-slow-to-refuse-a-dead-jwt.md)
 - [Large kept updates stop a backend's use of the ledger](large-kept-updates-stop-the-ledger.md)
 - [One photo too large for `$TMPDIR` left every backend impaired](large-photo-impairs-backends.md)
 - [A photo of 32 MB never fitted a store's link of 1 MB a second](large-photo-never-fits-the-timeout.md)
 - [On a very slow link to NATS, one driver's large ping stops every driver's pings for as long as the link is slow](large-ping-on-a-slow-link-stops-all-events.md)
 - [After the last driver's session is refused, the next driver's courier takes up no second session](last-drivers-refusal-stalls-the-next-in-a-drain.md)
+- [In step 6 of the upgrade, the balancer that is still old says `ready`, and drops every new session for the whole drain](last-old-balancer-turns-new-phones-away.md)
 - [Under a CPU quota, a full worker holds back answers for up to 5 s](late-answers-wait-for-credit.md)
 - [One backend's stall makes every backend announce its arrivals again](late-backend-makes-all-announce-again.md)
 - [After every disk is lost, a balancer that starts a moment late never looks for the epoch](late-balancer-skips-epoch-search.md)
@@ -431,6 +448,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A stream of the same name in another domain makes the phone discard a ping that the named stream would take](leafs-namesake-stream-discards-a-ping.md)
 - [A backend with no lease escaped a revocation](leaseless-backend-escapes-a-revocation.md)
+- [Two errors of the ledger named no remedy](ledgers-errors-name-no-remedy.md)
 - [The ledger's `password_file` is accepted though every user can read it](ledgers-password-file-may-be-open-to-all.md)
 - [Left connections take their driver's places](left-connections-take-their-drivers-places.md)
 - [A service's `Content-Length` trailer ended an HTTP/3 client's session](length-in-a-trailer-ends-a-session.md)
@@ -447,9 +465,11 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
+- [One lost SYN took a session to the other region's bridge](lost-syn-takes-a-session-to-the-other-regions-bridge.md)
 - [An item of low priority passes queued photos](low-priority-item-passes-queued-photos.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
+- [The manual's backup of a folder's own ledger never ends while phones send](manuals-backup-of-a-busy-ledger-never-ends.md)
 - [Quick moves onto working paths end the session with `OutOfIds`](many-moves-run-out-of-ids.md)
 - [A driver's sessions multiply its ration of signatures](many-sessions-multiply-bad-renewals.md)
 - [A marker passes a photo that never failed](marker-passes-a-photo-that-never-failed.md)
@@ -531,7 +551,9 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A running fleet accepted an old copy of its store for good](old-store-under-running-fleet.md)
 - [A balancer with an empty disk trusted itself beside a backend with a state file of release 0.2](old-workers-disk-lifts-the-blank-mark.md)
 - [A zone that started behind a cut trusted its old count after 12 s, and ended living sessions](old-zone-late-phones.md)
+- [After a backend's pause of 3 s, open connections no longer go to TCP on a narrow, policed or cutting network](older-session-never-takes-a-bridge.md)
 - [An older session's messages keep a newer one's transfer behind a policer](older-sessions-messages-hide-a-policer.md)
+- [A valid JWT under a published key is refused as invalid if any token named its `kid` before it was published, and the app stays logged out](once-absent-key-is-called-invalid.md)
 - [One address makes a backend `full` for all the others](one-address-sends-the-others-to-a-cordoned-backend.md)
 - [One client that fetched 100 files at once lost its session](one-client-evicted-for-downloads.md)
 - [One driver can fill the store, which stops every driver's receipts](one-driver-fills-the-store.md)
@@ -569,6 +591,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [The phones' test waited for a move that had already happened](phone-test-misses-an-early-move.md)
 - [`homing photos` printed none of its warnings](photo-commands-print-no-warning.md)
 - [A photo's event has no `lease`, which the manual says that it has](photo-event-lacks-its-lease.md)
+- [A photo that is past its quota does not wait on the phone, and is sent whole at every try](photo-past-its-quota-is-sent-again-and-again.md)
 - [A photo pauses for too long after a move to a long path](photo-pauses-after-a-move.md)
 - [A photo that fits the quota is refused again and again, because the pieces of its own interrupted upload are counted too](photo-within-quota-is-refused-for-its-own-pieces.md)
 - [The audit's photos outrun Garage on a busy machine](photos-outrun-a-busy-garage.md)
@@ -596,6 +619,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
 - [Receipts skipped a newly named standby](receipts-skip-a-newly-named-standby.md)
+- [On a full folder, `recover` needs `delete`, and `delete` needs `recover`](recover-and-delete-wait-for-each-other-on-a-full-folder.md)
 - [`recover` deleted a second backup of a folder's own ledger](recover-deletes-a-later-backup-of-its-own-ledger.md)
 - [`recover` deletes a restored SQLite ledger without reading it](recover-deletes-a-restored-own-ledger.md)
 - [`recover` gave no events from a plain copy](recover-from-a-plain-copy-gives-no-events.md)
@@ -641,7 +665,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A certificate's renewal reloads every other key file, and is lost if one of them is wrong](renewal-loads-an-unsignalled-token-key.md)
 - [`homing check` and SIGHUP take a chain that does not chain, or that drops the server's name](renewal-takes-a-broken-chain.md)
 - [A JWT under a new key that `set_token` gives in good time is ignored, so the session and its streams end when the old one expires](renewal-under-a-new-key-is-lost.md)
-- [A running backend loads a renewed certificate that lacks its intermediate, and no new phone can connect](renewal-without-its-intermediate-is-loaded.md)
 - [A renewed `.creds` file is never read, so backends lose NATS when the old JWT expires, while `homing check` passes](renewed-nats-credentials-are-never-read.md)
 - [One update without a sequence made a dispatcher's own sequences `superseded`](renumbering-supersedes-own-sequences.md)
 - [A stored photo was called `Malformed` after its folder was opened again](reopen-refuses-stored-photo.md)
@@ -656,6 +679,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Balancers that were replaced while another was lost counted as silent](replaced-balancers-count-as-silent.md)
 - [Replacing a lost half of the fleet no longer brought verdicts back](replaced-half.md)
 - [A backend with an empty state directory gives no receipt while a lost machine is silent and no other is proven](replaced-machines-need-an-operator.md)
+- [A replaced route is shown after its replacement, if the app was killed while it showed that](replaced-route-follows-its-unconfirmed-replacement.md)
 - [A replaced route is kept again](replaced-update-is-kept-again.md)
 - [A photo that was sent again during its first write was uploaded up to 20 times](resent-photo-duels-with-itself.md)
 - [`recover` deleted a resent photo that the restored ledger had as erased](resent-photo-is-cleared-behind-an-erased-row.md)
@@ -722,14 +746,17 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A worker went back to the old secret when it restarted, or learnt of a balancer that had not answered](secret-comes-back.md)
 - [After a change of secret, a dead backend's quiet phones got no reset](secret-dead-backend.md)
 - [A balancer that came back with the old file moved every worker back, and the last step then stopped the fleet](secret-step-4-stops-every-balancer.md)
+- [A self-signed ledger is refused, with a remedy that is already followed](self-signed-ledger-gets-a-remedy-that-is-already-followed.md)
 - [A service that stopped keeping to create-if-absent got false receipts for five minutes](service-begins-to-overwrite.md)
 - [An upload to a service starves a photo](service-upload-starves-a-photo.md)
 - [A session on a short path crawled for half a minute after a full worker had drained](session-crawls-after-a-full-worker-drains.md)
+- [A session that began in a tie of clocks outlived its token](session-from-a-tie-of-clocks-outlives-its-token.md)
 - [A session that has outlived its successor never takes a bridge](session-never-takes-a-bridge-after-a-pause.md)
 - [A session that opens just after a long cut is reset](session-opened-after-a-cut-is-reset.md)
 - [If the name lists two regions, a session whose UDP is blocked goes to the other region's bridge, and ends](session-takes-the-other-regions-bridge.md)
 - [`homing sessions` says that a served driver has no session, and `homing status` passes with a zone missing](sessions-misses-a-cut-off-zone.md)
 - [`homing sessions` misses a relayed backend](sessions-misses-a-relayed-backend.md)
+- [In an upgrade from c18dcb62, `homing sessions` misses the old backends and exits with 0](sessions-misses-the-old-backends-in-an-upgrade.md)
 - [A `--set` before a subcommand was dropped, so an import went to the wrong store](set-before-subcommand-is-dropped.md)
 - [With `balancer.shared`, a restarted balancer takes all the traffic](shared-restart-takes-all.md)
 - [Photos queued before a driver's first session were stored as the next driver's](shift-change-takes-photos.md)
@@ -751,6 +778,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [While a balancer has turned slow, a move sometimes takes two seconds](slow-balancer-makes-moves-late.md)
 - [On an IPv6-only network whose DNS64 answers AAAA over 50 ms after A, the client never connects](slow-dns64-keeps-a-phone-off-nat64.md)
 - [A slow failover shuffles the queue](slow-failover-shuffles-the-queue.md)
+- [Slow fetches of the keys outlasted a dead JWT's visit](slow-fetches-outlast-a-dead-jwts-visit.md)
 - [With no NATS, a slow ledger holds sessions that a dead one does not](slow-ledger-holds-sessions.md)
 - [With a slow ledger, no update is answered `kept`](slow-ledger-never-answers-kept.md)
 - [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
@@ -765,6 +793,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With a standby, 13 dead paths ended a session](soft-moves-cost-two-ids.md)
 - [Over 20 moves in one silence end a session that still has its first path](soft-moves-end-a-session-that-has-its-path.md)
 - [A healthy balancer that routed by source said that it could not reply](source-routed-balancer-seems-no-better.md)
+- [A deletion that frees nothing spends the ballast, and `delete` then never works on the full folder](spent-ballast-leaves-a-folder-full-for-good.md)
 - [A silent session with no ID left was never closed](spent-session-is-never-closed.md)
 - [A split from a lagging copy went unseen](split-from-a-lagging-copy-goes-unseen.md)
 - [While NATS is split, no update is answered `kept`](split-nats-never-answers-kept.md)
@@ -774,6 +803,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A verdict on a renewal broke its session if it came in two packets](split-verdict-breaks-a-session.md)
 - [A write error in `$TMPDIR` gave a receipt for a photo with 2 MB of zeros](spool-error-gives-receipt-for-zeros.md)
 - [A backend that missed an acceptance applied it to a later restore](stale-accepted-mark-accepts-a-later-copy.md)
+- [In an upgrade, a stale snapshot is still taken for the store if the latest events are all small items](stale-clone-passes-behind-small-items.md)
 - [After a power cut, backends with empty disks were counted twice, and no verdict came](stale-count-doubles.md)
 - [A backend that woke from a hang applied an old lift over a later revocation](stale-lift.md)
 - [When UDP fails in mid-session, a slow or unreachable proxy keeps the session off the bridge for up to two minutes](stale-proxy-keeps-a-session-off-the-bridge.md)
@@ -834,6 +864,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A phone with two networks could not connect for as long as a flood of handshakes lasted](two-networks-never-knock-twice.md)
 - [When two of five backends had NATS, the other three kept their phones](two-of-five-get-no-phones.md)
 - [Nodes whose two secrets had both been retired formed a second fleet](two-retired-secrets.md)
+- [A backend that stays out for a withdrawn token key is let in by another stale one](two-stale-backends-let-each-other-in.md)
 - [On MinIO, a photo whose name ends in `__XLDIR__` could not be read once it had a text type](typed-hidden-photo-cannot-be-read.md)
 - [A session that never acknowledged held 120 kB of probes' records, and counted as 4](unacknowledged-probes-pile-up.md)
 - [With no stream at all, a backend kept every event if JetStream never answered its listing](unanswered-listing-keeps-every-event.md)
@@ -866,6 +897,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A kept update is lost if another key's has its sequence](updates-of-two-keys-share-a-sequence.md)
 - [`homing check` and `/ready` passed a bucket that refuses CopyObject](upgrade-gate-passes-a-bucket-without-copy.md)
 - [An upgrade gave the fleet to a stale clone](upgrade-gives-the-fleet-to-a-stale-clone.md)
+- [The upgrade's step 4 saves a ledger without its log, and the next command deletes the log](upgrade-step-saves-a-ledger-without-its-log.md)
 - [After an app's upgrade, a keyed update is answered `read` and never shown, if an earlier plain one had its sequence](upgraded-app-drops-a-keyed-update.md)
 - [A rolling upgrade by the manual stalls at step 4, with all receipts stopped, because no new backend can become ready there](upgraded-backend-is-never-ready-in-its-step.md)
 - [A gateway on loopback is never ready after the upgrade if it cannot write beside its settings](upgraded-gateway-on-loopback-serves-nobody.md)
@@ -877,8 +909,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing keys use-secret` passes over a paused backend after the balancer has restarted](use-secret-misses-a-paused-backend.md)
 - [`homing keys use-secret` misses a relayed backend](use-secret-misses-a-relayed-backend.md)
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
-- [A vanished photo's refusal is forgotten](vanished-photos-refusal-is-forgotten.md)
 - [An idle forwarded connection stays open after its service's machine has vanished, though the client asked for TCP keep-alive](vanished-service-is-never-noticed.md)
+- [`check` and `verify` pass a restored ledger, and `recover` then deletes the keys that events gave](verify-before-recover-deletes-announced-keys.md)
 - [`verify` passed a truncated photo of an earlier release](verify-passes-a-truncated-migrated-photo.md)
 - [On a bucket that keeps versions, each receipt was slower than the last](versioned-bucket-slows-with-every-photo.md)
 - [After a rolling restart, the `via` subjects of the first backends had no responders](via-after-a-rolling-restart.md)
