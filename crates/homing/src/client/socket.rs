@@ -2,10 +2,12 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 
+use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -27,7 +29,9 @@ pub(super) struct Port {
 }
 
 pub(super) struct PathSocket {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
+    /// It ends if the system kills the socket, which wakes no reader on Linux.
+    killed: Mutex<Pin<Box<dyn Future<Output = ()> + Send>>>,
     state: UdpSocketState,
     pub address: SocketAddr,
     is_dead: AtomicBool,
@@ -71,7 +75,7 @@ impl Port {
                 src_ip: None,
             };
             let PathSocket { socket, state, .. } = &self.socket;
-            let sent = state.try_send(socket.into(), &transmit);
+            let sent = state.try_send((&**socket).into(), &transmit);
             sent.inspect_err(|error| self.socket.note(error))
         };
         // A size probe that is refused must not take the datagram after it down too.
@@ -87,9 +91,11 @@ impl PathSocket {
         let state = UdpSocketState::new((&socket).into())?;
         // Some systems refuse a large queue instead of capping it, and theirs will do.
         let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(KERNEL_QUEUE);
+        let socket = Arc::new(UdpSocket::from_std(socket)?);
         Ok(Self {
             address: socket.local_addr()?,
-            socket: UdpSocket::from_std(socket)?,
+            killed: Mutex::new(Box::pin(killed(socket.clone()))),
+            socket,
             state,
             is_dead: AtomicBool::new(false),
         })
@@ -118,7 +124,7 @@ impl PathSocket {
         metas: &mut [RecvMeta],
     ) -> Poll<usize> {
         self.poll_recv_with(cx, || {
-            self.state.recv((&self.socket).into(), buffers, metas)
+            self.state.recv((&*self.socket).into(), buffers, metas)
         })
     }
 
@@ -129,7 +135,10 @@ impl PathSocket {
     ) -> Poll<usize> {
         while !self.is_dead() {
             // A socket that was shut down stays readable, and never has anything to read.
-            if ready!(self.socket.poll_recv_ready(cx)).is_err() || self.is_shut_down() {
+            if self.killed.lock().as_mut().poll(cx).is_ready()
+                || ready!(self.socket.poll_recv_ready(cx)).is_err()
+                || self.is_shut_down()
+            {
                 self.is_dead.store(true, Ordering::Relaxed);
                 break;
             }
@@ -154,13 +163,25 @@ impl PathSocket {
         matches!(readiness, Poll::Ready(Ok(ready)) if ready.is_read_closed())
     }
 
-    /// No ICMP message causes these errors, so only this device can have.
     fn note(&self, error: &io::Error) {
-        use io::ErrorKind::{BrokenPipe, ConnectionAborted, NotConnected};
-        if matches!(error.kind(), BrokenPipe | ConnectionAborted | NotConnected) {
+        if is_fatal(error) {
             self.is_dead.store(true, Ordering::Relaxed);
         }
     }
+}
+
+/// No ICMP message causes these errors, so only this device can have.
+fn is_fatal(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, NotConnected};
+    matches!(error.kind(), BrokenPipe | ConnectionAborted | NotConnected)
+}
+
+async fn killed(socket: Arc<UdpSocket>) {
+    let take = || match socket.take_error() {
+        Ok(Some(error)) if is_fatal(&error) => Ok(()),
+        _ => Err(io::ErrorKind::WouldBlock.into()),
+    };
+    _ = socket.async_io(Interest::ERROR, take).await;
 }
 
 #[cfg(test)]
