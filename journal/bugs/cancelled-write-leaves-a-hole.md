@@ -13,3 +13,6 @@
 **Tests.** `a_write_that_is_cancelled_midway_goes_whole_and_before_the_next` fails without the fix. `a_cancelled_write_ends_with_its_streams_abort_or_release` guards the two ways to stop it. Both call the objects of Kotlin and Swift from Rust.
 
 **Cost.** A stream keeps one cancelled write's bytes until they are queued. A write that does not fit at once costs a task.
+
+**An independent reading.** Three Kotlin coroutines wrote framed messages of up to 900 kB to one stream, under timeouts of 1 to 24 ms, on the default and the unconfined dispatchers. The library before the fix left a hole in 8 runs of 8, and this one in none of 12.
+A release or an abort after a cancelled write reset the service's connection. The app cannot tell whether a cancelled write was sent, and about one in eight was, so it should not simply write the same bytes again.

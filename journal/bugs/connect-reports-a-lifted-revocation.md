@@ -11,3 +11,5 @@
 **Tests.** The fault case `connect-reports-a-lifted-revocation`, and `an_old_refusal_is_no_answer_to_a_new_call`.
 
 **Cost.** Nothing measurable.
+
+**An independent reading.** From Kotlin, each of nine calls by a revoked client still heard the refusal, within 3.6 s, and the first call after the lift was served.

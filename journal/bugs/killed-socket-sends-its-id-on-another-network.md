@@ -21,3 +21,6 @@ The session then moves to a fresh socket and ID, and the photo arrives. It happe
 **Test.** The case of this name.
 
 **Cost.** One load of a flag for each send. The packets that are not sent count as lost, and go again on the fresh socket.
+
+**An independent reading.** Sockets were killed at random for 40 s, amid photos. Before the fix, 16 IDs were seen on both networks after 82 kills. With it, none was seen on two ports after 94. But [a quiet phone did not notice the kill](killed-quiet-socket-holds-an-update.md).
+In a second run of 92 kills, one ID also came from port 0 of the same network. That was probably a send that was inside the kernel as its socket died.

@@ -13,3 +13,6 @@
 **Tests.** The case of this name, whose count without the fix depends on how the heartbeats fall. The story `a_lapsed_backend_that_answers_calls_holds_up_no_revocation_beside_one_without_nats` needs no luck: all of 200 revocations must be confirmed, on each of eight seeds. It fails with the first fix.
 
 **Cost.** None.
+
+**An independent reading.** A backend merges and enforces a call's revocations before it answers, and no other question shares a call's number, so its answer does prove that it has them.
+Forty drivers on a lapsed backend were revoked beside a gateway, in four runs: at rest, and while that backend lost NATS, while it was paused, and while the ledger was paused. None got an echo after its `revoked`.

@@ -15,3 +15,5 @@ The step names only "that file", and `own_ledger::remove_ledger` deletes `v2/led
 **Test.** The case `upgrade-step-saves-a-ledger-without-its-log`, which copies the files that the step names. In its control, the operator copies `v2/ledger.sqlite*`.
 
 **Cost.** None.
+
+**An independent reading.** The case copies what the step names, so it follows the text. No other page tells an operator to copy that file without its log.
