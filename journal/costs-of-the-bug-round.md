@@ -41,7 +41,7 @@ Most costs below are counted from the code. Their figures are from single runs o
 | [Asking for room](bugs/photo-past-its-quota-is-sent-again-and-again.md) | An item that was refused for room takes one more round trip once there is room. | No |
 | [Equal shares for waiting items](bugs/few-drivers-defer-everyones-items.md) | A worker keeps a map of the drivers that have uploads. | No |
 | [Updates beside a busy worker](bugs/busy-worker-delays-an-update-by-a-standby.md) | Phones with cold standbys send as many keep-alives to a busy fleet as to an idle one, and a busy backend copies late updates. | No |
-| [Cancelled writes](bugs/cancelled-write-leaves-a-hole.md), and [killed sockets](bugs/killed-socket-sends-its-id-on-another-network.md) | A stream keeps one cancelled write's bytes until they are queued. Each send of a client first checks that its socket lives. | No |
+| [Cancelled writes](bugs/cancelled-write-leaves-a-hole.md), and [killed sockets](bugs/killed-socket-sends-its-id-on-another-network.md) | A stream keeps one cancelled write's bytes until they are queued. Each send of a client first checks that its socket lives. [To notice a kill while it is quiet](bugs/killed-quiet-socket-holds-an-update.md), each socket takes two more allocations, and each read one more poll. | No |
 | [Returning from the second link](bugs/connect-stays-on-the-costly-link.md) | Once `homing connect --no-standby` has crossed to its second link, it has a cold standby's keep-alives until the routes change. A new session takes 0.5 s longer while the first link is dead. | No |
 
 The benchmarks that would show these are `bench/store`, `bench/gateway` with `--routes named-http,named-http2,http3`, `bench/dispatch`, `bench/uploads` and `scenarios/pelican-slice.toml`.
@@ -168,7 +168,7 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | An app that exits while it owes bytes stays present, and a long wait hides a dead backend. | [Its bug](bugs/ends-of-a-stream-are-noticed-late.md) | The first holds for the session, but not for the driver's presence. The second is a trade. |
 | Requests to a service with no TCP timestamps fail for want of ports. | [Its bug](bugs/left-connection-cuts-an-upload-at-a-proxy.md) | It compares three ways, and does not prove that there is no other. |
 | Pings that wait outside any backend are saved after a new run's. | [Its bug](bugs/restarted-apps-pings-pass-older-ones.md) | None |
-| In an outage of the ledger, a plain update below many keyed ones waits. | [Its bug](bugs/ledger-outage-stops-a-plain-update.md) | None |
+| In an outage of the ledger, a plain update below many keyed ones waits. | [Its bug](bugs/ledger-outage-stops-a-plain-update.md) | It rests on a bound of memory, and does not prove that 32 is the most. |
 | No `homing.gone` follows a backend with no lease whose whole fleet is replaced. | [Its bug](bugs/leaseless-backend-is-never-announced-gone.md) | None |
 | A listing lacks a photo that MinIO hides. | [Its bug](bugs/whole-listing-lacks-a-hidden-photo.md) | None |
 | A backend cannot notice the cut of a NATS server that is not advertised. | [Its bug](bugs/arrival-is-lost-with-a-route.md) | It holds, but backends could repeat every arrival at intervals. |
@@ -188,6 +188,7 @@ These have a likely fix, which was not built.
 | [A planned stop drops events if NATS is away for all of `backend.drain_limit`](bugs/drain-drops-a-departure-while-nats-is-away.md). | Leaving them in the ledger |
 | [No answer is `offline` while a backend lacks NATS](bugs/backend-without-nats-hides-who-is-offline.md). | An answer, or a promise to admit nobody, by way of the ledger |
 | [A download stays behind a policer after a pause](bugs/download-after-a-pause-stays-behind-a-policer.md). | Going by the latest round trips, and not the smoothed one |
+| [A firewall that blocks only outbound UDP passes for a false alarm](bugs/firewall-passes-for-a-false-alarm.md). | Counting none while the path's bridge is open |
 
 A replaced route's retry with other headers [can still show](bugs/replaced-routes-retry-has-no-trace.md) if the ledger has no trace of it, or does not answer. A rule on the phone was tried, and [lost plain updates](bugs/kept-update-swallows-an-offline-one.md).
 The lasting collapse of NATS in the run at scale [was not reproduced](bugs/overloaded-nats-stays-collapsed.md) on one machine.

@@ -10,6 +10,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
+- [A firewall that blocks only outbound UDP passes for a false alarm](firewall-passes-for-a-false-alarm.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
@@ -91,6 +92,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A replaced route's plain retry is shown once the backends have forgotten its key](superseded-update-is-shown-after-a-restart.md)
 - [A plain update that was `superseded` is shown when it is sent again with `Homing-Keep`](superseded-update-is-shown-once-it-is-kept.md)
 - [A vanished photo's refusal is forgotten](vanished-photos-refusal-is-forgotten.md)
+- [A backend that has just woken puts a new run's pings before the earlier run's](woken-backend-dates-a-new-runs-pings-too-early.md)
 
 ## Proven impossible to fix
 
@@ -425,6 +427,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`homing keys status` exits with 0 although a balancer did not answer it](keys-status-passes-a-silent-balancer.md)
 - [A balancer that is killed within a second of a receipt forgets its step](killed-balancer-forgets-the-last-second.md)
 - [A killed import left an erased photo's bytes](killed-import-leaves-an-erased-photos-bytes.md)
+- [A quiet phone does not notice that its socket was killed](killed-quiet-socket-holds-an-update.md)
 - [A killed socket is not replaced on the path that carries the session while a move is unanswered](killed-socket-of-old-path-not-replaced.md)
 - [A killed socket sends its ID on another network](killed-socket-sends-its-id-on-another-network.md)
 - [In Kotlin, `shutdown()` swallowed an update, and results that the app had were doubted](kotlin-guesses-at-dropped-results.md)
@@ -825,6 +828,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that alone lost the store or NATS never sent a stock client away](stock-phone-stranded.md)
 - [A stopping backend idled through its drain, and then dropped events that had waited for a stream](stop-drops-a-large-held-backlog.md)
 - [A planned stop while NATS was away dropped every kept event in silence](stop-drops-kept-events.md)
+- [After an outage of NATS, a restarted app's ping passes those that a stopping backend holds](stopped-backends-pings-are-not-waited-for.md)
 - [A store stayed full until 512 KiB were free for each backend](store-stays-full.md)
 - [If the store's clock was slow, a repeated deletion erased a later photo](stores-slow-clock-erases-a-resent-photo.md)
 - [One IPv6 datagram takes a healthy IPv4 balancer out of service](stray-ipv6-packet-isolates-a-balancer.md)
