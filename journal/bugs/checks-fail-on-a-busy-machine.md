@@ -38,3 +38,5 @@ Each passed once in a full run on a busy machine, which turns CI red. Both fault
 Each then failed for its stated reason in twelve runs of twelve, and passed its control.
 
 An independent reading of the second saw it pass 4 times in 8 before that change, and fail for its reason 12 times in 12 after it. But `ss -K` needs a kernel option, so the case now also waits for the backend to lose NATS before Ann arrives. That alone gave 8 in 8.
+
+`erased-body-stays-in-the-ledgers-files` broke once, when a running backend's passing file went between the case's listing and its reading. The case now takes a file that has gone for empty. Its check is the same.

@@ -10,6 +10,7 @@ import faults.cases.events  # noqa: F401  # The kit cannot be imported before it
 from faults.kit.split import driver_in, split
 from faults.kit.tools import Site
 from rig.case import case, expect, need, until
+from rig.photos import Folder
 from rig.postgres import Ledger, program
 from rig.process import ROOT, run, sh
 
@@ -41,9 +42,10 @@ def erased_body_stays_in_the_ledgers_files(control: bool) -> None:
     site, secret = Site(), os.urandom(8).hex().encode()
     site.store_item("parcel", "signature", secret * (1000 if control else 200))
 
-    def holders() -> list[Path]:
-        files = [it for it in site.folder.rglob("*") if it.is_file()]
-        return [it for it in files if secret in it.read_bytes()]
+    def holders() -> list[str]:
+        # The backend's own passing files may go between the listing and the reading.
+        folder = Folder(site.folder)
+        return [it for it in folder.keys("") if secret in (folder.read(it) or b"")]
 
     need(holders(), "no file has the body")
     site.photos("delete", "--driver", "ann")
