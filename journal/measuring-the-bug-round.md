@@ -58,6 +58,23 @@ The same method gave these for 3229c4d7.
 A folder stored 2,100, 1,319 and 1,836 photos a second, against the release's 1,855, 1,236 and 1,877. Each took 3.47, 3.30 and 3.33 ms of CPU, against 3.31, 3.56 and 3.38.
 A balancer's peak through sockets, with packets of 100 bytes, was 269, 309 and 293 thousand a second at d54fbbfe, against the release's 280, 301 and 276. That includes the cost of shedding junk first.
 
+## At the round's end
+
+The same method gave these for df761924. The third turn of each commit met a busy host. Later changes, among them one to the client's receive path, are not in it.
+
+| Job | Route | a895c637 | df761924 | Ratio of medians |
+|---|---|---|---|---|
+| Small | TCP | 20,080, 20,940, 18,035 | 20,368, 19,094, 18,070 | 0.95 |
+| Small | HTTP/1 | 18,317, 18,628, 17,316 | 16,535, 18,533, 15,789 | 0.90 |
+| Small | HTTP/2 | 18,124, 18,969, 15,106 | 14,284, 18,020, 14,804 | 0.82 |
+| Small | HTTP/3 | 16,022, 15,899, 14,054 | 17,238, 18,700, 12,055 | 1.08 |
+| Upload | TCP | 460, 572, 434 | 433, 553, 383 | 0.94 |
+| Upload | HTTP/1 | 284, 412, 268 | 264, 314, 252 | 0.93 |
+| Upload | HTTP/2 | 434, 475, 375 | 278, 304, 237 | 0.64 |
+| Upload | HTTP/3 | 388, 396, 295 | 235, 287, 260 | 0.67 |
+
+A folder stored 2,473, 2,229 and 1,469 photos a second, against the release's 2,469, 2,610 and 1,648. Each took 3.01, 3.09 and 3.81 ms of CPU, against 2.71, 2.63 and 3.29, which is 14% more.
+
 ## The slice
 
 `scenarios/pelican-slice.toml` broke no promise in three runs of either commit, in release builds with thin LTO.
