@@ -9,8 +9,10 @@ That came in 5 runs of 5, and in none on 83efc869 or without the pause.
 
 **Cause.** Every ping that a backend read within 450 ms of waking was dated from the start of the pause, even on a session that began after it. The other backend still held the first run, and took the second run's ping for an earlier one.
 
-**Fix.** A ping is not dated before the start of its run's session on that backend.
+**Fix.** A ping is not dated before the start of its run's session on that backend. If that session is gone and the run's first ping was itself read on waking, its pings keep the time of their reading.
 
-**Limit.** Only the driver's newest session there is known. A run that begins and is closed or followed by another, before the question about it comes, is still dated from the pause if it pinged within those 450 ms.
+**What failed.** The first fix had only the first rule. Apps that restarted at random beside pauses, with the stream away, still had pings out of order in most runs, since some had closed their sessions by the time of the question.
 
-**Test.** The case `app-restarts-onto-a-backend-that-has-just-woken`.
+**Limit.** A run that had a session before the pause, sends its very first ping into it, and closes, is taken for a new one. Its pings can then follow the next run's, as they could before any ping was dated back.
+
+**Tests.** The cases `app-restarts-onto-a-backend-that-has-just-woken` and `app-closes-on-a-backend-that-has-just-woken`.

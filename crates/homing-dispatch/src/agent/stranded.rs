@@ -123,10 +123,19 @@ impl<H: Host> Agent<H> {
     pub(super) fn send_stranded(&mut self, now: Duration, to: BackendId, runs: &[Run]) {
         self.notice_pause(now);
         let mut pings = self.host.stranded_pings(runs);
-        for ping in &mut pings {
+        let waited = |ping: &Stranded| {
             let read_at = now.saturating_sub(ping.age);
-            let waited = read_at - self.pauses.earliest(read_at);
-            ping.age += waited.min(self.session_age(ping).unwrap_or(waited));
+            read_at - self.pauses.earliest(read_at)
+        };
+        // These runs may have begun after the pause, so only a session can show that their pings waited.
+        let firsts = pings
+            .iter()
+            .filter(|it| it.sequence == 0 && !waited(it).is_zero());
+        let new = BTreeSet::from_iter(firsts.map(|it| it.instance));
+        for ping in &mut pings {
+            let is_new = new.contains(&ping.instance);
+            let most = self.session_age(ping).or(is_new.then_some(Duration::ZERO));
+            ping.age += waited(ping).min(most.unwrap_or(Duration::MAX));
         }
         for page in pings.chunks(PINGS_PER_MESSAGE) {
             self.send(to, Message::Pings(page.to_vec()));

@@ -4,6 +4,7 @@ import base64
 import hmac
 import signal
 import time
+from functools import partial
 
 from faults.kit import app as sourced
 from faults.kit.dispatch import App, add_backend, start, stored
@@ -156,14 +157,16 @@ def app_restarts_while_its_backend_stops_without_nats(control: bool) -> None:
     check(server, 4)
 
 
-@case()
-def app_restarts_onto_a_backend_that_has_just_woken(control: bool) -> None:
-    """While the stream is away, 8 apps ping on one backend, and restart as the other wakes. In the control none pauses."""
+def restart_beside_a_pause(control: bool, closes: bool) -> None:
     server = Nats(jetstream=True).start()
     fleet, dispatcher = start(2, NAMED, server=server)
     pings, drivers = dispatcher.follow("ping.*"), [f"d{it}" for it in range(8)]
     opens = {it: f"open {it} {it} {fleet.token(it)}" for it in drivers}
     earlier, later = ({it: sourced.App(fleet) for it in drivers} for _ in range(2))
+
+    def has_heard(body: bytes) -> bool:
+        return any(it.data == body for it in pings)
+
     time.sleep(2)
     if not control:
         fleet.backends[1].pause()
@@ -179,9 +182,26 @@ def app_restarts_onto_a_backend_that_has_just_woken(control: bool) -> None:
     time.sleep(0.1)
     for driver, app in later.items():
         app.tell(f"20 {opens[driver]}\n20 ping {driver}-2")
+    if closes:
+        for driver, app in later.items():
+            last = f"{driver}-2".encode()
+            need(until(partial(has_heard, last), 30), "a later ping is not heard")
+            app.tell("20 close")
     time.sleep(3)
     server.add_stream("E", "homing.ping.*")
     need(until(lambda: len(stored(server)) >= 2 * len(drivers), 30), "some are lost")
     kept = [it.decode() for it in stored(server)]
     in_order = all(kept.index(f"{it}-1") < kept.index(f"{it}-2") for it in drivers)
     expect(in_order, f"the stream has the pings in the order {kept}")
+
+
+@case()
+def app_restarts_onto_a_backend_that_has_just_woken(control: bool) -> None:
+    """While the stream is away, 8 apps ping on one backend, and restart as the other wakes. In the control none pauses."""
+    restart_beside_a_pause(control, closes=False)
+
+
+@case()
+def app_closes_on_a_backend_that_has_just_woken(control: bool) -> None:
+    """The same, but each second run closes its session once its ping is heard."""
+    restart_beside_a_pause(control, closes=True)
