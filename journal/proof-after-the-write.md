@@ -48,10 +48,10 @@ So the ledger's record now says exactly what the store must and may hold, and a 
 - **A bucket's address that is turned to such a clone.** A bucket has no device, so the backend reads what it would have read without the turn. Whichever side gets the next mark stays the store.
 - **An address that alternates between two buckets.** The write and the last read can reach one, and the label's read the other. Each answer is then the one that a single sound bucket gives.
 - **A ledger and a store that go back together,** once every backend that knew has lost its disk. What is left is exactly a fleet that stopped at the time of the backup.
-- **A lost small item that no mark followed,** once its backend has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
+- **A lost small item that no mark followed,** while its backend is down or once that has lost its disk. In one run the item came just after the backup, and in the other it never came. The store and the ledger are the same in both.
   Only a receipt that waited for a write to the store would differ, and small items get theirs while the store is full. A mark follows within about a second.
   While the store has room, each receipt could wait for such a write. That was weighed and not built: marks would add up to two seconds to each receipt, and a write of its own would double the store's writes and tie small items to a stalled store.
-  So for that second the bug is a choice, and only for a full store is it forced. It takes the loss of the backend's disk as well, and a restore that skips `recover` or a failover with `standby=asynchronous`.
+  So for that second the bug is a choice, and only for a full store is it forced. It also takes that backend's absence, and a restore that skips `recover` or a failover with `standby=asynchronous`.
 - **The `fsync` of a standby that it has never reached.** With that on or off, the standby sends its primary the same words, and the backend none. Going on is a choice for availability, and not forced: waiting would stop receipts whenever a listed host is down as a backend starts.
   The primary's list of standbys does not settle it. In one run the silent host is cut off, and confirms commits. In another it is the dead former primary, and a sound standby that the URL does not list has replaced it.
   A role without `pg_monitor` sees no standby's address, so both show one standby that the backend has not reached, and the second is an ordinary failover that must go on.
@@ -76,3 +76,5 @@ A mark takes two commits and a reading of the clock, one read of each later part
 
 **An independent reader's verdict.** The arguments for the clone that nobody answers, the turned and alternating addresses, and both unseen restores hold.
 Those for the last release and the standby claimed too much, and are narrowed above as that reader said.
+A second reader checked the later arguments. That for the standby holds: a plain role saw a standby's user and `application_name`, and no address.
+That for the lost small item holds, but asked for the loss of a disk. Another backend gave the second receipt while the first was merely dead, and it now says so.

@@ -40,3 +40,5 @@ Each then failed for its stated reason in twelve runs of twelve, and passed its 
 An independent reading of the second saw it pass 4 times in 8 before that change, and fail for its reason 12 times in 12 after it. But `ss -K` needs a kernel option, so the case now also waits for the backend to lose NATS before Ann arrives. That alone gave 8 in 8.
 
 `erased-body-stays-in-the-ledgers-files` broke once, when a running backend's passing file went between the case's listing and its reading. The case now takes a file that has gone for empty. Its check is the same.
+
+An independent reading of the first saw two marks get through the old set-up, and finds the new one as strict. A mark that is on its way as the bucket fills cannot spoil it on any machine, since the ledger has recorded its beginning before the backup.

@@ -15,3 +15,6 @@ The announced key keeps its bytes and is not barred, so it can get the receipt b
 **Cost.** If a backup was cut short and the ledger is PostgreSQL's, the operator must choose, where the commands used to guess rightly.
 
 **Tests.** The case of this name, `import-takes-a-grown-copy`, `recover-takes-a-grown-copy` and `import-leaves-the-receipt-with-half-a-photo`.
+
+**An independent reading.** The changed `recover-keeps-the-digest-of-half-a-photo` is as strict as before: it keeps both of its checks, and adds two. What it gives up is the guess, which no release promised.
+`import-leaves-the-receipt-with-half-a-photo` passed before this fix too, and fails once `import` raises no doubt. The fix brought two bugs, about [a repeated import](repeated-import-undoes-the-operators-choice.md) and [a deletion by age](deletion-by-age-leaves-an-undecided-copy.md).

@@ -77,6 +77,6 @@ pub use rules::receipts::{Claim, Claimed, IsOverQuota, Quota};
 pub use rules::remnants::{DropRemnant, ListRemnants};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
-pub use rules::room::{Checkpoint, TryRoom};
+pub use rules::room::{Checkpoint, ReadFreeBytes, TryRoom};
 pub use rules::witness::CountCommits;
 pub use script::Operation;

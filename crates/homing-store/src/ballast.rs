@@ -4,12 +4,13 @@
 //!
 //! A command that needs its room frees it. Backends free half of it once a folder's own ledger is full.
 //! No new item takes that ledger's room, so the ballast is whole again before the store is.
+//! But SQLite's file never shrinks, so small items may take what a deletion has freed inside it.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use homing_ledger::{Checkpoint, TryRoom};
+use homing_ledger::{Checkpoint, ReadFreeBytes, TryRoom};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::folder::Folder;
@@ -22,6 +23,8 @@ const EVERY: Duration = Duration::from_secs(2);
 const NEARLY_FULL: u64 = 4 << 30;
 /// With less room than this, the ledger is tried.
 const FULL: u64 = 64 << 10;
+/// The ledger's file has room for the small items that are under way if this much of it is free.
+const ROOMY: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 struct Sizes {
@@ -114,6 +117,11 @@ impl Inner {
         }
     }
 
+    /// Whether a folder's own ledger takes small items without growing.
+    pub async fn has_free_pages(&self) -> io::Result<bool> {
+        Ok(self.run(&ReadFreeBytes).await? >= ROOMY)
+    }
+
     pub async fn keep_ballast(&self) {
         while self.shelf.folder().is_some() {
             if let Err(error) = self.review_ballast().await {
@@ -161,5 +169,10 @@ fn a_ballast_settles_within_the_room_and_keeps_half_for_a_deletion() {
         let first = wanted(held, room);
         assert!(first >= held.min(whole / 2) && first <= whole.min(held + room));
         assert_eq!(wanted(first, held + room - first), first);
+        match is_full {
+            true => assert!(first <= whole / 2, "a full ledger gets no room"),
+            false if held + room >= 2 * whole => assert_eq!(first, whole),
+            false => assert!(first >= held.max((held + room).min(whole) / 2)),
+        }
     }
 }

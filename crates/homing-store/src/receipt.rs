@@ -144,6 +144,7 @@ impl Inner {
             claim.digest = shelf::digest(&photo);
             claim.label = self.health.label().await;
             if let Err(full) = self.spare_ballast(claim.bytes).await
+                && !self.has_free_pages().await?
                 && self.row(&claim.driver, &item.id).await?.is_none()
             {
                 return Err(full);

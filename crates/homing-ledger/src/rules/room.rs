@@ -24,6 +24,25 @@ impl Operation for TryRoom {
     fn read(&self, _: &mut Results) {}
 }
 
+/// How many bytes of SQLite's file hold nothing, as after a deletion. New rows take those first.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadFreeBytes;
+
+impl Operation for ReadFreeBytes {
+    type Output = u64;
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size",
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> u64 {
+        results.one().count()
+    }
+}
+
 /// Moves SQLite's log into its tables. It logs a warning if it cannot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Checkpoint {

@@ -300,8 +300,10 @@ impl Inner {
                 }
                 self.record_store(&losses, &mut created).await?;
             }
-            // A folder that was unmounted meanwhile would look like one with no more photos.
-            label::read(shelf.label().await?)?;
+            // Another store, or a folder that was unmounted meanwhile, would look like one with no more photos.
+            let found = label::read(shelf.label().await?)?;
+            let (state, head) = (State::Open, ledger.run(&ReadHead).await?);
+            label::judge(&found, &self.location, &Head { state, ..head })?;
             io::Result::Ok(ledger.run_everywhere(&SetState(State::Open)).await?)
         };
         opened.await.map_err(left_closed)?;

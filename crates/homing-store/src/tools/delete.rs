@@ -123,14 +123,28 @@ impl PhotoStore {
 }
 
 impl Inner {
+    /// Erases a receipt's photo, and says whether it was whole. It may have been mended under another key since its row was read.
+    pub(super) async fn erase(&self, mut photo: Photo) -> io::Result<bool> {
+        loop {
+            let was_whole = self.erase_key(&photo).await?;
+            if was_whole || photo.erased {
+                return Ok(was_whole);
+            }
+            match self.row(&photo.driver, &photo.item).await? {
+                Some(now) if now.at_us == photo.at_us && now.key != photo.key => photo = now,
+                _ => return Ok(false),
+            }
+        }
+    }
+
     /// Marks the row, and deletes what it names. The key goes first, so that a repeat or `verify` cannot link it again.
-    pub(super) async fn erase(&self, photo: Photo) -> io::Result<bool> {
+    async fn erase_key(&self, photo: &Photo) -> io::Result<bool> {
         if photo.digest.is_none() && !photo.erased {
-            reconcile::examine(self, &photo).await?;
+            reconcile::examine(self, photo).await?;
         }
         // A part is split only from earlier ones.
         for part in 0..Part::of_driver(&photo.driver, self.ledger.parts()).index {
-            self.drop_remnant(part, &photo).await?;
+            self.drop_remnant(part, photo).await?;
         }
         let was_whole = self
             .run(&Erase {
@@ -138,15 +152,15 @@ impl Inner {
                 forget: false,
             })
             .await?;
-        if !is_undecided(&photo) {
+        if !is_undecided(photo) {
             self.shelf.delete(&photo.key).await?;
         }
         // A bucket's listing may hide these. A folder's link holds room that the next commits may need.
-        if !places::is_write(&photo) || (was_whole && self.shelf.folder().is_some()) {
+        if !places::is_write(photo) || (was_whole && self.shelf.folder().is_some()) {
             self.shelf
                 .delete(&layout::under(NAMED, &photo.driver, &photo.item))
                 .await?;
-            earlier::delete_claims(&self.shelf, &photo).await?;
+            earlier::delete_claims(&self.shelf, photo).await?;
         }
         Ok(was_whole)
     }

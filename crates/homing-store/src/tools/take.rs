@@ -104,7 +104,10 @@ impl Taking<'_> {
                 row.digest = store.digest(&row.key).await?;
             }
             corrects = is_vouched && row.digest.is_some() && row.digest != photo.digest;
-            if !is_vouched && may_be_cut_short(&row, &bytes) {
+            // The operator's choice between the two bars the key that the row had meanwhile.
+            let choice = ReadBar(reconcile::undecided(&[row.clone(), photo.clone()]).photo_key());
+            if !is_vouched && may_be_cut_short(&row, &bytes) && store.run(&choice).await?.is_none()
+            {
                 let key = store
                     .doubt(&row, bytes, Some(self.accepted.written))
                     .await?;

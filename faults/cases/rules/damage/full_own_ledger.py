@@ -5,9 +5,9 @@ from pathlib import Path
 
 from faults.kit.dispatch import App
 from faults.kit.split import start_app
-from rig.case import case, expect, need, say
+from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, drain
-from rig.process import HOMING, sh
+from rig.process import HOMING, run, sh
 
 DISK_MIB = 40
 
@@ -67,3 +67,37 @@ def spent_ballast_leaves_a_folder_full_for_good(control: bool) -> None:
     )
     app = start_app(fleet, "cat")
     expect(app.does("upload 1 - ../ann/body", 60), "no receipt follows the deletion")
+
+
+def stores_small_items(fleet: Fleet, driver: str, count: int) -> bool:
+    app = start_app(fleet, driver)
+    Path(driver, "body").write_bytes(os.urandom(4000))
+    for first in range(0, count, 20):
+        for delivery in range(first, first + 20):
+            app.tell(f"upload {delivery} status body")
+        if not all((app.line(60) or "").startswith("ok") for _ in range(20)):
+            return False
+    return True
+
+
+@case()
+def emptied_ledger_takes_no_small_items(control: bool) -> None:
+    """Two backends share a full folder, whose small items are all erased. In the control it is not full."""
+    sh("mkdir -p fleet/photos; mount -t tmpfs -o size=128m,mode=700 none fleet/photos")
+    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    need(until(Path("fleet/photos/v2/ballast").exists, 30), "there is no ballast")
+    need(stores_small_items(fleet, "ann", 1000), "a sound store gives no receipt")
+    if not control:
+        run("dd", "if=/dev/zero", "of=fleet/photos/rest", "bs=4k", check=False)
+    fleet.homing("photos", "delete", "--driver", "ann", "--forget")
+    if not control:
+        # A megabyte of what the log has given up, as a photo would take it.
+        sh("head -c 1M /dev/zero > fleet/photos/more")
+    need(
+        until(lambda: Path("fleet/photos/v2/ballast").stat().st_size, 30),
+        "the ballast stays empty",
+    )
+    expect(
+        stores_small_items(fleet, "bob", 400),
+        "the ledger is empty, and small items wait",
+    )

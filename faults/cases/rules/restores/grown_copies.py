@@ -2,8 +2,10 @@
 
 import json
 import os
+import time
 from pathlib import Path
 
+from faults.kit.earlier import EarlierSite
 from faults.kit.tools import Site
 from rig.case import case, expect, given, need
 from rig.postgres import Ledger
@@ -32,7 +34,7 @@ def expect_the_photo(site: Site) -> None:
     expect(sizes == [len(PHOTO)], f"its events give the sizes {sizes}")
 
 
-def import_beside(restored: bytes, damaged: bytes) -> None:
+def import_beside(restored: bytes, damaged: bytes, again: bool = False) -> None:
     site = Site(dispatch=True, ledger=(ledger := Ledger()))
     site.store("ann", "early", b"photo")
     backup = ledger.back_up()
@@ -49,6 +51,10 @@ def import_beside(restored: bytes, damaged: bytes) -> None:
     for key in undecided(site):
         if (site.folder / key).read_bytes() != PHOTO:
             (site.folder / key).unlink()
+    if again:
+        site.photos("verify")
+        site.photos("import", "damaged", check=False)
+        expect(site.read("ann", "parcel") == PHOTO, "the choice is undone")
     expect_the_photo(site)
 
 
@@ -62,6 +68,13 @@ def import_takes_a_grown_copy(control: bool) -> None:
 def import_leaves_the_receipt_with_half_a_photo(control: bool) -> None:
     """The backup's file is cut short. In the control it is whole."""
     import_beside(PHOTO if control else PHOTO[:32_768], PHOTO)
+
+
+@case()
+def repeated_import_undoes_the_operators_choice(control: bool) -> None:
+    """The operator has kept the shorter copy. In the control it was the longer."""
+    copies = (PHOTO[:32_768], PHOTO) if control else (PHOTO, PHOTO + GARBAGE)
+    import_beside(*copies, again=True)
 
 
 @case()
@@ -82,3 +95,24 @@ def recover_takes_a_grown_copy(control: bool) -> None:
         if service.objects[key][0] != PHOTO:
             del service.objects[key]
     expect_the_photo(site)
+
+
+@case()
+def deletion_by_age_leaves_an_undecided_copy(control: bool) -> None:
+    """Release 0.3.0 wrote the photo, whose delivery is undecided when it is due. In the control this release did."""
+    ledger = Ledger()
+    site = Site(ledger=ledger) if control else EarlierSite("a895c637", ledger=ledger)
+    site.store("ann", "early", b"photo")
+    backup = ledger.back_up()
+    site.store("ann", "parcel", PHOTO)
+    site.upgrade() if isinstance(site, EarlierSite) else site.stop()
+    sh(f"cp -a {site.folder} damaged")
+    Path("damaged", site.listed()[1]["key"]).write_bytes(PHOTO + GARBAGE)
+    ledger.restore(backup)
+    site.photos("recover")
+    due = time.strftime("%FT%TZ", time.gmtime(time.time() + 2))
+    time.sleep(3)
+    site.photos("import", "damaged", check=False)
+    site.photos("delete", "--before", due)
+    left = sh(f"find {site.folder} -type f -path '*/ann/*'")
+    expect(not left, f"a copy of the erased photo is left: {left}")
