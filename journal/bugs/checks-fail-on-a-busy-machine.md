@@ -41,4 +41,4 @@ An independent reading of the second saw it pass 4 times in 8 before that change
 
 `erased-body-stays-in-the-ledgers-files` broke once, when a running backend's passing file went between the case's listing and its reading. The case now takes a file that has gone for empty. Its check is the same.
 
-An independent reading of the first saw two marks get through the old set-up, and finds the new one as strict. A mark that is on its way as the bucket fills cannot spoil it on any machine, since the ledger has recorded its beginning before the backup.
+An independent reading of `restore-before-any-mark-goes-unseen` saw two marks get through the old set-up, and finds the new one as strict. A mark that is on its way as the bucket fills cannot spoil it on any machine, since the ledger has recorded its beginning before the backup.
