@@ -53,3 +53,24 @@ def photo_that_asks_goes_on_under_a_higher_quota(control: bool) -> None:
     names = [it.get("name") for it in site.listed()]
     expect(names == [None, "later"], f"a higher quota lets in {names}")
     expect(site.read("ann", "1") == PHOTO, "the photo has other bytes")
+
+
+@case()
+def later_item_follows_each_question(control: bool) -> None:
+    """A second item of its delivery waits behind it. The control has none."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING, ["courier.daily_quota_mib=1"])
+    [balancer], [backend] = fleet.balancers, fleet.backends
+
+    def bytes_by_refusal(number: int) -> float:
+        def has_come() -> bool:
+            return backend.process.log().count("refused a photo") >= number
+
+        need(until(has_come, 60), "the quota does not hold")
+        return balancer.metric("homing_forwarded_bytes_total")
+
+    Path("photo").write_bytes(PHOTO)
+    app = Probe("items", PUBLIC, fleet.ca, fleet.token())
+    app.do("queue 1 - photo", *["queue 1 later photo"] * (not control))
+    before = bytes_by_refusal(3)
+    kb = (bytes_by_refusal(6) - before) / 1000
+    expect(kb < 50, f"three tries that should only ask took {kb:.0f} kB")

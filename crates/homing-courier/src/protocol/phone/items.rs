@@ -219,13 +219,18 @@ impl Items {
             return;
         }
         let due: SmallVec<[_; MAX_UNCONFIRMED]> = self.due().take(MAX_UNCONFIRMED).collect();
+        let mut has_asked = false;
         for index in due {
             let waiting @ Waiting { item, .. } = &self.waiting[index];
             let id = &item.id;
+            // A body behind a question would be sent in vain, or an earlier release would store it first.
+            let is_behind_a_question = has_asked && !waiting.asks;
+            has_asked |= waiting.asks;
             if newest.carries(id) {
                 continue;
             }
-            if !waiting.is_in_memory() || self.pauses.holds(waiting.group()) {
+            if is_behind_a_question || !waiting.is_in_memory() || self.pauses.holds(waiting.group())
+            {
                 return;
             }
             let patience_us = PATIENCE_US * u64::from(waiting.size > LEAD_BYTES);
