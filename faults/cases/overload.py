@@ -92,3 +92,19 @@ def lost_zone_leaves_sessions_unanswered(control: bool) -> None:
     """The same, on links that are a fifth fuller."""
     unanswered = lose_a_third(control, 1400)["violations"]["P4"]
     expect(not unanswered, f"sessions go unanswered {unanswered} times")
+
+
+@case()
+def standbys_fill_a_fleet_again(control: bool) -> None:
+    """The first of these for longer, and every phone has a cold standby. The control has no faults."""
+    scenario = changed(
+        (ROOT / "faults/scenarios/third-is-lost.toml").read_text(),
+        ('networks = ["cell", "wifi"]', 'networks = ["wifi"]\ncold_standby = "cell"'),
+        ("moves = { soft = 9, hard = 9, rebind = 12 }", ""),
+        ('duration = "45s"', 'duration = "70s"'),
+        ('settle = "10s"', 'settle = "30s"'),
+        ('for = "20s"', 'for = "40s"'),
+    )
+    report = simulate(without(scenario, "kill", "attack") if control else scenario)
+    wait = report["update_delay_ms"]["p99"] / 1000
+    expect(wait <= 30, f"updates wait {wait:.0f} s at p99")

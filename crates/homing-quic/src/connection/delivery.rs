@@ -53,8 +53,10 @@ impl Connection {
         let since = self.recovery.oldest.since()?;
         let may_copy = match self.fleet_load(now) {
             Load::Normal => true,
-            Load::Busy => self.paths.is_server() && self.streams.awaited_bytes() <= UPDATE_BYTES,
-            Load::Full => false,
+            Load::Busy if now >= self.load.spared_until => {
+                self.paths.is_server() && self.streams.awaited_bytes() <= UPDATE_BYTES
+            }
+            Load::Busy | Load::Full => false,
         };
         (self.homing && may_copy).then(|| Awaited {
             since,

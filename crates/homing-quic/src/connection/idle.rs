@@ -116,8 +116,14 @@ impl Idle {
         self.since + self.timeout.max(3 * probe_timeout)
     }
 
-    /// `load` gives what was known of the fleet's load at a time. A `quick` keep-alive yields to a full fleet.
-    pub fn ping_at(&self, quick: Option<Duration>, load: impl Fn(Time) -> Load) -> Time {
+    /// `load` gives what was known of the fleet's load at a time. A `quick` keep-alive yields to a full fleet,
+    /// and to a busy one until `spared_until`.
+    pub fn ping_at(
+        &self,
+        quick: Option<Duration>,
+        spared_until: Time,
+        load: impl Fn(Time) -> Load,
+    ) -> Time {
         // A packet that is unanswered has timers of its own, which back off.
         let gap = match self.awaits_answer && !self.sent_since_receive {
             true if load(self.last_sent) == Load::Normal => AWAITING_GAP,
@@ -130,6 +136,10 @@ impl Idle {
         let quick = quick.filter(|_| is_wanted && load(self.last_sent) < Load::Full);
         // Only what is heard shows that the path works.
         let quick_at = self.last_sent.min(self.since) + quick.unwrap_or(Duration::MAX);
+        let quick_at = match load(self.last_sent) {
+            Load::Normal => quick_at,
+            _ => quick_at.max(spared_until),
+        };
         (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check.min(quick_at))
     }
 

@@ -11,6 +11,10 @@ use crate::{Time, notice};
 /// server goes on sending the frame for as long after the load has passed.
 const LASTS: Duration = Duration::from_secs(30);
 
+/// A fleet that was full is spared standbys' extra packets for this long, or they would fill it again.
+/// P12 excuses 25 s.
+const RESPITE: Duration = Duration::from_secs(20);
+
 /// The unit of a queue's length in a LOAD frame. A shorter queue counts as none, so that phones
 /// still get round a failed node quickly.
 const QUEUE_STEP: Duration = Duration::from_millis(64);
@@ -48,6 +52,8 @@ impl Load {
 pub(super) struct LoadNews {
     load: Load,
     until: Time,
+    /// When the last [`RESPITE`] ends.
+    pub spared_until: Time,
     /// Server: what the last LOAD frame said.
     told: Load,
     /// The time that the fleet's queues add to a round trip, in `QUEUE_STEP`s.
@@ -63,6 +69,9 @@ impl LoadNews {
         self.load = load;
         if load > Load::Normal {
             self.until = now + LASTS;
+        }
+        if load == Load::Full {
+            self.spared_until = now + RESPITE;
         }
     }
 

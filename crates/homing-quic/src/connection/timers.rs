@@ -189,7 +189,8 @@ impl Connection {
         let challenge = self.paths.as_client().and_then(ClientPaths::open_challenge);
         let challenge = challenge.filter(|&sent| !self.is_crowded(sent));
         let quick = self.paths.as_client().and_then(ClientPaths::keep_alive);
-        let keep_alive = self.idle.ping_at(quick, |at| self.fleet_load(at));
+        let keep_alive =
+            (self.idle).ping_at(quick, self.load.spared_until, |at| self.fleet_load(at));
         keep_alive.min(self.idle.ping_after_challenge(challenge))
     }
 

@@ -296,6 +296,24 @@ fn a_busy_worker_does_not_delay_an_update_by_a_warm_standby() {
 }
 
 #[test]
+fn a_fleet_that_was_full_is_spared_for_less_long_than_p12_excuses() {
+    for (is_warm, most_ms) in [(false, 5 * 60 + 2200), (true, 3 * 60 + 200)] {
+        let took_after = |seconds: u64| {
+            let mut world = with_rates(is_warm, [20_000, 5000], 60).0;
+            let now = world.now;
+            for load in [Load::Full, Load::Busy] {
+                world.phone.session.set_fleet_load(now, load);
+                world.server.session().set_fleet_load(now, load);
+            }
+            world.run(1000 * (seconds - 3));
+            update_beside_a_busy_worker(world, 1000)
+        };
+        assert!(took_after(5) > most_ms, "warm: {is_warm}");
+        assert!(took_after(25) <= most_ms, "warm: {is_warm}");
+    }
+}
+
+#[test]
 fn a_network_that_keeps_failing_is_left_for_longer_each_time() {
     let (mut world, _) = with_standby(25, 60);
     for least_ms in [1000, 4000, 16_000, 60_000] {
