@@ -14,3 +14,6 @@ What was taken earlier is not taken back, so the sum grows with the logarithm of
 **Cost.** Backlogs are deferred from a quarter, where it was three eighths or a half. On a worker of 32 MiB, each of 60 such drivers may have 11 items of 4 kB under way, and each of 700 has one, as every session always may.
 
 **Tests.** The case of this name, and `dozens-of-drivers-defer-everyones-items`.
+
+**An independent reading.** The sum does pass the budget. On a worker of 32 MiB, 300 drivers came one after another, and each began all the items that it could. They took 97% of it, and six sessions were closed, where before they took 72% and none was. Another driver's photo got its receipt at once.
+That took up to 90 unfinished items in a session, and this library's phones keep to 16.

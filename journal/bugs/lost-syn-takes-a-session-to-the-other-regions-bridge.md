@@ -13,3 +13,6 @@
 **Test.** `faults/run lost-syn-takes-a-session-to-the-other-regions-bridge`.
 
 **Cost.** When UDP is newly blocked and the home is silent on TCP, another bridge is reached about 1.7 s later than before.
+
+**An independent reading.** On real processes behind a delaying link, a session outlived a lost SYN at round trips of 30 ms to 1 s. At 1.5 s it took the other region's bridge and ended, in two runs of two, and in none without the loss.
+Any home that is later than its head start does the same. `late-home-takes-a-session-to-the-other-regions-bridge` shows that, as an expected failure.

@@ -18,3 +18,5 @@ Pings now wait 7.3 s and 8.3 s, of which 5 s are the silence before any attempt.
 **Cost.** At a round trip of 500 ms or more, a repeated SYN may find the end of a gap in coverage. The session then uses a bridge until its next try of UDP.
 
 **What is left.** By the code, an opening that is slow for another reason, such as a slow resolver or TLS inspector, still waits for a later attempt. So does one on a path much longer than the session's own.
+
+**An independent reading.** On real processes behind a delaying link, an echo took 5.3 s at a round trip of 30 ms, 6.8 s at 500 ms, 8.3 s at 1 s and 13.8 s at 2 s. The unit test fails without the four round trips.

@@ -114,6 +114,19 @@ def lost_syn_takes_a_session_to_the_other_regions_bridge(control: bool) -> None:
 
 
 @case()
+def late_home_takes_a_session_to_the_other_regions_bridge(control: bool) -> None:
+    """UDP is blocked under a session, and SYNs to the east are lost for a few seconds. In the control the name lists only the east."""
+    east, west = with_bridges()
+    app = begin(east, EAST if control else f"{EAST} {WEST}")
+    mend = drop(f"ip daddr {EAST} tcp dport 443 tcp flags syn")
+    drop(f"ip saddr {WIFI} meta l4proto udp")
+    app.do("write two")
+    await_a_session(west, control)
+    mend()
+    expect_an_echo(app)
+
+
+@case()
 def nat64_takes_a_session_to_the_other_region(control: bool) -> None:
     """The regions have only IPv4, and a phone moves to a NAT64 network that names the west. In the control it names the east."""
     forward = nat64.echoing()
