@@ -5,14 +5,15 @@ Each group was worked on, and [some bugs stay open](../docs/known-issues.md).
 
 ## Speed
 
-[The gateways and the store were measured](measuring-the-bug-round.md) beside a895c637. Uploads by HTTP lost the most, and run at 0.56 to 0.85 of its rate.
+[The gateways and the store were measured](measuring-the-bug-round.md) beside a895c637. Uploads by HTTP lost the most, and [at df761924](measuring-the-bug-round.md#at-the-rounds-end) ran at 0.64 to 0.93 of its rate. Small requests ran at 0.82 to 1.08, and a photo in a folder took 14% more CPU.
+The changes after that commit, among them one to the client's receive path, were not measured.
 
 Most costs below are counted from the code. Their figures are from single runs of debug builds on a busy, shared machine, so they show only the direction.
 
 | Fix | Cost | Measured |
 |---|---|---|
 | [Proof after the write](proof-after-the-write.md) | A receipt takes three more round trips: a shared read of the ledger, two shared GETs, and a HEAD. The fleet writes about 4 marks a second under load, and one in 15 s when idle, and each takes one more read of each part. Each round trip to the ledger has a timer. | The median receipt on MinIO went from 13 to 19 ms. `e2e/slow.py` stored 46, 3,931 and 5,056 photos, against 48, 5,338 and 5,315. |
-| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | With all fixes up to 3229c4d7, [uploads ran](measuring-the-bug-round.md#after-the-search-of-bodies-was-reworked) at 0.85 of the release's rate by HTTP/1, 0.56 by HTTP/2 and 0.79 by HTTP/3. |
+| [No request follows a body](no-request-follows-a-body.md) | Each HTTP/1 request with a body takes a TCP connection. | With all fixes up to df761924, [uploads ran](measuring-the-bug-round.md#at-the-rounds-end) at 0.93 of the release's rate by HTTP/1, 0.64 by HTTP/2 and 0.67 by HTTP/3. At 3229c4d7 those were 0.85, 0.56 and 0.79. |
 | [Who may be served](who-may-be-served.md) | A certificate's chain is verified twice. Each courier event reads the wall clock, and each write of a server's `SendStream` takes one more lock. A lease's renewal takes each worker's lock once. | No |
 | [One identity for each update](one-identity-for-each-update.md) | An update with a key that is read at once takes a read and a commit of the ledger. `backed-up` takes a round trip to the phone. | No |
 | [Traces of replaced updates](bugs/superseded-update-is-shown-after-a-restart.md) | After an arrival, numbered plain updates wait for one reading of the ledger, for about a second at most. `superseded` takes a second commit. Each update with a key [leaves two rows](bugs/replaced-routes-retry-has-no-trace.md) for a week. A mailbox's reading gives up to 32 of their sequences, and a backend holds up to 640 bytes more for a driver. A plain update at or below its sender's highest keyed sequence waits for one read of the ledger. | No |
@@ -37,10 +38,10 @@ Most costs below are counted from the code. Their figures are from single runs o
 | [Checking for a full ledger](bugs/check-passes-a-full-ledger.md) | `homing check` writes and deletes 256 KiB in each part of a PostgreSQL ledger. | No |
 | [Shedding junk first](bugs/floods-crowd-out-others.md#junk-from-many-senders) | A balancer makes two or three more comparisons for each datagram. | [Its peak](measuring-the-bug-round.md) was 269 to 309 thousand packets a second, against the release's 276 to 301. At 0.04 cores, it seemed to recover later from a flood, but c9478e82 was then seen to be as slow once. The runs are too few to tell. |
 | [Answering follow-ups](bugs/overload-outlasts-its-cause.md#follow-ups-that-drew-no-answer) | A follow-up after a loss draws one small packet. | No |
-| [A full folder's ballast](bugs/spent-ballast-leaves-a-folder-full-for-good.md) | With a folder's own ledger, each item takes one more look at the disk's room. Any folder keeps up to 16 MiB once its disk has under 4 GiB free. | No |
-| [Asking for room](bugs/photo-past-its-quota-is-sent-again-and-again.md) | An item that was refused for room takes one more round trip once there is room. | No |
-| [Equal shares for waiting items](bugs/few-drivers-defer-everyones-items.md) | A worker keeps a map of the drivers that have uploads. | No |
-| [Updates beside a busy worker](bugs/busy-worker-delays-an-update-by-a-standby.md) | Phones with cold standbys send as many keep-alives to a busy fleet as to an idle one, and a busy backend copies late updates. | No |
+| [A full folder's ballast](bugs/spent-ballast-leaves-a-folder-full-for-good.md) | With a folder's own ledger, each item takes one more look at the disk's room. Any folder keeps up to 16 MiB once its disk has under 4 GiB free. While that is lent, each small item takes one more read of the folder's own ledger. | No |
+| [Asking for room](bugs/photo-past-its-quota-is-sent-again-and-again.md) | An item that was refused for room takes one more round trip once there is room. One that is queued behind its question begins a round trip later. | No |
+| [Equal shares for waiting items](bugs/few-drivers-defer-everyones-items.md) | A worker keeps a map of the drivers that have uploads. Shares that were taken earlier are not taken back. | 300 drivers that began all the items that they could took 97% of a worker of 32 MiB, and six sessions were closed. Before, they took 72%, and none was. |
+| [Updates beside a busy worker](bugs/busy-worker-delays-an-update-by-a-standby.md) | Phones with cold standbys send as many keep-alives to a busy fleet as to an idle one, and a busy backend copies late updates, so the fleet fills sooner. Both stop for 20 s after it was full. | On the virtual clock, [a lost zone](bugs/standbys-fill-a-fleet-again.md) left 923 to 4,289 sessions unanswered, against 501 to 1,548. |
 | [Cancelled writes](bugs/cancelled-write-leaves-a-hole.md), and [killed sockets](bugs/killed-socket-sends-its-id-on-another-network.md) | A stream keeps one cancelled write's bytes until they are queued. Each send of a client first checks that its socket lives. [To notice a kill while it is quiet](bugs/killed-quiet-socket-holds-an-update.md), each socket takes two more allocations, and each read one more poll. | No |
 | [Returning from the second link](bugs/connect-stays-on-the-costly-link.md) | Once `homing connect --no-standby` has crossed to its second link, it has a cold standby's keep-alives until the routes change. A new session takes 0.5 s longer while the first link is dead. | No |
 
@@ -101,6 +102,8 @@ These are open, and a895c637 does not have them, or has them less.
 | A backend that returns with a restored token key and an empty disk [keeps every backend out](bugs/second-restart-forgets-a-restored-token-key.md). | Stale backends admitted withdrawn tokens. |
 | While the ledger is away, [some plain updates stay `unknown`](bugs/ledger-outage-stops-a-plain-update.md). | A replaced route's retry was shown. |
 | An app of 0.2 [can be shown a route after its replacement](bugs/released-app-loses-a-kept-update.md). | It lost a kept update when it was killed. |
+| A deletion by age [leaves a grown copy](bugs/deletion-by-age-leaves-an-undecided-copy.md) of an undecided photo of 0.3.0. | A grown copy took a rebuilt receipt. |
+| A busy fleet whose phones have standbys [fills sooner](bugs/standbys-fill-a-fleet-again.md). | An update waited 19 s beside a sound standby. |
 
 ## Formats
 
@@ -152,7 +155,7 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | What remains | Argument | The reader's verdict |
 |---|---|---|
 | A clone with the latest mark and the newest photo passes for the store while no backend answers, and some restores go unnoticed. | [Proof after the write](proof-after-the-write.md) | It holds. Beside a895c637, it holds only until another photo is stored. |
-| A standby that was never reached can have `fsync` off. | The same | That is a choice for availability, and could be fixed. |
+| A standby that was never reached can have `fsync` off. | The same | The first reader called it a choice. The later argument holds for a role without `pg_monitor`. |
 | A lone orphan gets a receipt from `recover`, which cannot bring back what lived only in the ledger. | [Reconciling copies](reconciling-copies.md) | It holds, though a stream of events may still have small items and headers. |
 | The key that keeps release 0.2 out spoils some listings, and some buckets do not take it. | [Moving a ledger](moving-a-ledger.md) | The first holds. The second shows only that no other fence was found. |
 | A stock client's upload crawls beside its unread ones on a full worker. | [Budgets](budgets.md#what-is-left) | It holds in general, but not for the case's one session. |
@@ -170,7 +173,7 @@ Each of these has an argument that no fix exists. Some were judged by a reader w
 | Pings that wait outside any backend are saved after a new run's. | [Its bug](bugs/restarted-apps-pings-pass-older-ones.md) | None |
 | In an outage of the ledger, a plain update below many keyed ones waits. | [Its bug](bugs/ledger-outage-stops-a-plain-update.md) | It rests on a bound of memory, and does not prove that 32 is the most. |
 | No `homing.gone` follows a backend with no lease whose whole fleet is replaced. | [Its bug](bugs/leaseless-backend-is-never-announced-gone.md) | None |
-| A listing lacks a photo that MinIO hides. | [Its bug](bugs/whole-listing-lacks-a-hidden-photo.md) | None |
+| A listing lacks a photo that MinIO hides. | [Its bug](bugs/whole-listing-lacks-a-hidden-photo.md) | It holds only for a driver who has left no other trace. The rest could be fixed. |
 | A backend cannot notice the cut of a NATS server that is not advertised. | [Its bug](bugs/arrival-is-lost-with-a-route.md) | It holds, but backends could repeat every arrival at intervals. |
 | Retries keep an overloaded NATS from recovering. | [Its bug](bugs/overloaded-nats-stays-collapsed.md) | It holds for a dispatcher that retries every second, and says nothing of one that backs off. |
 | A backend that starts in the login service's outage trusts its saved keys. | [A token that cannot be judged](tokens-that-cannot-be-judged.md#saved-keys) | None |

@@ -7,6 +7,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 - [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
 - [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
+- [A deletion by age leaves a copy of an undecided photo of 0.3.0](deletion-by-age-leaves-an-undecided-copy.md)
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
@@ -19,6 +20,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [On a very small disk, `delete` can fail for want of room](small-disks-ballast-is-less-than-the-log.md)
 - [With a session in each region, a move can be 10 s late](two-regions-sessions-delay-a-move.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 - [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
@@ -63,6 +65,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A log that names a request and lacks its last line end is refused, even with a key](log-without-a-last-line-end-is-refused.md)
 - [A balancer that no other node answers gives no close for a dead process](lone-balancer-trusts-no-closed-port.md)
 - [On a narrow link, a lone upload takes its own queue for others', and fills it](lone-upload-competes-with-itself.md)
+- [One lost SYN took a session to the other region's bridge](lost-syn-takes-a-session-to-the-other-regions-bridge.md)
 - [Many drivers' unfinished photos use up a backend's open files](many-drivers-photos-use-up-descriptors.md)
 - [A node whose kernel refused every reply to phones stayed ready](node-that-cannot-reply-stays-ready.md)
 - [A backend that missed a replacement of the token key admits withdrawn tokens, and logs good ones out](old-token-key-logs-drivers-out.md)
@@ -88,6 +91,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [On a far path, each attempt at a bridge was ended before it could open](slow-bridge-waits-for-a-later-attempt.md)
 - [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
+- [Standbys' packets filled a fleet again as soon as it was only busy](standbys-fill-a-fleet-again.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
 - [A replaced route's plain retry is shown once the backends have forgotten its key](superseded-update-is-shown-after-a-restart.md)
 - [A plain update that was `superseded` is shown when it is sent again with `Homing-Keep`](superseded-update-is-shown-once-it-is-kept.md)
@@ -264,6 +268,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`delete --name` dropped other items' events](delete-by-name-drops-other-items-events.md)
 - [`delete` left a crashed backend's copy](delete-leaves-a-crashed-backends-copy.md)
 - [`delete` left photos that were set aside](delete-leaves-photos-that-were-set-aside.md)
+- [`delete` leaves a photo that is mended while it runs](delete-misses-a-photo-that-is-mended.md)
 - [`delete` says that photos are erased, having deleted in a wrong bucket](delete-succeeds-in-a-wrong-bucket.md)
 - [One driver whom NATS refuses stops the other drivers' events](denied-driver-holds-up-the-others.md)
 - [When NATS denies one driver's photo subject, that driver's waiting events come to stop every other driver's](denied-drivers-items-stop-all-photo-events.md)
@@ -300,6 +305,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A renewed certificate that is not yet valid by the backend's clock is refused once and never tried again](early-certificate-is-never-loaded.md)
 - [A backend that starts while NATS elects a leader has its pings kept out of order](election-reorders-a-new-backends-pings.md)
 - [An emptied key set kept its keys](emptied-key-set-keeps-its-keys.md)
+- [A folder that small items have filled stays full after they are erased](emptied-ledger-takes-no-small-items.md)
 - [A drained worker's closed port condemns its living siblings](emptied-worker-condemns-its-siblings.md)
 - [An endpoint that briefly led to an empty bucket lost every new photo](empty-bucket-gives-receipts.md)
 - [A key with an empty `key_ops` was skipped](empty-key-ops-skips-a-good-key.md)
@@ -448,6 +454,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A path's first acknowledgement, if it was over 8 s late, counted as an endless round trip](late-first-answer-overflows.md)
 - [After an overload, repeats recovered nothing and kept fresh pings late for minutes](late-resends-prolong-overload.md)
 - [Peers that answer their Retries late keep honest phones waiting for a handshake](late-retries-keep-their-places.md)
+- [A delivery's later item followed each of its photo's questions](later-item-follows-each-question.md)
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A stream of the same name in another domain makes the phone discard a ping that the named stream would take](leafs-namesake-stream-discards-a-ping.md)
 - [A backend with no lease escaped a revocation](leaseless-backend-escapes-a-revocation.md)
@@ -468,7 +475,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A handshake that had acknowledged bytes could be given up](lost-handshake-done-drops-acknowledged-stream.md)
 - [After a silent network was lost, the one that was left got no search of its ports](lost-path-seeks-no-port.md)
 - [While one JetStream stream is lost, a healthy one misses events when its leader changes](lost-stream-unguards-the-others.md)
-- [One lost SYN took a session to the other region's bridge](lost-syn-takes-a-session-to-the-other-regions-bridge.md)
 - [An item of low priority passes queued photos](low-priority-item-passes-queued-photos.md)
 - [Small messages of the lowest priority starve a stream of the highest](low-priority-messages-starve-high.md)
 - [A healthy balancer stands aside for a peer with the same routes](management-route-makes-a-peer-seem-better.md)
@@ -628,6 +634,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [`recover` gave no events from a plain copy](recover-from-a-plain-copy-gives-no-events.md)
 - [`recover` hid what a lost ledger had held](recover-from-an-empty-database-hides-its-losses.md)
 - [`recover` misdated a restored part](recover-misdates-a-restored-part.md)
+- [`recover` fails in a wrong bucket, but opens the ledger first](recover-opens-the-ledger-on-a-wrong-bucket.md)
 - [`recover` preferred a damaged copy](recover-prefers-a-damaged-copy.md)
 - [`recover` refused a backup from before the last release's move](recover-refuses-a-backup-from-before-an-old-move.md)
 - [`recover` refused a backup from before a move](recover-refuses-a-backup-from-before-the-move.md)
@@ -677,6 +684,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A repeated deletion erased a photo that was sent again](repeated-deletion-erases-a-resent-photo.md)
 - [A repeated header fails the signature at a WSGI service](repeated-header-fails-the-signature.md)
 - [A repeated import called a photo present that a power cut then removed](repeated-import-is-not-durable.md)
+- [A repeated `import` makes a delivery undecided again](repeated-import-undoes-the-operators-choice.md)
 - [A repeated revocation was dropped in an outage](repeated-revocation-is-dropped-in-an-outage.md)
 - [A backend that had drained and been replaced counted as silent, and blocked verdicts](replaced-backend-counts-as-silent.md)
 - [Balancers that were replaced while another was lost counted as silent](replaced-balancers-count-as-silent.md)
