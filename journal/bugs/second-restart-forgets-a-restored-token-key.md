@@ -14,3 +14,5 @@
 
 **What is left.** If the first comes back with an empty disk, both still stay out until the operator stops both and starts them, as their logs say. Release a895c637 serves.
 That backend sees what the second one does in `long-pause-lets-two-stale-backends-in`, where serving would admit a withdrawn key. The expected failure `empty-disk-forgets-a-restored-token-key` shows it.
+
+**An independent reading.** The cost is wider than stated, since one that has withdrawn the key keeps it out only [if it answers in time](undone-replacement-lets-two-stale-backends-in.md).

@@ -11,3 +11,6 @@
 **Test.** The case of this name.
 
 **Cost.** If the majority is the wrong one, such a session is closed, and its phone is told to come again.
+
+**An independent reading.** The cost is real, and the expected failure `fast-clocks-end-the-sessions-of-a-tie` shows it: a sound backend closes the session of a token that has an hour left. The phone is told to come again, and never that its token has expired.
+Release a895c637 keeps that session.

@@ -14,3 +14,5 @@ That came in 2 runs of 2, and in none on 83efc869 or with the backend left runni
 **Cost.** In the 8 s after an outage, a new run's first ping waits for such a backend as for any other.
 
 **Test.** The case `app-restarts-while-its-backend-stops-without-nats`.
+
+**An independent reading.** Every other reader of the note treats the new one as it did a gateway's. The two older cases that changed with this fix are at least as strict: one excuses less, and the other waits for its fault before the same check.

@@ -145,8 +145,8 @@ impl<H: Host> Agent<H> {
     /// How long the ping's run had had its session here when it was read. It cannot have waited for longer.
     fn session_age(&self, ping: &Stranded) -> Option<Duration> {
         let since = self.host.session(&ping.driver)?;
-        let age =
-            Duration::from_millis(ping.time_ms).saturating_sub(Duration::from_micros(since.micros));
+        // A wall clock that is behind the session's says nothing.
+        let age = Duration::from_millis(ping.time_ms.checked_sub(since.micros / 1000)?);
         (since.origin?.0 == ping.instance).then_some(age)
     }
 

@@ -7,6 +7,7 @@ import time
 from functools import partial
 
 from faults.kit import app as sourced
+from faults.kit.clocks import Clock
 from faults.kit.dispatch import App, add_backend, start, stored
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
@@ -205,3 +206,27 @@ def app_restarts_onto_a_backend_that_has_just_woken(control: bool) -> None:
 def app_closes_on_a_backend_that_has_just_woken(control: bool) -> None:
     """The same, but each second run closes its session once its ping is heard."""
     restart_beside_a_pause(control, closes=True)
+
+
+@case()
+def clock_that_is_set_back_hides_a_pings_wait(control: bool) -> None:
+    """The stream is away. The first backend's clock steps back 50 s, and the app pings into its pause and restarts. In the control it does not step."""
+    server = Nats(jetstream=True).start()
+    fleet = Fleet()
+    fleet.balancer(listen=PUBLIC)
+    clock = Clock(first := add_backend(fleet, NAMED, "backend.weight=1"), 0)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    app = App(fleet)
+    app.do("say 0")
+    add_second(fleet)
+    clock.set(0 if control else -50)
+    first.pause()
+    app.do("say 1", "say 2")
+    time.sleep(0.2)
+    app.kill()
+    App(fleet).do("say 99")
+    time.sleep(2)
+    first.resume()
+    time.sleep(3)
+    server.add_stream("E", "homing.ping.*")
+    check(server, 4)

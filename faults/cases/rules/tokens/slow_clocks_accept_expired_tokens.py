@@ -6,7 +6,7 @@ from pathlib import Path
 from faults.kit.app import App
 from faults.kit.clocks import Clock
 from faults.kit.issuer import Issuer, Key, refusal, trust
-from rig.case import case, expect, need
+from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.process import HOMING, Probe
 
@@ -132,3 +132,21 @@ def one_fast_clock_admits_a_jwt_early(control: bool) -> None:
     fleet, key, _ = start(0 if control else 1800, 0)
     why = refusal(fleet, key.sign(nbf=int(time.time()) + 1200))
     expect(why, "a JWT that has not begun gets a receipt")
+
+
+@case()
+def fast_clocks_end_the_sessions_of_a_tie(control: bool) -> None:
+    """A sound backend admits a phone beside a balancer that is two hours ahead, and a backend that is as far ahead joins. In the control all are right."""
+    fleet, ahead = Fleet(), 0 if control else 7200
+    Clock(fleet.balancer(listen=PUBLIC), ahead)
+    sound = fleet.backend(program=HOMING)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    time.sleep(3)
+    token = fleet.homing("token", "ann", "--valid", "1h").stdout.strip()
+    app = Probe("bare-courier", PUBLIC, fleet.ca, token)
+    app.do("ping")
+    Clock(fast := fleet.backend(*setting("backend.weight=0"), program=HOMING), ahead)
+    wait_ready(fast.start())
+    until(lambda: control or "this clock is far from" in sound.process.log(), 30)
+    time.sleep(2)
+    expect(app.does("upload parcel", 8), "a sound backend serves no good token")
