@@ -42,3 +42,8 @@ An independent reading of the second saw it pass 4 times in 8 before that change
 `erased-body-stays-in-the-ledgers-files` broke once, when a running backend's passing file went between the case's listing and its reading. The case now takes a file that has gone for empty. Its check is the same.
 
 An independent reading of `restore-before-any-mark-goes-unseen` saw two marks get through the old set-up, and finds the new one as strict. A mark that is on its way as the bucket fills cannot spoil it on any machine, since the ledger has recorded its beginning before the backup.
+
+## A phone that had already left Wi-Fi
+
+At a load of about 120, the phones' `services.py` waited in vain for "moved cellular" after it silenced Wi-Fi. The phone's log showed four earlier moves to cellular with no fault, as a starved machine makes Wi-Fi look late, so it was there already.
+An earlier mending had covered only the loss of Wi-Fi. Both faults now first wait until the phone is on Wi-Fi, for up to 90 s since it may stay away for 60, and count moves from that line. The move and its limit are demanded as before. That race was not forced.

@@ -8,11 +8,12 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from pathlib import Path
 
 from rig.bucket import Bucket
-from rig.case import expect_soon
+from rig.case import expect, expect_soon
 from rig.nats import Nats
 from rig.network import Device, resolve
 from rig.process import sh
@@ -97,16 +98,24 @@ class Stage:
         self.token.write_text(self.fleet.token(DRIVER))
         expect_soon(lambda: self.phone.said("connected"), "the phone's session")
 
-    def is_on_wifi(self) -> bool:
-        places = [
-            it for it in self.phone.lines if it.startswith(("moved ", "connected "))
-        ]
-        return any(it.endswith(" wifi") for it in places[-1:])
+    def await_wifi(self) -> int:
+        """Gives a line at which the phone was on Wi-Fi. It leaves a slow Wi-Fi for up to a minute."""
+
+        def place() -> int:
+            lines = enumerate(self.phone.lines[:])
+            return max(
+                at for at, it in lines if it.startswith(("moved ", "connected "))
+            )
+
+        end = time.monotonic() + 90
+        while not self.phone.lines[at := place()].endswith(" wifi"):
+            expect(time.monotonic() < end, "the phone does not return to Wi-Fi")
+            time.sleep(0.01)
+        return at
 
     def wifi_is_lost(self) -> None:
         """The phone may move before it is told."""
-        expect_soon(self.is_on_wifi, "the phone to be on Wi-Fi")
-        since = len(self.phone.lines)
+        since = self.await_wifi()
         self.device.leave("wifi")
         self.phone.tell("down wifi")
         self.phone.expect("moved cellular", since)
@@ -116,7 +125,7 @@ class Stage:
         self.phone.ask("up wifi", "moved wifi")
 
     def wifi_goes_silent(self) -> None:
-        since = len(self.phone.lines)
+        since = self.await_wifi()
         self.device.silence("wifi")
         self.phone.expect("moved cellular", since)
 
