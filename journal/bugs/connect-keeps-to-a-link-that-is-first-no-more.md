@@ -12,3 +12,5 @@ Wi-Fi's metric then became 600, and 40 s later the session was still on cellular
 **Fix.** The links are ranked again every 2 s. If the chosen one is no longer first, the whole uplink takes its place, and the next check seeks the new first link.
 
 **Tests.** The case of this name. In a trial run, a connection also outlived 68 changes of rank, two of them with Wi-Fi dead.
+
+**An independent reading** found nothing. In one run, the metrics changed five times, to a tie and twice in favour of a dead link. No echo took over 0.2 s, and the session returned to Wi-Fi once that was back.

@@ -12,3 +12,6 @@
 **Test.** The case of this name, whose update takes 17 s without the fix.
 
 **Cost.** Two allocations for each socket, and one more poll for each of its reads. An ICMP error now wakes the client, which still ignores it.
+
+**An independent reading** found that [a second kill within a second](socket-killed-twice-holds-an-update.md) still holds an update.
+A quiet app used no processor time after a kill, after forty kills, or after 2 s of ICMP refusals, and the refusals did not cost it its socket. It noticed a kill that came while it was stopped.

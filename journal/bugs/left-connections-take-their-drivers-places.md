@@ -15,3 +15,4 @@
 **An independent reading.** The case fails without the fix. But a share shrinks as others take descriptors, and can then be less than what its client's left connections hold.
 A driver who had posted 100 times was refused a second stream once others had opened about 370. Left connections now count apart from streams, so they cost their client no more than they cost anyone.
 `left-connections-outgrow-their-drivers-share` failed before that change.
+A second reading, of the code alone, found nothing wrong with that. One client may now hold half as much again, at most 24,576 sockets, which is still fewer than a service's 28,232 ports.

@@ -45,12 +45,18 @@ def echoed(
     return count
 
 
-def pause_its_backend(laptop: Laptop, connection: socket.socket) -> None:
+def pause(pid: int, seconds: float, connection: socket.socket) -> None:
+    run("kill", "-STOP", pid)
+    threading.Timer(seconds, run, ["kill", "-CONT", pid]).start()
+    need(echoes(connection, 10), "the pause broke the connection")
+
+
+def pause_its_backend(laptop: Laptop, connection: socket.socket) -> int:
+    """Gives that backend's process ID."""
     backends = laptop.fleet.backends
     owner = next(it for it in backends if it.metric("homing_sessions_started"))
-    run("kill", "-STOP", owner.pid)
-    threading.Timer(3, run, ["kill", "-CONT", owner.pid]).start()
-    need(echoes(connection, 10), "the pause broke the connection")
+    pause(owner.pid, 3, connection)
+    return owner.pid
 
 
 def play(control: bool, firewall: Callable[[], object]) -> None:
@@ -81,16 +87,19 @@ def older_session_stays_behind_a_policer(control: bool) -> None:
     play(control, lambda: depot.police_udp("wifi", 128))
 
 
-def two_sessions() -> tuple[socket.socket, socket.socket]:
-    """A connection on each, the older first."""
+def two_sessions(stutters: int = 0) -> tuple[socket.socket, socket.socket]:
+    """A connection on each, the older first. Its backend then pauses briefly, `stutters` times."""
     laptop = Laptop(Service)
     older = laptop.connect()
     need(echoes(older, 10), "there is no session")
     time.sleep(1)
-    pause_its_backend(laptop, older)
+    owner = pause_its_backend(laptop, older)
     time.sleep(2)
     newer = laptop.device.dial(gateway.LOCAL)
     need(echoes(newer, 10), "there is no second connection")
+    for _ in range(stutters):
+        pause(owner, 0.3, older)
+        time.sleep(0.05)
     return older, newer
 
 
@@ -152,3 +161,18 @@ def download_after_a_pause_stays_behind_a_policer(control: bool) -> None:
     depot.police_udp("wifi", 128)
     count = echoed(older, DOWNLOAD, 10)
     expect(count == SIZE, f"a download stays behind the policer, with {count} bytes")
+
+
+@case(tries=12)
+def slowed_sessions_download_hides_a_policer(control: bool) -> None:
+    """Both sessions download, the older first, whose last echoes were slow. In the control they were fast."""
+    older, newer = two_sessions(0 if control else 12)
+    for _ in range(80 * control):
+        need(echoes(older, 10), "there is no echo")
+        time.sleep(0.03)
+    time.sleep(1)
+    depot.both_ways("wifi", EACH_FLOW)
+    older.sendall(DOWNLOAD)
+    time.sleep(0.3)
+    count = echoed(newer, DOWNLOAD, 12)
+    expect(count == SIZE, f"both downloads stay behind the policer, with {count} bytes")
