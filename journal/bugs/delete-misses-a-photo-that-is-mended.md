@@ -12,3 +12,5 @@ A `verify` or an `import` mends in the same way.
 **Cost.** One more read for each photo that changed meanwhile.
 
 **Test.** The case of this name.
+
+**An independent reading,** of the code only, found no way for the second try to reach another receipt, since it needs the listed one's time.

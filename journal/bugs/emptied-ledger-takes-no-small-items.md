@@ -12,3 +12,5 @@ Before that fix, 6,853 got theirs, but no `delete` worked again. A lone backend 
 **Cost.** One more read for each small item while the ballast is lent.
 
 **Test.** The case of this name.
+
+**An independent reading.** On a full disk of 128 MiB, 714 small items took the room of 1,000 erased ones, and all were listed. Each later `delete` worked, also after another writer had taken the ballast's room.

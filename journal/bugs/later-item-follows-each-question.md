@@ -7,8 +7,10 @@ And if a backend of 0.3.0 took over once there was room, it stored a second item
 
 **Cause.** A question has no body, so the next item began at once. That item is only ever deferred, so it never asks. A backend of 0.3.0 defers nothing behind an item whose pieces are lost.
 
-**Fix.** Only another question may follow a question that has no answer yet.
+**Fix.** While an item asks, the later items of its delivery stand aside.
+
+**What failed.** At first no body at all could follow a question, which [starved other deliveries](question-starves-a-lower-priority.md).
 
 **Test.** The case of this name.
 
-**Cost.** An item that is queued behind a question begins one round trip later. Its receipt had to wait for that answer anyway.
+**Cost.** An item that is queued behind its delivery's question begins one round trip later. Its receipt had to wait for that answer anyway.

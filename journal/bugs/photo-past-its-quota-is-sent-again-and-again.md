@@ -9,7 +9,7 @@
 **What failed.** The backend refused such an item at its heading. In the 1 to 13 ms that the ledger took, up to half of the photo came over loopback, since an upload has a head start of 512 KiB.
 
 **Fix.** After a refusal for room, the phone's next try resumes at the item's end, from a draft that nobody has, so it has no body. A backend that lacks an item's pieces now checks the quota before it asks for the item from its start.
-That needs no new message. An earlier backend just asks for the item. [No body follows a question](later-item-follows-each-question.md) until it is answered.
+That needs no new message. An earlier backend just asks for the item. [The later items of its delivery wait](later-item-follows-each-question.md) until the question is answered.
 
 **Cost.** Such an item takes one more round trip once there is room. The phone does not save that it was refused, so a restarted app sends it once more. Apps of 0.3.0 still send it at every try.
 

@@ -10,3 +10,5 @@ Once the address was right again, backends took the ledger, and a delivery whose
 **Fix.** It compares them before it opens the ledger, which otherwise stays closed, as the error says. `create` shares that code. `import` and `verify` already look again at their ends.
 
 **Test.** The case of this name.
+
+**An independent reading.** The new look refuses nothing that the one after the opening accepted. In twelve races of two `recover` commands, at least one succeeded, and the ledger was then open.

@@ -11,3 +11,5 @@ The manual says that `import` is safe to repeat, and step 5 of a restore asks fo
 `recover` still does, since a longer copy that it finds has overwritten the chosen one.
 
 **Test.** The case of this name.
+
+**An independent reading.** The choice outlasted two more rounds of `import`, `recover` and `verify`. After a `delete`, with or without `--forget`, none of the three brought either copy back.

@@ -219,18 +219,13 @@ impl Items {
             return;
         }
         let due: SmallVec<[_; MAX_UNCONFIRMED]> = self.due().take(MAX_UNCONFIRMED).collect();
-        let mut has_asked = false;
         for index in due {
             let waiting @ Waiting { item, .. } = &self.waiting[index];
             let id = &item.id;
-            // A body behind a question would be sent in vain, or an earlier release would store it first.
-            let is_behind_a_question = has_asked && !waiting.asks;
-            has_asked |= waiting.asks;
             if newest.carries(id) {
                 continue;
             }
-            if is_behind_a_question || !waiting.is_in_memory() || self.pauses.holds(waiting.group())
-            {
+            if !waiting.is_in_memory() || self.pauses.holds(waiting.group()) {
                 return;
             }
             let patience_us = PATIENCE_US * u64::from(waiting.size > LEAD_BYTES);
@@ -319,7 +314,9 @@ impl Items {
             if it.body == Body::Unreadable || may_fail && self.pauses.holds(it.group()) {
                 aside.insert(&it.item.id.delivery);
             }
+            // Its delivery's later items would follow a question in vain, or an earlier release would store them first.
             !aside.contains(&it.item.id.delivery)
+                && (!it.asks || aside.insert(&it.item.id.delivery))
         });
         due.map_while(|(index, it)| self.position(&it.item.id).filter(|&first| first == index))
     }
