@@ -14,8 +14,10 @@
 
 **Cause.** A fleet near its capacity passes between full and busy. Keep-alives and copies began again the moment that it was only busy.
 
-**Fix.** A busy fleet is spared them for 20 s after it was last full. P12 excuses 25 s, so it holds as before.
+**Fix.** A busy fleet is spared them for 20 s after it was last full. P12 excuses 25 s.
 
 **Tests.** The case of this name, and `a_fleet_that_was_full_is_spared_for_less_long_than_p12_excuses`.
 
 **What is left.** A fleet that has not been full for 20 s carries these packets, since P12 needs them. So it fills sooner than it did before that fix.
+
+**An independent reading** found that P12 now breaks [after a return to a busy worker](return-to-a-busy-worker-stops-a-standbys-copies.md).

@@ -313,6 +313,35 @@ fn a_fleet_that_was_full_is_spared_for_less_long_than_p12_excuses() {
     }
 }
 
+/// The milliseconds that an update takes if the path dies 12 s after an outage. The worker is busy, and never full.
+fn update_after_an_outage(outage_ms: u64) -> u64 {
+    let (mut world, _) = with_standby(25, 60);
+    world.network.links.iter_mut().for_each(|it| it.loss = 1.0);
+    write_update(&mut world, 100);
+    for ms in 0..outage_ms + 12_000 {
+        if ms == outage_ms {
+            world.network.links.iter_mut().for_each(|it| it.loss = 0.0);
+            world.phone.send(0, 20_000);
+        }
+        if ms > outage_ms - 2000 {
+            let queue = std::time::Duration::from_millis(8);
+            world.server.listener.on_queue_delay(world.now, 0, queue);
+        }
+        world.run(1);
+        assert!(world.server.listener.load() < Load::Full);
+    }
+    world.phone.session.accept(Dir::Uni);
+    world.link().loss = 1.0;
+    update(&mut world, 1000)
+}
+
+#[test]
+#[should_panic = "P12"]
+fn an_update_is_copied_in_time_after_a_return_to_a_busy_worker() {
+    assert!(update_after_an_outage(15_000) <= 380);
+    assert!(update_after_an_outage(22_000) <= 380, "P12 is broken");
+}
+
 #[test]
 fn a_network_that_keeps_failing_is_left_for_longer_each_time() {
     let (mut world, _) = with_standby(25, 60);
