@@ -47,6 +47,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
 - [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
+- [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [A Wi-Fi that flapped during a gap in coverage ended living sessions](flapping-wifi-ends-a-living-session.md)
 - [One attacker can crowd out other phones at a worker](floods-crowd-out-others.md)
@@ -329,7 +330,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A far region never reached the ledger](far-region-never-reaches-the-ledger.md)
 - [A service wrote for up to 180 s, with no error, to a client that had closed](feed-outlives-its-reader.md)
 - [While the photos' stream is away, `homing.photos` says that a program has caught up when hundreds of receipts' events are missing](fetch-is-caught-up-without-the-latest-photos.md)
-- [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [One machine's wrong clock makes a sound backend misjudge tokens](few-wrong-clocks-outvote-a-sound-one.md)
 - [When an idle backend pauses beyond a slow link, another's filler breaks the NATS route, and a healthy driver's confirmed pings are lost](filler-breaks-a-nats-route-and-loses-sent-pings.md)
 - [JetStream's first error made a new backend forget its photos' events](first-jetstream-error-drops-photo-events.md)
