@@ -39,7 +39,7 @@ Most costs below are counted from the code. Their figures are from single runs o
 | [Shedding junk first](bugs/floods-crowd-out-others.md#junk-from-many-senders) | A balancer makes two or three more comparisons for each datagram. | [Its peak](measuring-the-bug-round.md) was 269 to 309 thousand packets a second, against the release's 276 to 301. At 0.04 cores, it seemed to recover later from a flood, but c9478e82 was then seen to be as slow once. The runs are too few to tell. |
 | [Answering follow-ups](bugs/overload-outlasts-its-cause.md#follow-ups-that-drew-no-answer) | A follow-up after a loss draws one small packet. | No |
 | [A full folder's ballast](bugs/spent-ballast-leaves-a-folder-full-for-good.md) | With a folder's own ledger, each item takes one more look at the disk's room. Any folder keeps up to 16 MiB once its disk has under 4 GiB free. While that is lent, each small item takes one more read of the folder's own ledger. | No |
-| [Asking for room](bugs/photo-past-its-quota-is-sent-again-and-again.md) | An item that was refused for room takes one more round trip once there is room. One that is queued behind its question begins a round trip later. | No |
+| [Asking for room](bugs/photo-past-its-quota-is-sent-again-and-again.md) | An item that was refused for room takes one more round trip once there is room. A later item of its delivery begins a round trip later. | No |
 | [Equal shares for waiting items](bugs/few-drivers-defer-everyones-items.md) | A worker keeps a map of the drivers that have uploads. Shares that were taken earlier are not taken back. | 300 drivers that began all the items that they could took 97% of a worker of 32 MiB, and six sessions were closed. Before, they took 72%, and none was. |
 | [Updates beside a busy worker](bugs/busy-worker-delays-an-update-by-a-standby.md) | Phones with cold standbys send as many keep-alives to a busy fleet as to an idle one, and a busy backend copies late updates, so the fleet fills sooner. Both stop for 20 s after it was full. | On the virtual clock, [a lost zone](bugs/standbys-fill-a-fleet-again.md) left 923 to 4,289 sessions unanswered, against 501 to 1,548. |
 | [Cancelled writes](bugs/cancelled-write-leaves-a-hole.md), and [killed sockets](bugs/killed-socket-sends-its-id-on-another-network.md) | A stream keeps one cancelled write's bytes until they are queued. Each send of a client first checks that its socket lives. [To notice a kill while it is quiet](bugs/killed-quiet-socket-holds-an-update.md), each socket takes two more allocations, and each read one more poll. | No |
@@ -95,7 +95,7 @@ These are open, and a895c637 does not have them, or has them less.
 | NATS 2.9 [gives a hung backend requests](hung-backends.md) for a minute or more, or for up to 15 s with its own settings, where it took 5. That is so if the backend is alone on its server, the ledger is down, or a program watches `homing.>`. | Filler broke routes, and lost pings. |
 | Past about 470 bodies a second, by arithmetic, requests to some services [fail for want of ports](bugs/left-connection-cuts-an-upload-at-a-proxy.md). With no key, [some logs](bugs/log-without-a-last-line-end-is-refused.md), [stack traces and lines of JSON](bugs/json-lines-that-name-a-get-are-refused.md) are refused. | Bodies passed for requests. |
 | [An outage that looks like a cut](bugs/wider-outage-holds-sessions.md) holds sessions. | A cut-off backend served revoked drivers. |
-| While the clocks disagree, even a sound backend [takes no token that expires between their times](bugs/one-slow-clock-accepts-expired-tokens.md). | One wrong clock refused good tokens, or accepted expired ones. |
+| While the clocks disagree, even a sound backend [takes no token that expires between their times](bugs/one-slow-clock-accepts-expired-tokens.md), and [ends some of their sessions](bugs/session-from-a-tie-of-clocks-outlives-its-token.md). | One wrong clock refused good tokens, or accepted expired ones. |
 | Backends with no `[dispatch]` that all start while the ledger is away or [full](bugs/restart-on-a-full-folder-admits-nobody.md) admit nobody. | They admitted revoked drivers. |
 | In an outage of the keys, an app with no token source [hears of no refusal](bugs/replaced-keys-jwt-waits-out-a-key-outage.md). | Good JWTs under a new key were called invalid. |
 | By the code, a program that never fetches its keys [never refuses a wrong signature](bugs/just-published-key-is-called-invalid.md). | The same |
@@ -104,6 +104,7 @@ These are open, and a895c637 does not have them, or has them less.
 | An app of 0.2 [can be shown a route after its replacement](bugs/released-app-loses-a-kept-update.md). | It lost a kept update when it was killed. |
 | A deletion by age [leaves a grown copy](bugs/deletion-by-age-leaves-an-undecided-copy.md) of an undecided photo of 0.3.0. | A grown copy took a rebuilt receipt. |
 | A busy fleet whose phones have standbys [fills sooner](bugs/standbys-fill-a-fleet-again.md). | An update waited 19 s beside a sound standby. |
+| A slowed session's download [keeps a newer one's behind a policer](bugs/slowed-sessions-download-hides-a-policer.md). | One session's messages hid another's transfer. |
 
 ## Formats
 

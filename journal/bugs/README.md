@@ -18,10 +18,14 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [With no key, lines of JSON or a stack trace are refused if they name a `GET`](json-lines-that-name-a-get-are-refused.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
+- [A return to a busy worker stops a standby's copies for 20 s](return-to-a-busy-worker-stops-a-standbys-copies.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
+- [An older session's download keeps a newer one's behind a policer](slowed-sessions-download-hides-a-policer.md)
 - [On a very small disk, `delete` can fail for want of room](small-disks-ballast-is-less-than-the-log.md)
+- [A quiet phone whose socket is killed twice in a second is left with none](socket-killed-twice-holds-an-update.md)
 - [With a session in each region, a move can be 10 s late](two-regions-sessions-delay-a-move.md)
+- [A replacement that was once undone lets two stale backends in](undone-replacement-lets-two-stale-backends-in.md)
 - [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 - [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
@@ -36,6 +40,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
+- [A backend's wrong clock puts a restarted app's pings out of order](clock-that-is-set-back-hides-a-pings-wait.md)
 - [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
 - [A colleague's JWT passes as a renewal, and his photos are stored as the owner's](colleagues-jwt-passes-as-a-renewal.md)
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
@@ -75,6 +80,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After 12 s of too many pings, a node stays overloaded for minutes](overload-outlasts-its-cause.md)
 - [An overloaded NATS loses arrivals, and may not recover](overloaded-nats-stays-collapsed.md)
 - [A passing read error made a repeat delete an announced key](passing-read-error-deletes-an-announced-key.md)
+- [A refused photo holds up another delivery's that fits](question-starves-a-lower-priority.md)
 - [`rebind()` sends the old ID on the new network](rebind-sends-the-old-id-on-the-new-network.md)
 - [A phone whose second session is refused may get no error for a silent owner](refused-phone-never-gives-up-a-silent-owner.md)
 - [An app of release 0.2 loses a kept update](released-app-loses-a-kept-update.md)
