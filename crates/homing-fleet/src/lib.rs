@@ -40,6 +40,7 @@ pub use secret::{Fingerprint, SecretError, Secrets};
 pub use share::{DEFAULT_WEIGHT, Zone};
 pub use shed::Shed;
 pub use stored::StoredError;
+pub use timing::FRESH;
 pub use worker::{Transmit, Worker, WorkerConfig, can_send_from};
 
 /// The largest datagram that a node sends inside the fleet.

@@ -8,8 +8,8 @@ use std::time::Instant;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use homing_fleet::Role;
 use homing_fleet::admin::{NodeStatus, Request, Response};
+use homing_fleet::{FRESH, Role};
 
 use super::link::{Link, NotRunning};
 
@@ -98,7 +98,9 @@ async fn have_drained(link: &Link, nodes: &[NodeStatus]) -> Vec<SocketAddr> {
     let ask = async |node: &NodeStatus| {
         let request = Request::Goodbye { of: node.address };
         let is_last_word = async |(_, answer)| {
-            let silent_millis = u128::from(node.silent_millis) + listed.elapsed().as_millis();
+            // A paused balancer dates a heartbeat by its reading, up to `FRESH` after its sending.
+            let silent_millis =
+                u128::from(node.silent_millis) + (listed.elapsed() + FRESH).as_millis();
             matches!(answer, Ok(Response::Goodbye { millis_ago: Some(ago) }) if u128::from(ago) <= silent_millis)
         };
         let answers = link.answers(heard_balancers(nodes), &request);

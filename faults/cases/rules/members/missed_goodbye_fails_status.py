@@ -7,9 +7,7 @@ from rig.fleet import Fleet, drain, wait_ready
 from rig.network import cut
 
 
-@case()
-def missed_goodbye_fails_status(control: bool) -> None:
-    """One balancer is paused and cut off while another drains. In the control it hears the drain."""
+def miss_a_goodbye(control: bool, seconds_before_the_cut: float) -> None:
     fleet = Fleet(seeds=3).start(4, 1)
     first, _, deaf, leaver = fleet.balancers
     time.sleep(2)
@@ -17,6 +15,7 @@ def missed_goodbye_fails_status(control: bool) -> None:
         drain(leaver)
     else:
         deaf.pause()
+        time.sleep(seconds_before_the_cut)
         mend = cut([deaf.ip], [leaver.ip])
         drain(leaver)
         mend()
@@ -37,3 +36,15 @@ def missed_goodbye_fails_status(control: bool) -> None:
         f"missing balancers: {leaver.ip}" in told.stderr,
         f"an old goodbye hides a crash: {told}",
     )
+
+
+@case()
+def missed_goodbye_fails_status(control: bool) -> None:
+    """One balancer is paused and cut off while another drains. In the control it hears the drain."""
+    miss_a_goodbye(control, 0)
+
+
+@case()
+def queued_heartbeat_passes_a_goodbye(control: bool) -> None:
+    """The same, but a heartbeat waits in the paused one's socket, and is read after the goodbye."""
+    miss_a_goodbye(control, 0.25)
