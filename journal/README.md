@@ -167,6 +167,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [recording-the-ledger](recording-the-ledger.md) | What the recorder and the audit found in the design with a ledger |
 | [checking-the-promises-of-0.3](checking-the-promises-of-0.3.md) | Checking the promises of 0.3 from outside |
 | [the-fourth-record](the-fourth-record.md) | The fourth independent record, and the promises that it did not check |
+| [the-last-record](the-last-record.md) | The independent record at the round's end, and what it left unexplained |
 | [following-the-operators-procedures](following-the-operators-procedures.md) | An independent test of upgrades, backups, restores and moves |
 | [guarantees-that-vanished](guarantees-that-vanished.md) | Guarantees that had vanished from the manual, and their tests |
 | [cases-for-the-open-bugs](cases-for-the-open-bugs.md) | Cases for the open bugs of the fleet, paths and overload |

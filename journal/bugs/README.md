@@ -929,6 +929,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [About 70 phones that vanished in mid-upload stopped every photo on their worker for 160 s](vanished-phones-stop-all-photos.md)
 - [An idle forwarded connection stays open after its service's machine has vanished, though the client asked for TCP keep-alive](vanished-service-is-never-noticed.md)
 - [`check` and `verify` pass a restored ledger, and `recover` then deletes the keys that events gave](verify-before-recover-deletes-announced-keys.md)
+- [`verify` moves a sound photo's receipt to a key in a wrong bucket](verify-mends-into-a-wrong-bucket.md)
 - [`verify` passed a truncated photo of an earlier release](verify-passes-a-truncated-migrated-photo.md)
 - [On a bucket that keeps versions, each receipt was slower than the last](versioned-bucket-slows-with-every-photo.md)
 - [After a rolling restart, the `via` subjects of the first backends had no responders](via-after-a-rolling-restart.md)

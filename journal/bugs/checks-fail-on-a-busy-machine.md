@@ -47,3 +47,4 @@ An independent reading of `restore-before-any-mark-goes-unseen` saw two marks ge
 
 At a load of about 120, the phones' `services.py` waited in vain for "moved cellular" after it silenced Wi-Fi. The phone's log showed four earlier moves to cellular with no fault, as a starved machine makes Wi-Fi look late, so it was there already.
 An earlier mending had covered only the loss of Wi-Fi. Both faults now first wait until the phone is on Wi-Fi, for up to 90 s since it may stay away for 60, and count moves from that line. The move and its limit are demanded as before. That race was not forced.
+An independent reading found the move and its 60 s demanded as before. The set-up is looser: it has 90 s to be on Wi-Fi, and a needless leaving of Wi-Fi just before the silence no longer fails it.

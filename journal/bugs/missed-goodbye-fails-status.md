@@ -15,3 +15,5 @@ A message counts only while its stamp is under 3 s old, so a goodbye now outweig
 **Tests.** The case of this name, and `queued-heartbeat-passes-a-goodbye`, which forces that race.
 
 **Cost.** A balancer of 0.3.0 ignores the request. While one runs and another is missing, the commands that list the fleet take 2 s longer.
+
+**An independent reading.** The second fix is sound, and the older case is as strict as before. By the code, the blind window is up to 6 s if the balancer that holds the goodbye was itself paused when it came.

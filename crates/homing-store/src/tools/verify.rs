@@ -304,6 +304,8 @@ impl Inner {
             origin: Origin::default(),
         };
         self.put_as(row, &mend.new_key, bytes, store).await?;
+        // The address may have been turned since the command began.
+        self.compare(None).await??;
         let mended = reconcile::replace(self, &mend).await?;
         match &mended {
             Some(photo) => self.link(photo).await,
