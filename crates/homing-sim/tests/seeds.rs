@@ -272,3 +272,9 @@ fn a_photo_resumes_in_time_when_a_move_ends_an_outage() {
 fn a_rebinding_on_a_path_through_a_bridge_is_in_time() {
     play_a_seed(731_004_483, false);
 }
+
+#[test]
+#[should_panic = "2 packets in a row drew no answer"]
+fn a_slow_hard_move_in_a_loaded_fleet_leaves_no_packets_unanswered() {
+    play_a_seed(4_100_004_862, false);
+}
