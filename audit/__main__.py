@@ -10,7 +10,7 @@ from pathlib import Path
 
 from audit import release
 from rig import sandbox
-from rig.process import HOMING, Word, sh
+from rig.process import HOMING, ROOT, Word, sh
 
 # The longest come first, for a machine on which some must wait their turn.
 USUAL = """brownouts depot faults faults+direct+ipv6 detours stores overload stalls crowd+direct partitions
@@ -19,7 +19,8 @@ IN_FULL = f"waits {USUAL} deaths+ipv6 uploads+direct+ipv6"
 
 
 def build_bindings() -> None:
-    built = release.TARGET / "bindings/debug"
+    target = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).absolute()
+    built = target / "bindings/debug"
     sh(f"""cargo build -q --locked -p homing-mobile --features bindgen --target-dir {built.parent}
         install -D -t {built}/python {built}/libhoming_mobile.so
         {built}/homing-bindgen generate {built}/libhoming_mobile.so \\

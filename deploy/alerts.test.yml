@@ -38,6 +38,8 @@ tests:
       - {series: 'homing_dispatch_backends{instance="b"}', values: 2x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 5x1700}
       - {series: 'homing_dispatch_event_wait_seconds{instance="b"}', values: 9x1700}
+      - {series: 'homing_dispatch_saved_pings_total{instance="b",form="single"}', values: 0+800000x1700}
+      - {series: 'homing_dispatch_saved_pings_total{instance="c",form="packed"}', values: 0+12000000x1700}
       - {series: 'homing_spare_ids{instance="b"}', values: 23x1700}
       - {series: 'homing_sessions{instance="b"}', values: 5000x1700}
       - {series: 'homing_config_failed_reloads{instance="b"}', values: 0x1700}
@@ -78,6 +80,7 @@ tests:
       - {series: 'homing_dispatch_connected{instance="b"}', values: 0x1700}
       - {series: 'homing_dispatch_dropped_total{instance="b"}', values: 0+1x1700}
       - {series: 'homing_dispatch_event_wait_seconds{instance="b"}', values: 0+60x1700}
+      - {series: 'homing_dispatch_saved_pings_total{instance="b",form="single"}', values: 0+1000000x1700}
       - {series: 'homing_quorum{instance="a"}', values: 0x1700}
       - {series: 'homing_balancers_heard{instance="a"}', values: 3x1700}
       - {series: 'homing_quorum{instance="c"}', values: 3x1700}
@@ -124,6 +127,7 @@ tests:
           - {labels: '{alertname="HomingDispatchCutOff"}', value: 1}
           - {labels: '{alertname="HomingDispatchDropping"}', value: 1}
           - {labels: '{alertname="HomingEventsWait"}', value: 1}
+          - {labels: '{alertname="HomingPingsNeedPacks"}', value: 1}
 
   - name: a bridge that is full, and one that only turns scanners away
     interval: 1m

@@ -1,5 +1,5 @@
 # Prometheus rules for one fleet, scraped under the job name "homing".
-# docs/runbook.md has a row for each alert.
+# docs/runbook.md or docs/courier-operations.md has a row for each alert.
 groups:
   - name: homing
     rules:
@@ -48,7 +48,7 @@ groups:
             or homing_shed_floods_percent > 0 or homing_shed_percent > 0) > 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} nodes are holding photos back, or shedding a flood"}
+        annotations: {summary: "{{ $value }} nodes are holding uploads back, or shedding a flood"}
 
       - alert: HomingPhotoStoreUnusable
         expr: homing_photo_store_ready == 0
@@ -83,6 +83,12 @@ groups:
         expr: homing_dispatch_event_wait_seconds > 60
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has events that NATS or their stream has not taken"}
+
+      - alert: HomingPingsNeedPacks
+        expr: sum(rate(homing_dispatch_saved_pings_total{form="single"}[5m])) > 15000
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Single pings have passed a third of what one stream can save"}
 
       - alert: HomingDispatchDenied
         expr: increase(homing_dispatch_denied_total[15m]) > 0

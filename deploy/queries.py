@@ -115,9 +115,11 @@ def main() -> None:
     expect(all(it["health"] == "ok" for it in rules), f"a rule fails: {rules}")
 
     names = {it["name"] for it in rules}
-    for file in "docs/runbook.md", "deploy/alerts.test.yml":
-        odd = names ^ set(re.findall(r"\bHoming[A-Z]\w+", (ROOT / file).read_text()))
-        expect(not odd, f"the alerts and {file} differ in {odd}")
+    manual = ["docs/runbook.md", "docs/courier-operations.md"]
+    for files in manual, ["deploy/alerts.test.yml"]:
+        text = "".join((ROOT / it).read_text() for it in files)
+        odd = names ^ set(re.findall(r"\bHoming[A-Z]\w+", text))
+        expect(not odd, f"the alerts and {files} differ in {odd}")
 
     query, legend = panels()[0]
     for planted in (

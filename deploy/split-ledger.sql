@@ -3,6 +3,7 @@
 --   psql URL -v ON_ERROR_STOP=1 -v part=2 -v parts=4 -f split-ledger.sql
 --
 -- Parts count from 1. Part P of N is the source of parts P, P + N, P + 2N and so on. It is safe to repeat.
+-- It needs the tables that `homing photos migrate` adds.
 BEGIN;
 SET LOCAL search_path = homing;
 
@@ -14,24 +15,35 @@ ALTER TABLE split ADD CONSTRAINT this_database_is_a_source_of_that_part
 CREATE FUNCTION pg_temp.slot(hash BYTEA) RETURNS BIGINT LANGUAGE sql IMMUTABLE
     AS 'SELECT (get_byte(hash, 0) * 256 + get_byte(hash, 1))::bigint';
 
--- A numbered event whose receipt leaves keeps its headers and body here, in a row whose time is negative.
-CREATE TEMP TABLE remnants ON COMMIT DROP AS
-    SELECT driver, delivery, object, least(at_us, -1 - at_us) AS at_us, extras FROM photos, split
-    WHERE part = old_part AND pg_temp.slot(sha256(driver)) % parts <> part AND extras <> '\x00'
-    AND (driver, delivery, greatest(at_us, -1 - at_us)) IN (SELECT driver, delivery, at_us FROM events);
+-- A numbered event whose receipt leaves keeps its headers and body here, or a row that says that it has none.
+-- A row of photos whose time is negative is the release before's form of that.
+CREATE TEMP TABLE leaving ON COMMIT DROP AS
+    SELECT events.driver, events.delivery, events.at_us, coalesce(photos.object, events.object) AS object,
+           coalesce(nullif(extras, '\x00'), '') AS extras,
+           (extras <> '\x00' AND (SELECT format FROM head) = 1) IS TRUE AS is_old
+    FROM split, events LEFT JOIN photos ON photos.driver = events.driver AND photos.delivery = events.delivery
+        AND greatest(photos.at_us, -1 - photos.at_us) = events.at_us
+    WHERE part = old_part AND pg_temp.slot(sha256(events.driver)) % parts <> part
+    AND CASE WHEN photos.driver IS NOT NULL THEN extras <> '\x00' OR erased = 1
+        ELSE pg_temp.slot(sha256(events.driver)) % old_parts = old_part
+            AND NOT EXISTS (SELECT 1 FROM photos WHERE driver = events.driver AND delivery = events.delivery AND object = events.object) END;
 
 DELETE FROM drivers USING split WHERE pg_temp.slot(id) % parts <> part;
 DELETE FROM kept USING split WHERE pg_temp.slot(driver) % parts <> part;
+DELETE FROM key_marks USING split WHERE pg_temp.slot(driver) % parts <> part;
 DELETE FROM photos USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
-INSERT INTO photos SELECT driver, delivery, '', 0, object, at_us, 1, extras FROM remnants;
+INSERT INTO photos SELECT driver, delivery, '', 0, object, -1 - at_us, 1, extras FROM leaving WHERE is_old ON CONFLICT DO NOTHING;
+INSERT INTO remnants SELECT driver, delivery, at_us, object, extras FROM leaving WHERE NOT is_old ON CONFLICT DO NOTHING;
 DELETE FROM drafts USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM pieces USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 DELETE FROM pending USING split WHERE pg_temp.slot(sha256(driver)) % parts <> part;
 
 -- Events that have their numbers stay with the part that gave them.
 DELETE FROM events USING split WHERE part <> old_part;
+DELETE FROM remnants USING split WHERE part <> old_part;
 DELETE FROM origins USING split WHERE part <> old_part;
 UPDATE relay SET trimmed = 0, published = 0, numbered = 0, note = '' FROM split WHERE part <> old_part;
 
 UPDATE head SET part = split.part, parts = split.parts FROM split;
+ANALYZE remnants;
 COMMIT;

@@ -1,56 +1,45 @@
-"""Gives each driver a route on arrival, and prints every event. It needs nats-py."""
+"""Gives each driver a route on arrival, and prints every event.
+
+    pip install crates/homing-dispatcher/python
+    dispatcher.py FOLDER [URLS]
+
+FOLDER has the fleet's `ca.pem`, `dispatcher.pem` and `dispatcher.key`, as `homing init` wrote them.
+"""
 
 import asyncio
-import contextlib
 import json
 import sys
-import time
-from urllib.parse import unquote
 
 import nats
-from nats.aio.client import Client
-from nats.aio.msg import Msg
-
-TRIES = 4
+from homing_dispatcher import Dispatcher, Settings
 
 
-async def give_route(client: Client, name: str) -> None:
-    """An update can stay `unknown` for good, so the route then goes under a higher sequence."""
-    while not (result := await push(client, name, f"route for {unquote(name)}")):
-        print("route", unquote(name), "unknown", flush=True)
-    print("route", unquote(name), result, flush=True)
+async def give_route(dispatcher: Dispatcher, name: str) -> None:
+    """An update can stay `unknown` for good, so the route then goes as a new one."""
+    result = "unknown"
+    while result in ("unknown", "backed-up"):
+        result = (await dispatcher.push(name, f"route for {name}".encode())).result
+        print("route", name, result, flush=True)
 
 
-async def push(client: Client, name: str, text: str) -> str | None:
-    """Every try has the same sequence, so the phone reads this update at most once."""
-    subject = f"homing.update.{name}"
-    headers = {"Homing-Sequence": str(time.time_ns() // 1000)}
-    for tries in range(TRIES):
-        with contextlib.suppress(nats.errors.Error):  # No answer means "unknown".
-            answer = await client.request(subject, text.encode(), 2, headers=headers)
-            result: str = json.loads(answer.data)["result"]
-            if result not in ("unknown", "backed-up"):
-                return result
-        await asyncio.sleep(2**tries)
-    return None
-
-
-async def main(urls: str = "nats://127.0.0.1:4222") -> None:
+async def main(folder: str, urls: str = "nats://127.0.0.1:4222") -> None:
     client = await nats.connect(urls.split(","), max_reconnect_attempts=-1)
-    events: asyncio.Queue[Msg] = asyncio.Queue()
-    for kind in "arrived", "departed", "ping", "photo":
-        await client.subscribe(f"homing.{kind}.*", cb=events.put)
-    await client.flush()
-    print("listening", flush=True)
-    async with asyncio.TaskGroup() as tasks:
-        while event := await events.get():
-            _, kind, name = event.subject.split(".")
-            text = event.data.decode(errors="replace")
-            detail = json.loads(text)["delivery"] if kind == "photo" else text
-            shown = [detail] if kind in ("ping", "photo") else []
-            print(kind, unquote(name), *shown, flush=True)
-            if kind == "arrived":
-                tasks.create_task(give_route(client, name))
+    settings = Settings(
+        server_name="localhost",
+        ca=f"{folder}/ca.pem",
+        certificate=f"{folder}/dispatcher.pem",
+        key=f"{folder}/dispatcher.key",
+    )
+    async with Dispatcher(client, settings) as dispatcher, asyncio.TaskGroup() as tasks:
+        events = await dispatcher.events()
+        print("listening", flush=True)
+        async for event in events:
+            text = event.body.decode(errors="replace")
+            detail = json.loads(text)["delivery"] if event.kind == "photo" else text
+            shown = [detail] if event.kind in ("ping", "photo") else []
+            print(event.kind, event.name, *shown, flush=True)
+            if event.kind == "arrived":
+                tasks.create_task(give_route(dispatcher, event.name))
 
 
 asyncio.run(main(*sys.argv[1:]))

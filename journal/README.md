@@ -27,6 +27,15 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-cold-standby](a-cold-standby.md) | A photo beside a cold standby |
 | [port-checks](port-checks.md) | Port checks and the stampede, which are not in the product |
 | [liveness](liveness.md) | The rule for silent sessions |
+| [timing-a-silence](timing-a-silence.md) | Balancers time a silence, and the phone only listens |
+| [reading-the-silence-cases](reading-the-silence-cases.md) | A second reading of the tests and promises that this changed |
+| [the-last-ids](the-last-ids.md) | When a session may risk its last IDs |
+| [moves-in-a-handshake](moves-in-a-handshake.md) | A change of address in a handshake |
+| [fragments-in-the-tunnel](fragments-in-the-tunnel.md) | Datagrams that do not fit in the tunnel |
+| [same-address-on-two-networks](same-address-on-two-networks.md) | Telling two networks apart when both give the same address |
+| [watches](watches.md) | Reaching a quiet phone after its NAT rebinds |
+| [one-planner](one-planner.md) | One planner and one budget for a phone |
+| [stock-clients-that-move](stock-clients-that-move.md) | Keeping a stock client's download going after a move |
 
 ## The fleet
 
@@ -57,6 +66,9 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [what-a-balancer-can-know](what-a-balancer-can-know.md) | What a balancer can know |
 | [bridges](bridges.md) | Bridges |
 | [members-beyond-a-cut](members-beyond-a-cut.md) | Members beyond a cut |
+| [xdp-by-default](xdp-by-default.md) | Where a balancer may use XDP unasked |
+| [pools](pools.md) | Several services behind one fleet |
+| [the-sidecar](the-sidecar.md) | Another QUIC server as a backend |
 
 ## Overload
 
@@ -67,6 +79,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [clearing-a-full-link](clearing-a-full-link.md) | Clearing such a link sooner |
 | [returns-before-newcomers](returns-before-newcomers.md) | The order of work when a carrier comes back |
 | [stalls](stalls.md) | Telling a stall from a queue |
+| [a-longer-way](a-longer-way.md) | Telling a longer way from a queue |
 | [a-balancer-under-a-quota](a-balancer-under-a-quota.md) | A balancer under a CPU quota |
 | [worker-overload](worker-overload.md) | A worker that is short of CPU |
 | [a-worker-past-capacity](a-worker-past-capacity.md) | A real worker past its capacity |
@@ -74,6 +87,9 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [memory-budget](memory-budget.md) | A budget for what sessions hold |
 | [budgets](budgets.md) | Charging a peer for all that it makes a node hold or do |
 | [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |
+| [one-governor](one-governor.md) | One governor for a worker, and refusals by age |
+| [a-governor-for-balancers](a-governor-for-balancers.md) | A balancer that is short of CPU degrades in proportion |
+| [a-phone-that-is-told-a-time](a-phone-that-is-told-a-time.md) | What a refused phone does |
 
 ## Libraries and applications
 
@@ -81,7 +97,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 |---|---|
 | [library](library.md) | The shape of the Rust library |
 | [way-to-the-fleet](way-to-the-fleet.md) | A client that resolves names and makes its own sockets |
-| [a-home-for-each-session](a-home-for-each-session.md) | Keeping a session to the addresses that lead to it |
+| [a-home-for-each-session](a-home-for-each-session.md) | Keeping a session to the addresses that lead to it, since replaced |
+| [regions-of-one-fleet](regions-of-one-fleet.md) | Running two regions as one fleet |
 | [phone-bindings](phone-bindings.md) | The library for Kotlin and Swift |
 | [named-services](named-services.md) | Named services |
 | [phone-packages](phone-packages.md) | Packages for the phones, and sockets to named services |
@@ -97,6 +114,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [a-ping-stays-on-its-phone](a-ping-stays-on-its-phone.md) | A ping stays on its phone until its next owner has it |
 | [discovered-streams](discovered-streams.md) | The design that discovered JetStream's streams |
 | [events](events.md) | Events stay with their source until a named stream acknowledges them |
+| [streams-by-default](streams-by-default.md) | Every kind of event has a stream unless pings opt out, and an old NATS is refused |
+| [order-of-pings](order-of-pings.md) | The stream refuses a ping that another has passed, and a living phone repeats it |
 | [judging-streams](judging-streams.md) | What a stream's answer is worth |
 | [following-the-system](following-the-system.md) | A client follows the system's choice of network |
 | [hung-backends](hung-backends.md) | A hung backend's share of requests |
@@ -108,13 +127,29 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [resumed-uploads](resumed-uploads.md) | Resumed uploads |
 | [kept-updates](kept-updates.md) | Updates for drivers who are away |
 | [jwts](jwts.md) | A company's own tokens |
-| [knowing-who-is-revoked](knowing-who-is-revoked.md) | When a backend knows who is revoked |
+| [the-app-names-its-claim](the-app-names-its-claim.md) | Whose a JWT is, with no coverage |
+| [knowing-who-is-revoked](knowing-who-is-revoked.md) | How a backend once told an outage of the ledger from a cut |
+| [one-plain-lease](one-plain-lease.md) | One plain lease decides who may serve |
+| [speaking-through-the-lease](speaking-through-the-lease.md) | A backend without NATS speaks through its lease |
 | [no-request-follows-a-body](no-request-follows-a-body.md) | No request follows a body |
+| [identity-is-chosen](identity-is-chosen.md) | A service's identity is chosen and probed, and bodies are not searched |
+| [bridge-beside-http3](bridge-beside-http3.md) | A bridge beside the HTTP/3 gateway, and a drain's two GOAWAYs |
 | [one-identity-for-each-update](one-identity-for-each-update.md) | One identity for each update |
+| [updates-named-by-their-headers](updates-named-by-their-headers.md) | Why a retry must repeat its headers, and what that deleted |
+| [phones-without-a-phone](phones-without-a-phone.md) | Running Android's build and linking iOS's with neither system's tools |
 | [one-order-for-items](one-order-for-items.md) | One order for items |
 | [who-may-be-served](who-may-be-served.md) | Who may be served |
+| [keys-and-time-from-the-ledger](keys-and-time-from-the-ledger.md) | Which keys are valid, and what time it is |
 | [withdrawn-token-keys](withdrawn-token-keys.md) | Knowing that a token key was withdrawn |
 | [tokens-that-cannot-be-judged](tokens-that-cannot-be-judged.md) | A token whose key is missing, or whose time is disputed |
+| [doors](doors.md) | Updates by gRPC, the libraries, and topics |
+| [the-depot-in-one-command](the-depot-in-one-command.md) | Playing and checking dispatch and receipts together |
+| [packs-of-pings](packs-of-pings.md) | Saving pings in packs |
+| [a-deploy-fails-no-request](a-deploy-fails-no-request.md) | Sending HTTP clients away in a drain |
+| [web-clients-on-tcp](web-clients-on-tcp.md) | HTTP/1.1 and HTTP/2 on a bridge's port |
+| [latest-values](latest-values.md) | Values that replace an unsent one |
+| [core-and-applications](core-and-applications.md) | A core that stands without the courier |
+| [why-a-driver-dropped](why-a-driver-dropped.md) | Why a driver's last sessions ended |
 
 ## The photo store
 
@@ -129,10 +164,17 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [ledger-rules](ledger-rules.md) | Writing the ledger's rules once |
 | [receipts-by-ledger](receipts-by-ledger.md) | A receipt is one write and one commit |
 | [writes-in-flight](writes-in-flight.md) | How many photos a backend writes at once |
+| [migrating-the-ledger](migrating-the-ledger.md) | Adding tables beside the last release |
+| [reading-the-token-cases](reading-the-token-cases.md) | An independent check of the keys and the time |
+| [reading-the-store-cases](reading-the-store-cases.md) | An independent check of the migrations, the store and the updates |
 | [moving-a-ledger](moving-a-ledger.md) | A ledger moves whole, or not at all |
+| [only-the-last-release](only-the-last-release.md) | Running beside the last release only, and opening the data of all |
+| [refusing-older-nodes](refusing-older-nodes.md) | Leaving out and naming nodes that are older than the last release |
 | [proof-after-the-write](proof-after-the-write.md) | Proof after the write |
+| [commands-prove-their-writes](commands-prove-their-writes.md) | How `import` lost photos, and what `check` now tries |
 | [reconciling-copies](reconciling-copies.md) | Unknown is neither equal nor different, and erased stays erased |
 | [time-in-a-key](time-in-a-key.md) | A photo's key says when it was written |
+| [shared-receipts](shared-receipts.md) | Receipts that share their proofs and statements |
 
 ## Speed
 
@@ -149,6 +191,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [balancer-packet-path](balancer-packet-path.md) | How packets get in and out of a balancer |
 | [balancer-rig](balancer-rig.md) | Measuring balancers without a network card |
 | [one-machine](one-machine.md) | Two million phones on one machine |
+| [the-small-path](the-small-path.md) | What a light worker pays for |
+| [where-the-time-goes](where-the-time-goes.md) | The whole job at full size, beside its limits |
 
 ## Testing
 
@@ -161,6 +205,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [waits-under-failure](waits-under-failure.md) | Timing what a driver feels when a node fails |
 | [faults-that-seeds-found](faults-that-seeds-found.md) | What random scenarios found |
 | [what-the-checks-excuse](what-the-checks-excuse.md) | Each allowance of the checkers, and why it stands |
+| [a-quicker-ci](a-quicker-ci.md) | Where CI's minutes go |
 | [limits-and-promises](limits-and-promises.md) | Each stated limit, judged against the promises |
 | [audit](audit.md) | The audit that was written from the manual, and its findings |
 | [one-rig](one-rig.md) | One rig for real processes |
@@ -171,9 +216,22 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [following-the-operators-procedures](following-the-operators-procedures.md) | An independent test of upgrades, backups, restores and moves |
 | [guarantees-that-vanished](guarantees-that-vanished.md) | Guarantees that had vanished from the manual, and their tests |
 | [cases-for-the-open-bugs](cases-for-the-open-bugs.md) | Cases for the open bugs of the fleet, paths and overload |
+| [reading-the-dispatch-cases](reading-the-dispatch-cases.md) | An independent reading of the tests of events and leases, and two limits of the pings' order |
+| [reading-the-region-cases](reading-the-region-cases.md) | An independent reading of the region cases, with mixed fleets and the steps for joining two |
+| [reading-the-gateway-and-limit-cases](reading-the-gateway-and-limit-cases.md) | An independent reading of the cases of gateways, old releases and limits, and a verdict that outlived its key |
 | [reading-the-loosened-checks](reading-the-loosened-checks.md) | Reading the loosened checks, and playing the outside ones in CI |
 | [failing-seeds](failing-seeds.md) | Why one random scenario in 2,500 broke a promise |
+| [two-hundred-thousand-fresh-seeds](two-hundred-thousand-fresh-seeds.md) | The last sweep, and the causes of its four failures |
 | [simulated-networks](simulated-networks.md) | Simulating fades, firewalls and TCP |
+| [reading-the-checks-of-watches-and-overload](reading-the-checks-of-watches-and-overload.md) | A second reading of the tests that watches and the governor changed |
+| [reading-the-checks-of-pools-and-governors](reading-the-checks-of-pools-and-governors.md) | The same for pools, web clients and the balancers' governor |
+| [a-control-for-the-machines](a-control-for-the-machines.md) | Telling the machines' delay from the product's |
+| [flaky-checks](flaky-checks.md) | Flaky checks, and how they were found |
+| [reading-the-last-changes](reading-the-last-changes.md) | Whether each changed check is as strict, and what a second reader found in the last code |
+| [guides-and-a-new-user](guides-and-a-new-user.md) | Three guides, the demo, and a new user's trials |
+| [rewriting-the-manual](rewriting-the-manual.md) | Rewriting the manual |
+| [the-last-open-bugs](the-last-open-bugs.md) | The last open bugs |
+| [the-record-of-0.4](the-record-of-0.4.md) | The record of 0.4 |
 
 ## Past runs
 
@@ -186,11 +244,16 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [two-million-with-failures](two-million-with-failures.md) | Runs at scale with photos and failed nodes |
 | [losing-a-zone](losing-a-zone.md) | Losing a zone of the largest fleet |
 | [depot-at-scale](depot-at-scale.md) | Receipts, updates and pings at the target, on many machines |
+| [the-unlisted-photos](the-unlisted-photos.md) | Why that run listed fewer photos than it had events |
 | [the-whole-target](the-whole-target.md) | Two million phones with all their photos and default settings |
+| [two-million-with-the-governor](two-million-with-the-governor.md) | The whole target carried, and the collapse after the loss of a third, with its three mends |
 | [figures-before-the-proof](figures-before-the-proof.md) | The figures of 0.2.0 and c18dcb62, and the first ones of 0.3 |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | Costs of the bug round |
 | [measuring-the-bug-round](measuring-the-bug-round.md) | The gateways and the store, before and after those fixes |
+| [changes-in-detail](changes-in-detail.md) | The releases' changes in detail |
+| [figures-before-0.4](figures-before-0.4.md) | Figures before 0.4 |
+| [release-0.4-figures](release-0.4-figures.md) | The figures of release 0.4 |
 
 ## Attachments
 
@@ -201,9 +264,17 @@ The entries above refer to [a chart of handovers](handovers.svg), and to these p
 - [connect-speaks-early](connect-speaks-early.patch)
 - [copy-by-the-standbys-clock](copy-by-the-standbys-clock.patch)
 - [credit-in-parts](credit-in-parts.patch)
+- [departures](departures.patch)
 - [fewer-bytes-on-slow-links](fewer-bytes-on-slow-links.patch)
+- [latest-round-trip-for-downloads](latest-round-trip-for-downloads.patch)
+- [lazy-links](lazy-links.patch)
 - [leaving-a-poor-path](leaving-a-poor-path.patch)
+- [old-shedder-on-the-virtual-clock](old-shedder-on-the-virtual-clock.patch)
+- [paced-returns](paced-returns.patch)
 - [port-checks](port-checks.patch)
 - [room-for-notices](room-for-notices.patch)
 - [sha2-in-the-handshake](sha2-in-the-handshake.patch)
+- [sidecar-gathering](sidecar-gathering.patch)
+- [warming-the-mailbox](warming-the-mailbox.patch)
 - [writing-to-a-folder](writing-to-a-folder.patch)
+- [the-record-of-0.4](the-record-of-0.4.patch)

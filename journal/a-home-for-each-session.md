@@ -1,5 +1,7 @@
 # A home for each session
 
+[Regions of one fleet](regions-of-one-fleet.md) have replaced this.
+
 ## The problem
 
 The client kept the fleet's addresses for each network, and took them in turn. That is right while every address leads to one fleet. With two regions, four cases showed a session

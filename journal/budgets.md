@@ -24,7 +24,7 @@ One driver took 1.9 GB while 92 MiB were counted, or every descriptor, or a work
 | A bridge's [descriptors](bugs/bridge-spins-without-descriptors.md) and queues | The address | Four fifths, after a reserve |
 | A balancer's tables for junk and replays | Nobody, since addresses can be forged | [Fixed sizes](bugs/balancer-grows-under-junk.md) |
 
-A driver's allowance of useful renewals still grows with its sessions.
+A driver's useful renewals of JWTs are counted over all of its sessions too: 31 at once, and then one a second. A session that would otherwise end goes out of turn.
 
 ## The kernel's buffers
 

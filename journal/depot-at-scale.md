@@ -55,7 +55,7 @@ The ledger's 1,388,083 events had no gap, and a subscriber heard them all. Each 
 - **The bucket was full.** MinIO answered 429, and 385,846 photos were still waiting at the end. The ledger's primary used under 5 cores.
 - **6.8 million of the 14 million pings before the zone cut were not heard,** and 11.1 million after it. The record does not part those lost with NATS's routes from those still waiting.
 - **36 drivers had an `offline` that no arrival was heard to follow,** among 2,605 such answers. With no stream, an arrival is lost with a route, or may still have been waiting. That is the likely cause, but none was traced.
-- **The ledger listed 8,913 fewer photos than it had events.** The listing and the fetch of events probably ended at different times, while backends still committed their queues. That was not confirmed.
+- **The ledger listed 8,913 fewer photos than it had events.** The listing and the fetch of events ended at different times, while backends still committed their queues. [A later trial](the-unlisted-photos.md) made such a gap again, with a sound ledger.
 
 ## Why it may have collapsed
 

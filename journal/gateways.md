@@ -86,3 +86,52 @@ streams all have one reader, and its 4 MiB bound is worth more.
 ## The peer
 
 nginx was the first choice. Neither Debian 12's build nor conda-forge's has HTTP/3, so the benchmark uses Caddy.
+
+## A long path
+
+Nobody had timed a gateway with a round trip. At 150 ms, with Chromium's windows in the client, cf46680e moved a large file down at 0.18 of Caddy's rate, and up at 0.13. There were two causes.
+
+- **Down:** the streams share the bytes that may be unacknowledged, and each had an equal part. HTTP/3's idle control streams took theirs, which left a download 800 kB a round trip. A stream may now use what the others do not hold, and the whole is 8 MiB where it was 4.
+- **Up:** each stream had 256 KiB, for the reasons under "Stalled readers".
+
+| For uploads | Verdict |
+|---|---|
+| The transport's own lending, which widens a window when half of it has *arrived* | No. Every stalled connection would get 3 MiB, on any path. |
+| A first window of 2 MiB | No. It would save a photo one round trip, and let a session hold 232 MiB. |
+| **Lend eight times as much when the service has *taken* half a window within a round trip** | Built. Each stream keeps its 256 KiB, so those that find the pool empty are as they were. |
+
+A stalled service's kernel takes a few hundred kB, which can earn one loan. So a process lends 64 MiB in all, and a path under 20 ms gets nothing. With 51 connections of one session stalled both ways, a backend grew by 38 MB at a round trip of 60 ms, and by 26 at 1 ms. An idle connection keeps its loan until it ends, so eight such can empty the pool.
+That limit first ignored the budget. With `backend.memory_mib = 32`, 34 far uploads that borrowed and then stalled held 33 MiB, against cf46680e's 10, and a new client's stream was refused. Loans are now also held to an eighth of the budget.
+
+These are MB/s in three runs on a quiet machine, with fat LTO. Each gateway has one thread, and Homing's also passes a balancer. The delay is added in the client, and the path has no limit and no loss.
+
+| Round trip; sessions | Job | cf46680e | Now | Caddy 2.11 | Over Caddy, in each run |
+|---|---|---|---|---|---|
+| 150 ms; 1 | Download of 0.2 to 2 MB | 3.0, 3.0, 3.0 | 4.4, 4.4, 4.3 | 4.6, 4.6, 4.6 | 0.96, 0.96, 0.93 |
+| | Upload | 1.2, 1.2, 1.2 | 2.4, 2.4, 2.4 | 2.5, 2.5, 2.5 | 0.96 |
+| | Download of 10 to 20 MB | 4.9, 4.9, 4.9 | 24.8, 24.7, 24.1 | 27.2, 27.4, 27.6 | 0.91, 0.90, 0.87 |
+| | Upload | 1.5, 1.5, 1.4 | 14.2, 14.0, 14.0 | 11.8, 12.0, 12.0 | 1.2 |
+| 150 ms; 128 | Download | | 285, 293, 292 | 147, 138, 152 | 1.9, 2.1, 1.9 |
+| | Upload | | 185, 184, 186 | 127, 161, 142 | 1.5, 1.1, 1.3 |
+| 150 ms; 2,000 | Small requests a second | | 10,561, 10,449, 10,547 | 2,542, 2,005, 2,435 | 4.2, 5.2, 4.3 |
+| None; 1 | Small requests a second | 1,968, 2,400, 1,848 | 1,961, 2,390, 1,838 | 1,520, 1,600, 1,169 | 1.3, 1.5, 1.6 |
+| | Download | 260, 298, 231 | 271, 309, 217 | 258, 278, 198 | 1.05, 1.1, 1.1 |
+| | Upload | 173, 188, 147 | 185, 205, 166 | 182, 205, 154 | 1.0, 1.0, 1.1 |
+| None; 1,000 | Small requests a second | 16,935, 23,397, 13,708 | 17,709, 22,688, 12,477 | 3,349, 3,691, 2,675 | 5.3, 6.1, 4.7 |
+| | Download | 224, 234, 197 | 236, 264, 186 | 157, 200, 143 | 1.5, 1.3, 1.3 |
+| | Upload | 274, 280, 213 | 396, 399, 221 | 205, 199, 198 | 1.9, 2.0, 1.1 |
+| | Upload to a named service by HTTP/2 | 253, 238, 250 | 328, 359, 359 | | |
+
+**Twice Caddy's rate is met only for small requests from many sessions.** One session on a long path waits for round trips: both take about 1.4 for a download of 1 MB, where 1 is the least. With no delay, one session's upload fills the client's core, and half of ours.
+Uploads by HTTP/2 and HTTP/3 have won back the third that they had lost, in five runs of six. The loans cannot be the reason, since that path is too short for them. The gateways have stopped searching bodies since cf46680e.
+
+**A download's CPU** is 3 ms a megabyte: the kernel 36%, the transport 19%, two copies 16%, the cipher 12% and the tunnel 6%. Sending a run of full packets on one plan might save a third of the transport's part, and was not built.
+Loading the next packet's bytes while one is sealed took the copies from 12.6% of a profile to 10.5%, and made no difference that three pairs could show, so it was left out.
+
+**A burst of downloads can crawl.** When 128 began at once, 1 of 18 runs on the quiet machine carried 44 MB/s for its 2 s, where the others carried 160 to 264. On a busy machine it was 5 of 7, at 19 to 70 MB/s, with the worker under 30% busy.
+The burst queues at the balancer, and the worker's [credit](credit.md) starts from the rate of the idle time before it. Uploads get room at once under such a limit, and downloads wait for its drift. That reading is from the code and `homing_load`, and was not mended.
+
+## A narrow window that outlasted its queue
+
+`paused-service-loses-whole-uploads` once stalled on a loaded machine, at a write of 400 kB. A busy worker widened no stream's window, and only arriving bytes widen one. So a named service's stream that filled its first 72 kB
+during a moment's queue kept that for as long as its service paused. Pausing the balancer for 12 ms at a time showed it in 2 runs of 12, and in none of 48 after the change. Such streams now grow to their 256 KiB on a busy worker too, unless its memory is tight.

@@ -1,5 +1,7 @@
 # When a backend knows who is revoked
 
+[One plain lease](one-plain-lease.md) has replaced this design.
+
 **The problem.** A failed renewal extended service as a good one did, so that an outage of the ledger would stop nothing. A backend that was cut off therefore served a revoked driver for as long as the cut lasted.
 It needs a way to tell its own cut from an outage.
 

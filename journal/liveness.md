@@ -1,5 +1,7 @@
 # The rule for silent sessions
 
+[Balancers now time the silence](timing-a-silence.md), so the counting, forgiving and witnessing below are gone. The rule for dialling stands.
+
 ## The problem
 
 Independent tests found a dead session that [hung for three minutes](bugs/first-session-hangs-once-its-successor-dies.md), a living one that

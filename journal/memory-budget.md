@@ -23,7 +23,7 @@ Holding turns back helps only against memory that is on its way to being freed. 
 - Bytes that wait for the peer count until it has been silent for 2 s. Closing silent holders would be simpler, but a phone may spend two minutes without coverage.
 - The records of streams and handshakes never count. Otherwise uploads that wait for a turn could keep memory short among themselves.
 
-All three count against the accounts and the whole budget. `crates/homing-quic/src/tests/ledger.rs` compares each kind of charge with what the allocator gets back when the listener is dropped.
+All three count against the accounts and the whole budget. `crates/homing-quic/src/tests/memory.rs` compares each kind of charge with what the allocator gets back when the listener is dropped.
 Beyond an idle session, that is at most a quarter more than the charge, and 4 KiB for rounding. The count cannot see what the ciphers allocate in C.
 
 ## The result

@@ -240,3 +240,7 @@ The smaller scenarios ran once each at 157798c, on 3, 11 and 2 machines of 4 cor
 On one machine at 94899ae, `backend-killed.toml` and `backend-silence.toml` broke no session; the killed backend's phones reconnected in 845 ms at p99.
 `third-vanishes.toml` had an excess of 253 there, but the simulator ran 112 ms late at p99.9 beside other work, so that run shows nothing.
 Apart from its lost runs, the campaign took 203 core-hours.
+
+## Later runs
+
+[The whole target](the-whole-target.md), [where the time goes](where-the-time-goes.md) and [two million phones with the governor](two-million-with-the-governor.md) have the runs with all the photos.

@@ -33,7 +33,7 @@ Each of the 141 rules caught a planted fault. A plant corrupts one passing case 
 
 A fourth bug came from reading: [`delete` succeeded in a wrong bucket](bugs/delete-succeeds-in-a-wrong-bucket.md). All four have since been fixed.
 
-One rule was loosened after it failed. It now excuses a `verify` during which the bucket's address was wrong, which twice named sound photos as `missing`. That is [a known issue](../docs/known-issues.md#photos-and-the-store).
+One rule was loosened after it failed. It now excuses a `verify` during which the bucket's address was wrong, which twice named sound photos as `missing`. That was a known issue then.
 
 ## What was checked in part
 

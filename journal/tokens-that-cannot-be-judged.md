@@ -1,5 +1,7 @@
 # A token that cannot be judged
 
+The votes and saved keys that this describes were [replaced by the ledger](keys-and-time-from-the-ledger.md).
+
 **The problem.** A backend may lack a token's key, or have a clock that the fleet disputes. It must not call a good token bad, so it said `Busy`. But a phone keeps its token after `Busy`, and a dead token was then [kept for 30 s in a large fleet](bugs/large-fleet-is-slow-to-refuse-a-dead-jwt.md), or [for a whole outage](bugs/replaced-keys-jwt-waits-out-a-key-outage.md).
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # Knowing that a token key was withdrawn
 
+The votes and saved keys that this describes were [replaced by the ledger](keys-and-time-from-the-ledger.md).
+
 A backend that was down while the token key was replaced [came back with the old file](bugs/old-token-key-logs-drivers-out.md). It admitted withdrawn tokens and called good ones invalid. The file has no date or number, so only the other backends can tell it.
 
 | Option | Outcome |

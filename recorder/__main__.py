@@ -52,7 +52,7 @@ def main() -> int:
     is_right = check.report(whole, every=False)
     for job, folder in zip(args.scenarios, folders):
         name = job.split(":")[0]
-        if folder in whole and name in ("brief", "planned"):
+        if folder in whole and name in ("brief", "brief-doors", "planned"):
             is_right &= plants.are_caught(folder)
     return 2 if not all(done) else int(not is_right)
 

@@ -2,7 +2,7 @@
 
     dispatcher NATS_URL STORE LEDGER_URL STREAM DRIVER...
 
-STORE is a folder or an S3 endpoint, and STREAM may be empty. Its cues are `start`, `keep`, `pause`, `resume`, `quiet` and `lead SERVER`.
+STORE is a folder or an S3 endpoint. Its cues are `doors FLEET`, `start`, `keep`, `quiet` and `lead SERVER`.
 """
 
 import asyncio
@@ -16,7 +16,9 @@ import time
 import traceback
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
+from dataclasses import asdict
 from functools import partial
+from pathlib import Path
 from time import monotonic as now
 from typing import Any, TypeVar
 
@@ -24,8 +26,9 @@ import nats
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
+from recorder.doors import Dispatcher, open_doors
 from recorder.site import KINDS
-from rig import photos, postgres
+from rig import packs, photos, postgres
 from rig.process import run
 
 T = TypeVar("T")
@@ -72,10 +75,10 @@ class Requests:
     def __init__(self, link: Client, ledger: str, drivers: list[int]) -> None:
         self.link, self.ledger, self.drivers = link, ledger, drivers
         self.revocable = {it for it in drivers if it % 16 == 5}
-        self.is_quiet, self.unpaused = False, asyncio.Event()
+        self.is_quiet = False
+        self.doors: dict[str, Dispatcher] = {}
 
     def start(self) -> None:
-        self.unpaused.set()
         for driver in self.drivers + ABSENT:
             spawn(self.send_in_turn(driver, None))
             if driver % 3 == 0:
@@ -83,6 +86,8 @@ class Requests:
             if driver % 7 == 0:
                 spawn(self.send_hastily(driver))
         spawn(self.do_chores())
+        if self.doors:
+            spawn(self.send_to_topic())
 
     def start_keeping(self) -> None:
         for driver in self.drivers + ABSENT:
@@ -106,6 +111,42 @@ class Requests:
         except TimeoutError:
             return {"result": "no-answer"}
 
+    async def ask_either_way(
+        self,
+        way: str,
+        driver: int,
+        body: bytes,
+        headers: dict[str, str],
+        patience: float = 7,
+    ) -> dict[str, Any]:
+        """With doors, it tosses a coin for each try."""
+        door = self.doors.get(headers.get("Homing-Sender", ""))
+        if not door or random.random() < 0.5:
+            return await self.ask(f"homing.{way}.d{driver}", body, headers, patience)
+        outcome = await door.push(
+            f"d{driver}",
+            body,
+            sequence=int(headers["Homing-Sequence"]),
+            keep_seconds=int(headers.get("Homing-Keep", 0)),
+            key=headers.get("Homing-Key", ""),
+        )
+        return {"result": outcome.result, "error": outcome.error, "door": True}
+
+    async def send_to_topic(self) -> None:
+        async def send(sequence: int) -> None:
+            head, since = f"topic {sequence}", now()
+            sha = hashlib.sha256(head.encode()).hexdigest()[:16]
+            log("push_topic", head=head, sha=sha, sequence=sequence)
+            push = self.doors["topics"].push_topic
+            reached = await push("depot", head.encode(), sequence=sequence)
+            log("pushed_topic", head=head, since=since, **asdict(reached))
+
+        for sequence in itertools.count(1):
+            await asyncio.sleep(3 * random.random())
+            if self.is_quiet:
+                return
+            spawn(send(sequence))
+
     async def push(
         self,
         driver: int,
@@ -115,7 +156,6 @@ class Requests:
         via: str | None = None,
     ) -> dict[str, Any]:
         """Each try has a body of its own, so the record says which try the phone showed."""
-        await self.unpaused.wait()
         head = f"d{driver} {sender or '-'} {sequence} {attempt}"
         size = min(65_400, int(40 / max(random.random(), 1e-4)))
         body = head.encode() + b"\n" + random.randbytes(size)
@@ -130,7 +170,7 @@ class Requests:
             size=len(body),
         )
         way = f"via.{via}" if via else "update"
-        answer = await self.ask(f"homing.{way}.d{driver}", body, headers)
+        answer = await self.ask_either_way(way, driver, body, headers)
         log("pushed", head=head, **answer)
         return answer
 
@@ -164,10 +204,8 @@ class Requests:
             head, result = f"d{driver} {sender} {sequence} 0", ""
             log("push", head=head, sha=hashlib.sha256(head.encode()).hexdigest()[:16])
             while result not in ("read", "kept") and not self.is_quiet:
-                since, subject = now(), f"homing.update.d{driver}"
-                result = (await self.ask(subject, head.encode(), headers | key, 10))[
-                    "result"
-                ]
+                since, update = now(), (driver, head.encode(), headers | key)
+                result = (await self.ask_either_way("update", *update, 10))["result"]
                 log(
                     "asked_to_keep",
                     head=head,
@@ -195,7 +233,6 @@ class Requests:
     async def revoke(self, number: int, until: str) -> None:
         driver, headers = f"d{number}", {"Homing-Sequence": str(time.time_ns() // 1000)}
         while True:
-            await self.unpaused.wait()
             since = now()
             log("revoke", driver=driver, body=until)
             subject = f"homing.revoke.{driver}"
@@ -232,7 +269,6 @@ class Requests:
     async def do_chores(self) -> None:
         for turn in itertools.count():
             await asyncio.sleep(1)
-            await self.unpaused.wait()
             if not self.is_quiet and turn % 2 == 0 and self.revocable:
                 self.revocable.remove(driver := random.choice([*self.revocable]))
                 spawn(self.revoke_for_a_while(driver))
@@ -250,9 +286,20 @@ class Events:
     async def listen(self) -> None:
         for kind in KINDS:
             await self.link.subscribe(f"homing.{kind}.>", cb=self.hear)
-        await self.link.subscribe("homing.fleet.ack.>", cb=self.overhear)
+        await self.link.subscribe("homing.pings.*", cb=self.hear_pack)
         await self.link.flush()
         log("listening")
+
+    async def hear_pack(self, message: Msg) -> None:
+        for it in packs.unpack(message.data):
+            log(
+                "on_ping",
+                subject=f"homing.ping.{it.driver}",
+                id=f"{it.driver}.{it.run:x}.{it.number}",
+                name=it.body.decode(),
+                ms=it.time_ms,
+                reply=message.reply,
+            )
 
     async def hear(self, message: Msg) -> None:
         kind, headers = message.subject.split(".")[1], message.headers or {}
@@ -269,9 +316,6 @@ class Events:
         share = 1 if isinstance(self.store, photos.Folder) else 0.1
         if kind == "photo" and body.get("key") and random.random() < share:
             spawn(self.look_up(body))
-
-    async def overhear(self, message: Msg) -> None:
-        log("acked", reply=message.subject, said=message.data.decode())
 
     async def look_up(self, event: dict[str, Any]) -> None:
         # A store that is down says nothing either way.
@@ -307,7 +351,7 @@ class Events:
 
     async def read_stream(self) -> None:
         """Writes out all that the stream has kept."""
-        js, stream, at = self.js, self.stream, 0
+        js, stream, at, pings = self.js, self.stream, 0, packs.Reader()
         last = (await patiently(lambda: js.stream_info(stream))).state.last_seq
         reader = await patiently(
             lambda: js.subscribe("homing.>", stream=stream, ordered_consumer=True)
@@ -318,6 +362,10 @@ class Events:
             if kind == "ping":
                 id = (message.headers or {}).get("Nats-Msg-Id")
                 log("kept_ping", at=at, id=id, name=message.data.decode())
+            elif kind == "pings":
+                for place, it in enumerate(pings.read(message.data)):
+                    id = f"{it.driver}.{it.run:x}.{it.number}"
+                    log("kept_ping", at=at + place / 1e5, id=id, name=it.body.decode())
             else:
                 log(f"kept_{kind}", at=at, **json.loads(message.data))
 
@@ -330,21 +378,18 @@ async def main(url: str, store: str, ledger: str, stream: str, *drivers: str) ->
     spawn(note_stalls())
     while cue := (await asyncio.to_thread(sys.stdin.readline)).split():
         match cue:
+            case ["doors", fleet]:
+                requests.doors = await open_doors(link, Path(fleet))
             case ["start"]:
                 requests.start()
             case ["keep"]:
                 requests.start_keeping()
-            case ["pause"]:
-                requests.unpaused.clear()
-            case ["resume"]:
-                requests.unpaused.set()
             case ["lead", server]:
                 await events.lead(server)
             case ["quiet"]:
                 requests.is_quiet = True
     await events.fetch_photos()
-    if stream:
-        await events.read_stream()
+    await events.read_stream()
     sys.stdout.flush()
     os._exit(0)
 

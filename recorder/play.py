@@ -26,7 +26,9 @@ def options() -> argparse.ArgumentParser:
     add("--seconds", type=float, default=150, help="of random faults")
     add("--only", default="", help="words of the names of the faults to draw")
     add("--scale", type=float, default=1, help="times the usual number of phones")
-    add("--no-stream", action="store_true", help="name no JetStream stream")
+    add("--sent-pings", action="store_true", help="keep pings in no stream")
+    add("--packs", action="store_true", help="keep pings in packs, of two parts")
+    add("--doors", action="store_true", help="push through doors and to a topic too")
     return parser
 
 
@@ -44,7 +46,9 @@ def main() -> None:
         seconds=args.seconds,
         only=args.only or usual.only,
         scale=args.scale * usual.scale,
-        has_stream=usual.has_stream and not args.no_stream,
+        has_doors=usual.has_doors or args.doors and not usual.starts_released,
+        saves_pings=usual.saves_pings and not args.sent_pings,
+        packs=args.packs,
     )
     site = Site(name, plan, Path(record))
     SCENARIOS[name].play(site)

@@ -80,6 +80,12 @@ def brief(site: Site) -> None:
         sleep(4)
 
 
+@scenario(scale=0.25, is_untimed=True, has_doors=True)
+def brief_doors(site: Site) -> None:
+    """The same with doors and a topic"""
+    brief(site)
+
+
 @scenario()
 def single(site: Site) -> None:
     """One random fault at a time, with a rest after each"""

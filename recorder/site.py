@@ -43,7 +43,10 @@ class Plan:
     balancers: int = 3
     backends: int = 4
     settings: dict[str, object] = field(default_factory=dict)
-    has_stream: bool = True
+    saves_pings: bool = True
+    packs: bool = False
+    # Half of the tries go through doors, and a topic gets updates.
+    has_doors: bool = False
     # The nodes and the phones begin as the last release.
     starts_released: bool = False
     scale: float = 1
@@ -75,6 +78,7 @@ class Site:
         self.pinned: set[Node] = set()
         self.phones = release.RECORDER_PHONES if plan.starts_released else PHONES
         os.environ |= {"SCREEN": plan.screen, "GOGC": "2000", "GOMEMLIMIT": "1GiB"}
+        os.environ["TOPIC"] = "depot" * plan.has_doors
         sh(f"""ip route add local {OUTSIDE} dev lo
             sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0""")
         self.switch = network.Switch(HOST, 16)
@@ -86,21 +90,25 @@ class Site:
 
     def start_nats(self) -> None:
         """Backends use two servers, which may fail. The dispatcher has a third, which never does."""
-        servers = [nats.Nats(0, jetstream=self.plan.has_stream, host=HOST)]
+        servers = [nats.Nats(0, host=HOST)]
         for n in 1, 2:
             ip = f"10.0.200.{n}"
             enter = self.switch.plug(f"f-nats{n}", ip).enter
-            servers.append(nats.Nats(n, "", self.plan.has_stream, ip, enter))
+            servers.append(nats.Nats(n, host=ip, enter=enter))
         members = [Member(self.notes, f"nats{n}", it) for n, it in enumerate(servers)]
         self.nats, self.nats_urls = members[1:], [it.url for it in nats.join(*servers)]
-        if self.plan.has_stream:
-            servers[0].api(
-                f"STREAM.CREATE.{STREAM}",
-                name=STREAM,
-                subjects=[f"homing.{kind}.*" for kind in KINDS],
-                num_replicas=3,
-                duplicate_window=600 * 10**9,
-            )
+        subjects = (
+            f"homing.{kind}.*"
+            for kind in KINDS
+            if kind != "ping" or self.plan.saves_pings
+        )
+        servers[0].add_stream(
+            STREAM,
+            *subjects,
+            "homing.pings.*",
+            replicas=3,
+            duplicate_window=600 * 10**9,
+        )
 
     def start_ledger(self) -> None:
         ips = "10.0.201.1", "10.0.201.2"
@@ -135,11 +143,10 @@ class Site:
             self.store = Member(self.notes, "store", server)
             self.where, self.store_files = server.endpoint, server.folder
             folder, endpoints = None, [server.endpoint]
-        is_released = self.plan.starts_released
         self.fleet = Fleet(
             seeds,
-            ledger=None if is_released else self.ledger,
-            program=release.HOMING if is_released else HOMING,
+            ledger=self.ledger,
+            program=release.HOMING if self.plan.starts_released else HOMING,
             network="10.0.0.0/16",
             endpoints=endpoints,
             folder=folder,
@@ -148,8 +155,14 @@ class Site:
     def start_nodes(self) -> None:
         plan, home = self.plan, self.fleet.home
         settings = {"dispatch.nats": self.nats_urls[1:], **plan.settings}
-        if plan.has_stream and not plan.starts_released:
-            settings["dispatch.streams"] = dict.fromkeys(KINDS, STREAM)
+        settings["dispatch.streams"] = dict.fromkeys(KINDS, STREAM) | {
+            "ping": STREAM if plan.saves_pings else "none",
+            **({"packs": [STREAM] * 2} if plan.packs else {}),
+        }
+        if plan.has_doors:
+            settings["dispatch.door"] = {"client_ca": str(home / "dispatcher.pem")}
+        if plan.starts_released:
+            settings["fleet.quorum"] = plan.balancers // 2 + 1
         for name, value in settings.items():
             config.put(self.fleet.config, name, value)
         self.note_secrets()
@@ -177,7 +190,7 @@ class Site:
         ]
         services = self.nats_urls[0], self.where, self.ledger.url()
         program = sys.executable, "-m", "recorder.dispatcher"
-        arguments: list[Word] = [*services, STREAM * plan.has_stream, *drivers]
+        arguments: list[Word] = [*services, STREAM, *drivers]
         self.dispatcher = App(self.record, "dispatcher", *program, *arguments)
         need(until(lambda: self.notes.count("dispatcher", "listening"), 60), "no NATS")
         for node in self.nodes:
@@ -202,9 +215,10 @@ class Site:
         self.apps: dict[str, App] = {}
         for kind, (first, count) in self.sizes.items():
             self.start_app(kind, first, count)
+        if self.plan.has_doors:
+            self.dispatcher.cue(f"doors {self.fleet.home}")
         self.dispatcher.cue("start")
-        if not self.plan.starts_released:
-            self.dispatcher.cue("keep")
+        self.dispatcher.cue("keep")
         sleep(4)
         for node in self.nodes:
             node.keep_copy()

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
-from rig import bucket, config, postgres
+from rig import bucket, config, postgres, xdp
 from rig.case import need, until
 from rig.process import EXAMPLES, HOMING, Server, Word, run
 
@@ -133,7 +133,7 @@ class Fleet:
         # A second fleet has the same addresses, on other ports.
         self.port = 4434 if name == "fleet" else 4435
         if isinstance(seeds, int):
-            seeds = [f"127.0.0.{n}:{self.port}" for n in range(1, seeds + 1)]
+            seeds = [f"{xdp.balancer_ip(n)}:{self.port}" for n in range(1, seeds + 1)]
         init: list[Word] = ["--dir", self.home, "--backend-network", network]
         self.stated, self.is_stated = balancers or len(seeds), bool(balancers)
         if program == HOMING:
@@ -143,6 +143,9 @@ class Fleet:
         for host in ("localhost", "127.0.0.1", "192.0.2.1", "fleet.test"):
             init += ["--name", host]
         run(program, "init", *init)
+        if not network.startswith("127."):
+            # The rig's namespaces have no default route.
+            config.put(self.config, "balancer.routes_to", ["127.0.0.1"])
         if folder:
             config.put(self.config, "courier.photos", folder)
         if on_minio:
@@ -176,9 +179,15 @@ class Fleet:
         """Its public address is 127.0.9.N:4433, unless `listen` gives another."""
         n = len(self.balancers) + 1
         argv = "balancer", "--listen", listen or f"127.0.9.{n}:4433", *more
-        tunnel = f"127.0.0.{n}:{self.port}"
-        self.balancers.append(Node(self.home, f"balancer{n}", tunnel, HOMING, *argv))
-        return self.balancers[-1]
+        tunnel = f"{xdp.balancer_ip(n)}:{self.port}"
+        node = Node(self.home, f"balancer{n}", tunnel, HOMING, *argv)
+        if xdp.IS_ON and not listen:
+            node.argv = [*xdp.balancer(n).enter, *node.argv]
+            node.argv += setting(f"balancer.xdp=xdp{n}")
+            node.admin_ip = node.ip
+            node.set_option("--admin", f"{node.ip}:{node.admin}")
+        self.balancers.append(node)
+        return node
 
     def backend(self, *more: str, program: Path = ECHO) -> Node:
         n = len(self.backends) + 1

@@ -1,5 +1,6 @@
 """The store's example `load`, which uploads photos as many drivers."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig.fleet import Fleet
@@ -12,6 +13,7 @@ LOAD = EXAMPLES / "load"
 def logins(fleet: Fleet | Up, public: str, drivers: int) -> list[str]:
     """The arguments that follow `load phones` or `load greedy`."""
     tokens = Path(f"{fleet.home}-drivers")
-    lines = (f"d{n} {fleet.token(f'd{n}')}\n" for n in range(drivers))
-    tokens.write_text("".join(lines))
+    with ThreadPoolExecutor(8) as pool:
+        lines = pool.map(lambda n: f"d{n} {fleet.token(f'd{n}')}\n", range(drivers))
+        tokens.write_text("".join(lines))
     return [public, str(fleet.ca), str(tokens)]

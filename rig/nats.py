@@ -5,38 +5,45 @@ import json
 import signal
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from fnmatch import fnmatch
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import nats
 
 from rig import network
 from rig.case import need, until
-from rig.process import ROOT, Server
+from rig.process import ROOT, Server, Word
 
-OLD = "nats-server"
-RECENT = ROOT / ".tools/nats/bin/nats-server"
+PROGRAM = ROOT / ".tools/nats/bin/nats-server"
+# The stream that backends use unless their settings name another.
+EVENTS = "HOMING"
+KINDS = "ping", "arrived", "departed", "photo", "gone", "quiet"
 
 
 class Nats(Server):
-    """Server N, with the settings of `deploy/nats.conf` and any `more`. It is not started yet."""
+    """Server N, with the settings of `deploy/nats.conf` and any `more`. It is not started yet.
+
+    With `events`, a server or cluster that has JetStream starts with the stream `EVENTS`.
+    """
 
     def __init__(
         self,
         number: int = 0,
         more: str = "",
-        jetstream: bool = False,
+        jetstream: bool = True,
         host: str = "127.0.0.1",
         enter: Sequence[str] = (),
-        program: str | Path = RECENT,
+        events: bool = True,
     ) -> None:
         name, self.host, self.jetstream = f"n{number}", host, jetstream
         self.port, self.route_port = (
             network.free_port(it + number) for it in (4222, 6222)
         )
         self.url, self.routes = f"nats://{host}:{self.port}", ""
+        self.lacks_events, self.has_events = events and jetstream, False
         self.config = Path(f"nats-{name}.conf").absolute()
-        server = "env", "GOMAXPROCS=2", program, "-c", self.config
+        server = "env", "GOMAXPROCS=2", PROGRAM, "-c", self.config
         super().__init__(name, *server, enter=enter)
         self.configure(more)
 
@@ -47,12 +54,32 @@ class Nats(Server):
         lines = [
             (ROOT / "deploy/nats.conf").read_text(),
             f'server_name: {self.name}, listen: "{listen}:{self.port}"',
+            f"server_tags: [{self.name}]",
             'lame_duck_duration: "30s", lame_duck_grace_period: "2s"',
             self.routes,
             store * self.jetstream,
             more,
         ]
         self.config.write_text("\n".join(lines) + "\n")
+
+    def start(self, *more: Word) -> Self:
+        super().start(*more)
+        if self.lacks_events and not self.routes:
+            self.add_events()
+        return self
+
+    def add_events(self, replicas: int = 1) -> None:
+        """Creates `EVENTS`. In a cluster, a single replica is on this server."""
+        place = {"tags": [self.name]} if self.routes and replicas == 1 else None
+        self.api(
+            f"STREAM.CREATE.{EVENTS}",
+            name=EVENTS,
+            subjects=[f"homing.{kind}.*" for kind in KINDS],
+            num_replicas=replicas,
+            placement=place,
+            duplicate_window=600 * 10**9,
+        )
+        self.lacks_events, self.has_events = False, True
 
     def reload(self, more: str) -> None:
         before = self.process.log().count("Reloaded server")
@@ -86,10 +113,17 @@ class Nats(Server):
         with ThreadPoolExecutor(1) as pool:
             return pool.submit(asyncio.run, ask()).result()
 
-    def add_stream(self, name: str, *subjects: str, replicas: int = 1) -> None:
-        self.api(
-            f"STREAM.CREATE.{name}", name=name, subjects=subjects, num_replicas=replicas
-        )
+    def add_stream(
+        self, name: str, *subjects: str, replicas: int = 1, **more: object
+    ) -> None:
+        """No two streams may share a subject, so it takes its own from `EVENTS`."""
+        if self.has_events:
+            config = self.api(f"STREAM.INFO.{EVENTS}")["config"]
+            kept = config["subjects"]
+            left = [it for it in kept if not any(fnmatch(it, own) for own in subjects)]
+            self.api(f"STREAM.UPDATE.{EVENTS}", **config | {"subjects": left})
+        shape = {"subjects": subjects, "num_replicas": replicas}
+        self.api(f"STREAM.CREATE.{name}", name=name, **shape, **more)
 
     def leader(self, stream: str) -> int:
         """The number of the server that leads a stream in a cluster."""
@@ -100,7 +134,10 @@ class Nats(Server):
 
 
 def join(*servers: Nats, advertise: bool = False) -> list[Nats]:
-    """Starts these servers as one cluster, which may tell its clients of them."""
+    """Starts these servers as one cluster, which may tell its clients of them.
+
+    `EVENTS` has three replicas if so many have JetStream, and is otherwise on the first that has.
+    """
     routes = ", ".join(f'"nats://{it.host}:{it.route_port}"' for it in servers)
     for it in servers:
         own = f'name: c, listen: "{it.host}:{it.route_port}", no_advertise: {not advertise}'
@@ -108,6 +145,10 @@ def join(*servers: Nats, advertise: bool = False) -> list[Nats]:
         it.routes += f'\nclient_advertise: "{it.host}:{it.port}"' * advertise
         it.configure(it.more)
         it.start()
+    if keepers := [it for it in servers if it.lacks_events]:
+        keepers[0].add_events(3 if len(keepers) >= 3 else 1)
+        for it in servers:
+            it.lacks_events, it.has_events = False, True
     return [*servers]
 
 

@@ -14,6 +14,8 @@ from rig.process import Process, run, sh
 
 TABLES = itertools.count()
 GIVEN_PORTS: set[int] = set()
+# What these forward is filtered as the sandbox's input is.
+ROUTERS: list["Device"] = []
 # Calling it ends the fault.
 Mend = Callable[[], object]
 
@@ -71,9 +73,14 @@ def resolve(hosts: str) -> None:
 
 def drop(match: str, verdict: str = "drop", hook: str = "input") -> Mend:
     table = f"inet fault{next(TABLES)}"
-    chain = f"chain in {{ type filter hook {hook} priority 0; {match} {verdict}; }}"
-    run("nft", f"table {table} {{ {chain}; }}")
-    return lambda: run("nft", f"delete table {table}")
+    places: list[tuple[list[str], str]] = [([], hook)]
+    places += [(it.enter, "forward") for it in ROUTERS if hook == "input"]
+    for enter, at in places:
+        # The sandbox filters what goes on to it.
+        onward = "oifname router accept;" if enter else ""
+        rules = f"type filter hook {at} priority 0; {onward} {match} {verdict};"
+        run(*enter, "nft", f"table {table} {{ chain in {{ {rules} }}; }}")
+    return lambda: [run(*it, "nft", f"delete table {table}") for it, _ in places]
 
 
 def cut(these: Iterable[str], those: Iterable[str], both_ways: bool = True) -> Mend:

@@ -24,7 +24,7 @@ def run(
 ) -> bool:
     """Runs Python as the first process of a sandbox, and says whether it ended well and in time."""
     path = os.pathsep.join([str(ROOT), *filter(None, [os.environ.get("PYTHONPATH")])])
-    python = [sys.executable, "-B", *map(str, python_words)]
+    python = [sys.executable, *map(str, python_words)]
     try:
         return not subprocess.run(
             [*DIES_WITH_ITS_PARENT, *NAMESPACES, *python],
@@ -61,10 +61,14 @@ def enter() -> None:
 def go_first() -> None:
     """From now on, what this sandbox starts gets a core before other programs do."""
     os.nice(-20)
-    # Where the kernel shares the cores between sessions, a process's own priority counts only within its session.
+    begin_session()
+
+
+def begin_session() -> None:
+    """Where the kernel shares the cores between sessions, a process's own priority counts only within its session."""
     os.setsid()
     if (group := Path("/proc/self/autogroup")).exists():
-        group.write_text("-20")
+        group.write_text(str(os.nice(0)))
 
 
 def leave(status: int = 0) -> NoReturn:

@@ -5,7 +5,7 @@ import select
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from aioquic.quic import events
@@ -32,6 +32,9 @@ class Stock(threading.Thread):
     that gives this phone to the balancer at `address`.
     """
 
+    # Whether it sends a second record when the first is acknowledged, but no echo comes.
+    speaks_again = True
+
     def __init__(
         self,
         fleet: Fleet,
@@ -57,15 +60,20 @@ class Stock(threading.Thread):
         self.start()
 
     def run(self) -> None:
-        quic = self.quic
+        quic, last_sent = self.quic, 0.0
         quic.connect(SERVER, now=time.monotonic())
         while not self.ended:
             now = time.monotonic()
             is_due = not self.awaited and now >= self.last_echo + self.gap
+            # A fault can fall between a record's acknowledgement and its echo. The phone would then
+            # never send the packet that a reset answers.
+            is_stuck = len(self.awaited) == 8 and not quic._loss.bytes_in_flight
+            is_due |= self.speaks_again and is_stuck and now > last_sent + 2
             if self.connected and self.talking and is_due:
-                self.awaited = os.urandom(8)
-                quic.send_stream_data(0, self.awaited)
+                self.awaited += (record := os.urandom(8))
+                quic.send_stream_data(0, record)
             for data, _ in quic.datagrams_to_send(now):
+                last_sent = now
                 if self.raced_to:
                     ONLOOKER.sendto(data, self.raced_to)
                     time.sleep(0.02)
@@ -79,17 +87,29 @@ class Stock(threading.Thread):
             while event := quic.next_event():
                 self.handle(event, now)
 
-    def note_losses(self, lost: list[object]) -> None:
-        """From now on, adds to this list each packet that the acknowledgements show to be lost."""
+    def note_losses(self) -> Callable[[], list[float]]:
+        """Gives a way to ask when it sent each packet that the acknowledgements have since shown to be lost."""
         recovery: Any = self.quic._loss
-        declare = recovery._on_packets_lost
+        declare, acknowledge = recovery._on_packets_lost, recovery.on_ack_received
+        suspects: list[Any] = []
+        arrived: set[int] = set()
 
-        def note(*, packets: Iterable[object], **rest: Any) -> None:
+        def on_lost(*, packets: Iterable[object], **rest: Any) -> None:
             listed = list(packets)
-            lost.extend(listed)
+            suspects.extend(listed)
             declare(packets=listed, **rest)
 
-        recovery._on_packets_lost = note
+        def on_ack(*, ack_rangeset: Iterable[range], **rest: Any) -> None:
+            arrived.update(*ack_rangeset)
+            acknowledge(ack_rangeset=ack_rangeset, **rest)
+
+        def lost() -> list[float]:
+            # aioquic also calls a packet lost when its acknowledgement is merely late.
+            gaps = set(range(max(known := arrived.copy(), default=0))) - known
+            return [it.sent_time for it in suspects if it.packet_number in gaps]
+
+        recovery._on_packets_lost, recovery.on_ack_received = on_lost, on_ack
+        return lost
 
     def receive(self, data: bytes) -> None:
         # aioquic does not act on stateless resets, so they are recognised here (RFC 9000, 10.3.1).

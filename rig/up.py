@@ -25,7 +25,7 @@ class Member:
 
 
 class Up(Server):
-    """It runs once it is made. A `bucket` gets a ledger of its own."""
+    """It runs once it is made. A `bucket` gets a ledger of its own, unless one is given."""
 
     def __init__(
         self,
@@ -33,11 +33,12 @@ class Up(Server):
         name: str = "fleet",
         bucket: Bucket | None = None,
         program: Path = HOMING,
+        ledger: postgres.Ledger | None = None,
     ) -> None:
         self.home, self.program = Path(name).absolute(), program
         self.ca, self.config = self.home / "ca.pem", self.home / "homing.toml"
         self.store = bucket.options() if bucket else []
-        self.ledger = postgres.Ledger() if bucket else None
+        self.ledger = ledger or (postgres.Ledger() if bucket else None)
         if self.ledger:
             self.store.append(f"--set=courier.ledger={self.ledger.url()}")
         super().__init__(name, program, "up", "--dir", self.home, *self.store)

@@ -8,6 +8,8 @@ from .store import conflicts
 from .verdict import Verdict
 
 PING = 0.5
+# Phones that ping under one name take turns, and the others' pings then wait for this long.
+TURN = 1
 # For a backend to find NATS again, and pass on the pings that waited.
 RECONNECTS = 2
 # A backend without NATS waits 10 s. It must then hear that the others have it, and ask each phone.
@@ -37,20 +39,31 @@ def sessions_outlive_shared_outages(record: Record, verdict: Verdict) -> None:
         )
 
 
+def meets_a_namesake(record: Record, ping: Event) -> bool:
+    """Whether another phone of that name had a ping waiting, and so may have been given a turn."""
+    driver = record.phones[ping.phone].driver
+    return any(
+        ping.since - TURN < other.t and other.since < ping.t
+        for other in record["pinged"]
+        if other.phone != ping.phone and record.phones[other.phone].driver == driver
+    )
+
+
 def pings_outlive_shared_outages(record: Record, verdict: Verdict) -> None:
     """Store, dispatch: a ping takes 500 ms at most while the store fails, and is confirmed soon after NATS is back"""
     start, end = shared_outages(record)
     for ping in (event for event in record["pinged"] if start < event.since < end):
         answered = NEVER if ping.error else ping.t
+        turn = TURN * meets_a_namesake(record, ping)
         due = [ping.since + PING] + [
             outage.t + RECONNECTS
             for outage in record["outage"]
             if outage.service == "nats"
-            and outage.since - PING < ping.since
+            and outage.since - PING - turn < ping.since
             and ping.since < outage.t + RECONNECTS
         ]
         verdict.in_time(
-            ping.since, answered, max(due) - ping.since, f"ping {ping.text}"
+            ping.since, answered, max(due) + turn - ping.since, f"ping {ping.text}"
         )
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from aioquic.buffer import Buffer
 
 INITIAL, HANDSHAKE, RETRY = 0, 2, 3
+WATCH_LENGTH = 30
 # Frames whose fields are all integers, and how many.
 PLAIN = {
     0x00: ("PADDING", 0),
@@ -33,6 +34,11 @@ class Frame:
     numbers: list[int] = field(default_factory=list)
     data: bytes = b""
     acknowledged: list[range] = field(default_factory=list)
+
+
+def is_watch(datagram: bytes) -> bool:
+    """Whether a phone's datagram has the form that docs/wire-formats.md gives a watch."""
+    return len(datagram) == WATCH_LENGTH and datagram[0] in (0x40, 0x41)
 
 
 def long_headers(datagram: bytes) -> tuple[list[tuple[int, bytes]], bytes]:

@@ -4,6 +4,7 @@ import time
 from collections import defaultdict
 from types import SimpleNamespace as Event
 
+from . import frames, ids
 from .record import FROM_PHONES, NEVER, Record, overlaps
 from .routing import no_backend_answers_until
 from .sessions import each
@@ -21,7 +22,7 @@ BAD_KEY = "no_such_key"
 
 
 def record_is_whole(record: Record, verdict: Verdict) -> None:
-    """The record: every recorder ran to its end, and every packet from a phone can be read"""
+    """The record: every recorder ran to its end, and every packet from a phone can be read, or is a watch under an ID that its socket has used"""
     for event in record["recorder_ended"]:
         verdict.require(event.code == 0, f"{event.name} ended with {event.code}")
         verdict.require(
@@ -32,8 +33,19 @@ def record_is_whole(record: Record, verdict: Verdict) -> None:
             year = time.gmtime(event.t - 365 * 86_400).tm_year
             stale = f'"timestamp":"{year}-' in record.logs[event.node]
             verdict.require(stale, f"{event.node}'s clock was not set back")
+    used = {
+        (packet.event.inner, packet.destination)
+        for session in record.sessions
+        if record.phones[session.phone].own
+        for packet in session.up
+    }
     for event in record.datagrams:
-        if event.kind in FROM_PHONES and event.short:
+        if event.kind in FROM_PHONES and frames.is_watch(event.data):
+            verdict.require(
+                (event.inner, event.data[1 : 1 + ids.LENGTH]) in used,
+                f"phone {event.phone} watches under another path's ID {record.at(event.t)}",
+            )
+        elif event.kind in FROM_PHONES and event.short:
             verdict.require(
                 event.opened, f"no key for phone {event.phone} {record.at(event.t)}"
             )

@@ -13,7 +13,7 @@ from .verdict import Verdict
 
 NAMED, WRITTEN = "fleet/photos/v1/photos", "fleet/photos/v2/photos"
 LEDGER = "fleet/photos/v2/ledger.sqlite-wal"
-CONFLICT, TRY_AGAIN = "code 18", "code 20"
+CONFLICT = "code 18"
 SYNC = re.compile(r"(\S+) f(?:data)?sync\(\d+<.*/(fleet/photos/.*)>\) += 0 .*<(\S+)>")
 MKDIR = re.compile(r'(\S+) mkdir\w*\(.*/(fleet/photos/\S+)".*\) += 0')
 RENAME = re.compile(
@@ -61,11 +61,6 @@ def stored_once(record: Record, verdict: Verdict) -> None:
     for name, writes in namings(record).items():
         verdict.require(len(writes) == 1, f"{name} was replaced")
     for event in record["refused"]:
-        if event.error == TRY_AGAIN and any(
-            e.since < event.t < e.t for e in record["migration"]
-        ):
-            verdict.outside["the migration had shut its backend out"] += 1
-            continue
         conflict = event.file.endswith("-other") and event.error == CONFLICT
         verdict.require(conflict, f"{event.file} was refused: {event.error}")
 
@@ -96,9 +91,6 @@ def synced_before_receipt(record: Record, verdict: Verdict) -> None:
     named = namings(record)
     for event in record["receipt"]:
         name = stored_name(event)
-        if any("/v1/incoming/" in it.source for it in named.get(name, [])):
-            verdict.outside["the last release stored it"] += 1
-            continue
         link = named.get(name, [Naming(inf, "")])[0]
         write = named.get(link.source, [Naming(inf, "")])[0]
         verdict.require(

@@ -5,6 +5,7 @@ from types import SimpleNamespace as Event
 from typing import NamedTuple
 
 from ..record.layout import public_port, text
+from .frames import WATCH_LENGTH
 from .record import NEVER, Record, overlaps
 from .sessions import Packet, Session, acknowledgements, each
 from .verdict import Verdict
@@ -91,7 +92,9 @@ def is_doubted(record: Record, session: Session, event: Event) -> bool:
         return False
     answers = (p.event for p, _ in each(session.up, "PATH_RESPONSE"))
     proofs = [session.up[0].event, *(e for e in answers if e.t < event.t)]
-    replies = (e for e in record["down"] if e.outer == event.outer and not e.opened)
+    unread = (e for e in record["down"] if e.outer == event.outer and not e.opened)
+    # What answers a watch is no longer than that.
+    replies = (e for e in unread if len(e.data) > WATCH_LENGTH)
     return all(proof.outer != event.outer for proof in proofs) and any(
         0 <= reply.t - event.t < OVERTAKING for reply in replies
     )

@@ -38,7 +38,7 @@ FORWARDING = {
 COURIER = {
     "photo_is_too_large": f"code {0x11}",
     "photo_has_another_size": rf"code {0x10}, code {0x10}, stored \[\]",
-    "disk_is_full": rf"{RECEIPT}, code {0x13}, code {0x13}, stored \['first'\], {RECEIPT}, {RECEIPT}",
+    "disk_is_full": rf"{RECEIPT}, code {0x13}, {RECEIPT}, stored \['first'\], {RECEIPT}, {RECEIPT}",
     "token_key_is_replaced": rf"{RECEIPT}, {RECEIPT}, Application {{ code: 3, [^}}]*}}, {RECEIPT}",
     "old_folders_are_imported": r"exits \[0, 0, 1\], stored first, set aside \['second'\]",
 }

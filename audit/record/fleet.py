@@ -11,7 +11,7 @@ from rig.postgres import Ledger
 
 from . import plan
 from .layout import PREFIX, Layout, as_ipv6
-from .node import CONFIG, Node
+from .node import CONFIG, Node, new_settings
 from .notes import note
 from .shell import must, run
 
@@ -66,8 +66,9 @@ class Fleet:
             endpoints=endpoints,
             program=Path(self.binary),
         )
-        for name, value in SETTINGS.items():
+        for name, value in (SETTINGS | new_settings(self.binary)).items():
             config.put(self.files.config, name, value)
+        config.put(self.files.config, "fleet.quorum", len(self.balancers) // 2 + 1)
         self.settings = self.files.config.read_text()
         self.note_secrets()
 

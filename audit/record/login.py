@@ -3,10 +3,10 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from . import plan
+from .fleet import Fleet
 from .notes import note
 from .stock_phones import sign
 
@@ -39,11 +39,14 @@ class Login:
             await asyncio.sleep(1)
             self.renew()
 
-    async def replace_key(self, reload: Callable[[], Awaitable[None]]) -> None:
-        """Follows the steps of docs/courier.md, but keeps the old key for the stock phones."""
+    async def replace_key(self, fleet: Fleet) -> None:
+        """Follows the steps of docs/tokens.md, but keeps the old key for the stock phones."""
         new = secrets.token_hex(32)
         KEYS.write_text(f"{self.key}\n{new}\n")
-        await reload()
+        await fleet.reload()
         await asyncio.sleep(1)
+        if await fleet.command("keys record-token-keys"):
+            raise RuntimeError("the token keys were not recorded")
+        await asyncio.sleep(2)
         self.key = new
         note("token_key_replaced")

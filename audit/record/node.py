@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 
+from audit import release
 from rig import fleet, network
 from rig.process import Word
 
@@ -29,6 +30,11 @@ STALE_CLOCK = {
     "FAKETIME": time.strftime("@%F %T", time.localtime(time.time() - 365 * 86_400)),
     "DONT_FAKE_MONOTONIC": "1",
 }
+
+
+def new_settings(binary: str) -> dict[str, str]:
+    """Those that this release's backends need, and the last release's programs refuse."""
+    return {} if Path(binary) == release.HOMING else {"http3.identity": "plain"}
 
 
 def copy_old_state() -> None:
@@ -108,6 +114,9 @@ class Node:
         tracer = [*TRACE.split(), "-o", f"syscalls/{self.name}"] * self.traced
         environment = (f"{name}={value}" for name, value in self.environment.items())
         self.server.argv = [*tracer, "env", *environment, self.binary, *self.words]
+        self.server.argv += [
+            f"--set={name}={it}" for name, it in new_settings(self.binary).items()
+        ]
         self.server.set_option("--config", config)
         self.server.launch(*self.argv)
 

@@ -1,4 +1,4 @@
-"""The phones that use aioquic. Their courier protocol is written from docs/wire-formats.md."""
+"""The phones that use aioquic. Their courier protocol is written from docs/courier-protocol.md."""
 
 import asyncio
 import base64

@@ -2,10 +2,10 @@
 
 Real backends watch the relay and take turns at it. pgbench commits the events in their place, a
 tenth of them for eight drivers. Halfway through, the relay is killed. Every event must come, and
-with no stream in order.
+the stream must have each once.
 
     cargo build --release -p homing-cli
-    HOMING=target/release/homing rig/run bench/events/run.py --backends 400 --stream
+    HOMING=target/release/homing rig/run bench/events/run.py --backends 400
 """
 
 import argparse
@@ -92,10 +92,10 @@ def start_backends(fleet: Fleet, count: int) -> list[Node]:
     return nodes
 
 
-def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
+def measure(backends: int, rate: int, seconds: int) -> None:
     ledger, servers = (
         Ledger(standby=True),
-        [nats.Nats(n, "", has_stream) for n in range(3)],
+        [nats.Nats(n) for n in range(3)],
     )
     for broker in servers:
         # As deploy/nats.conf advises for a busy server.
@@ -113,9 +113,6 @@ def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
         server.start()
     fleet = Fleet(ledger=ledger)
     config.put(fleet.config, "dispatch.nats", [it.url for it in servers])
-    if has_stream:
-        servers[0].add_stream("E", "homing.photo.*", replicas=3)
-        config.put(fleet.config, "dispatch.streams.photo", "E")
     fleet.balancer().start()
     nodes, subscriber = start_backends(fleet, backends), Subscriber(servers[0])
 
@@ -150,15 +147,15 @@ def measure(backends: int, rate: int, seconds: int, has_stream: bool) -> None:
     for event in events:
         firsts.setdefault(event.seq, event)
     expect(sorted(firsts) == [*range(1, total + 1)], f"{len(firsts)} of {total} came")
-    if has_stream:
-        kept = servers[0].api("STREAM.INFO.E")["state"]["messages"]
-        expect(kept == total, f"the stream has {kept} of {total}")
-    else:
-        expect([*firsts] == sorted(firsts), "events are out of order")
+    state = servers[0].api(
+        f"STREAM.INFO.{nats.EVENTS}", subjects_filter="homing.gone.*"
+    )["state"]
+    kept = state["messages"] - sum(state.get("subjects", {}).values())
+    expect(kept == total, f"the stream has {kept} of {total}")
     steady = [it for it in firsts.values() if began + 2 < it.committed < killed - 1]
     longest = max(it.wait for it in firsts.values() if not it.is_hot)
     print(
-        f"{backends} backends, {'a stream' if has_stream else 'no stream'}: {total / seconds:.0f} events/s;",
+        f"{backends} backends: {total / seconds:.0f} events/s;",
         f"{percentiles([it for it in steady if not it.is_hot])};",
         f"the eight drivers {percentiles([it for it in steady if it.is_hot])};",
         f"the relay's backend {cores:.2f} cores; its death {longest:.1f} s and {len(events) - total} repeats",
@@ -169,8 +166,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--backends", type=int, default=8)
 parser.add_argument("--rate", type=int, default=8300)
 parser.add_argument("--seconds", type=int, default=30)
-parser.add_argument("--stream", action="store_true", help="of three replicas")
 options = parser.parse_args()
 most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-measure(options.backends, options.rate, options.seconds, options.stream)
+measure(options.backends, options.rate, options.seconds)

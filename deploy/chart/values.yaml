@@ -10,7 +10,7 @@ secrets:
   fleet: homing-fleet
   # It has the type kubernetes.io/tls, as cert-manager's do. A renewal needs no restart.
   certificate: homing-certificate
-  # It holds token.key, and any other file that the backends' settings name.
+  # It holds the courier's token.key, and any other file that the backends' settings name. With no such file, make this "".
   backend: homing-backend
 
 # More of homing.toml. Write the keys of `fleet` with dots, before any table.
@@ -23,6 +23,7 @@ balancer:
   threads: 2
   nodeSelector: {}
   tolerations: []
+# If `settings` has [http3], it serves web clients too. Then add `bridge.web_memory_mib` to its memory.
 bridge:
   resources: { requests: { cpu: 500m, memory: 512Mi } }
   threads: 1
@@ -32,10 +33,12 @@ backend:
   threads: 2
   nodeSelector: {}
   tolerations: []
+  # How long an old pod keeps its long streams, beside its successor. Unset, `backend.drain` says.
+  drainSeconds: null
   # For a bucket that takes a web identity.
   serviceAccountName: default
 
-# Keep it above the longest drain. A node exits as soon as it is empty.
+# Keep it above the longest drain. Backends get `drainSeconds` more. A node exits as soon as it is empty.
 terminationGracePeriodSeconds: 330
 
 service:

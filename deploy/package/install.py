@@ -92,6 +92,8 @@ def start_cluster() -> None:
 
 def install_chart() -> list[Object]:
     """Follows the manual, and gives the pods."""
+    # It stands for a pod's default route, which the chart has each balancer watch.
+    sh("ip route add 198.51.100.1 dev lo")
     # Some editors begin a file with a byte order mark.
     Path("settings.toml").write_text(f"""\ufeff
         [courier]

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 from pathlib import Path
 from typing import Any
 
@@ -65,21 +66,31 @@ def crash_hides_why_a_photo_was_slow(control: bool) -> None:
     site.device.sh(
         "tc qdisc add dev cell root tbf rate 200kbit burst 3000 latency 200ms"
     )
-    mend = network.drop("ip saddr 10.1.0.2 udp length > 1000 numgen inc mod 10 == 0")
+    mend = network.drop(
+        "ip saddr 10.1.0.2 udp length > 1000 numgen inc mod 10 == 0 counter"
+    )
     Path("photo").write_bytes(random.Random(1).randbytes(5_000_000))
     site.app.do("send slow photo")
 
     line = await_line(site.owner, "an upload is slow", delivery="slow")
     upload = max(site.uploads(), key=lambda it: it["network_ms"])
     say(site.fleet.homing("sessions", DRIVER).stdout)
+    # Her link's short queue drops more, as many as her first bursts happen to overshoot by.
+    counts = site.device.sh("tc -s qdisc show dev cell") + sh("nft list ruleset")
+    dropped = sum(map(int, re.findall(r"(?:dropped|counter packets) (\d+)", counts)))
     for it in line, upload:
+        say(it["packets_lost"], "are called lost, and", dropped, "were dropped")
         expect(
             it["network_ms"] > 4 * it["backend_ms"] + it["store_ms"],
             f"{it} blames the fleet",
         )
         expect(
-            0.05 < it["packets_lost"] / it["packets"] < 0.5, f"{it} has other losses"
+            0.05 * it["packets"] < it["packets_lost"] <= dropped,
+            f"{it} has other losses",
         )
+        # The count of drops is too high to bind, since most come before the upload's own begins.
+        arrived = it["packets"] - it["packets_lost"]
+        expect(2400 * arrived > it["received"], f"{it} has too few packets left")
         expect(0 < it["received"] < it["bytes"], f"{it} shows no progress")
     expect(line["peer"].startswith("10.1.0.2:"), f"{line} has another address")
     expect("recovery:metrics_updated" in traced_events(site.owner), "there is no trace")

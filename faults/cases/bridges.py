@@ -205,7 +205,8 @@ def a_phone_on_a_bridge_hears_of_its_backends_death(control: bool) -> None:
 def a_bridge_reloads_its_certificate(control: bool) -> None:
     fleet, renewed = Fleet(), Fleet(name="renewed")
     bridge = fleet.bridge().start()
-    shutil.copy(renewed.home / "server.pem", bridge.folder)
+    chain = (renewed.home / "server.pem").read_bytes() + renewed.ca.read_bytes()
+    (bridge.folder / "server.pem").write_bytes(chain)
     bridge.signal(signal.SIGHUP)
     expect_soon(lambda: "is not the key of" in bridge.process.log(), "the refusal")
     for root in fleet.ca, renewed.ca:

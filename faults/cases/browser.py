@@ -10,9 +10,9 @@ import time
 from pathlib import Path
 from typing import ClassVar
 
+from faults.kit import chromium
 from rig import gateway
 from rig.case import case, expect, expect_soon, say
-from rig.process import Process, sh
 from rig.up import Up
 
 PHOTO = random.Random(1).randbytes(5_000_000)
@@ -93,35 +93,18 @@ def cpu_ns(pid: int) -> int:
     return sum(int(thread.read_text().split()[0]) for thread in threads)
 
 
-def start_chromium(directory: Path, origin: str) -> None:
-    key_hash = sh(
-        f"openssl x509 -in '{directory}/server.pem' -pubkey -noout"
-        " | openssl pkey -pubin -outform der | openssl dgst -sha256 -binary | base64"
-    )
-    command = [
-        "chromium",
-        "--headless",
-        "--disable-gpu",
-        "--no-first-run",
-        "--no-proxy-server",
-        "--disable-background-networking",
-        "--disable-component-update",
-        *(["--no-sandbox"] if os.geteuid() == 0 else []),
-        f"--user-data-dir={directory}/chromium",
-        f"--origin-to-force-quic-on={origin}",
-        f"--ignore-certificate-errors-spki-list={key_hash}",
-        f"https://{origin}/",
-    ]
-    Process("chromium", *command)
-
-
 @case()
 def browser_uploads_through_rebindings(control: bool) -> None:
     """It has no trigger to leave out."""
-    fleet = Up("--threads=1", "--http3", gateway.serve(Service))
+    fleet = Up(
+        "--threads=1", "--http3", gateway.serve(Service), "--set=http3.identity=plain"
+    )
     nat = Nat(fleet)
     threading.Thread(target=nat.run, daemon=True).start()
-    start_chromium(fleet.home, f"127.0.0.1:{nat.inside.getsockname()[1]}")
+    origin = f"127.0.0.1:{nat.inside.getsockname()[1]}"
+    chromium.start(
+        fleet.home, f"https://{origin}/", f"--origin-to-force-quic-on={origin}"
+    )
     expect_soon(lambda: nat.rebindings, "the upload to begin")
     began = time.monotonic()
     expect_soon(

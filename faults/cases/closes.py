@@ -14,6 +14,7 @@ from rig.case import case, expect, need, until
 from rig.fleet import Fleet, Node, addresses, drain, setting, wait_ready
 from rig.network import cut, drop
 from rig.stock import SOURCE, Stock, dial, need_served, public, wait_served
+from rig.xdp import balancer_ip
 
 
 def phones_of_two_balancers(fleet: Fleet) -> list[Stock]:
@@ -242,7 +243,7 @@ def old_ids_cost_the_majority(control: bool) -> None:
     In the control that machine is on, with its port closed.
     """
     fleet = Fleet(seeds=3)
-    everyone = ["127.0.0.1", "127.0.0.2", *(f"127.0.1.{n}" for n in range(1, 10))]
+    everyone = [balancer_ip(1), "127.0.0.2", *(f"127.0.1.{n}" for n in range(1, 10))]
     if not control:
         cut(["127.0.0.3"], everyone)
     old = list(fleet.start(2, 6).backends)

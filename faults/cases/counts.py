@@ -8,9 +8,10 @@ from dataclasses import dataclass
 
 import nats
 
-from faults.cases.dispatch import BACKENDS_WAY, start_nats
+from faults.cases.dispatch import BACKENDS_WAY
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, Node, addresses, drain, setting, wait_ready
+from rig.nats import Nats
 from rig.network import cut, drop
 from rig.process import HOMING, Probe
 
@@ -39,7 +40,7 @@ class Zones:
 
 def ask_after(fault: Callable[[Zones], None], seeds: int, seconds: int) -> None:
     """After the fault, the far zone serves Ann, and dispatch asks the near one about her for `seconds`."""
-    start_nats()
+    Nats().start()
     fleet = Fleet(seeds=seeds)
     for listen in None, None, PUBLIC:
         fleet.balancer(*SHORT_DRAIN, listen=listen).start()
@@ -178,7 +179,7 @@ async def is_offline_within(seconds: int) -> bool:
 @case(tries=3)
 def crashed_balancer_is_passed_on(control: bool) -> None:
     """A balancer crashes. The other's successor loses a backend, and restarts. In the control the first one drains."""
-    start_nats()
+    Nats().start()
     fleet = Fleet()
     old, crashed, successor = (fleet.balancer(*SHORT_DRAIN) for _ in range(3))
     kept, lost = (fleet.backend(*DISPATCH, program=HOMING) for _ in range(2))

@@ -6,11 +6,12 @@ An obstacle stays until the work is done, so a client that only waits fails. The
 import random
 import socket
 import socketserver
+import struct
 import threading
 from pathlib import Path
 
 from rig import depot, gateway
-from rig.case import case, expect, expect_soon, need, until
+from rig.case import case, expect, expect_soon, need, say, until
 from rig.depot import Meter, Nginx, Squid
 from rig.nats import Nats
 from rig.network import Device, drop, resolve
@@ -19,6 +20,7 @@ from rig.up import Up
 
 NAME, PUBLIC_IP = "fleet.test", "192.0.2.1"
 HOSTS = f"{PUBLIC_IP} {NAME}"
+IPV4, SYN, SO_TIMESTAMP = 0x800, 2, 29
 
 
 class Depot:
@@ -229,17 +231,30 @@ def a_photo_leaves_udp_that_is_policed(control: bool) -> None:
 
 @case()
 def a_restarted_app_remembers_that_udp_was_blocked(control: bool) -> None:
-    """UDP works at the second start, so only memory makes it dial by TCP at once."""
+    """Without its memory, it would give UDP 250 ms before its first SYN."""
     site = Depot()
-    mend, first = depot.block_udp("wifi"), site.courier()
-    first.do("ping")
+    depot.block_udp("wifi")
+    (first := site.courier()).do("ping")
     memory = Path("queue/v1/networks")
     expect_soon(lambda: memory.exists() and memory.read_bytes(), "the folder's record")
     first.kill()
-    mend()
-    dials = Meter("wifi", "tcp tcp flags syn")
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+    tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+    tap.bind(("to-wifi", IPV4))
     site.courier().do("ping")
-    expect(until(dials.bytes, 10), "the second start does not dial by TCP")
+    udp_at = None
+    while True:
+        packet, [(_, _, stamp)], *_ = tap.recvmsg(40, 64)
+        seconds, micros = struct.unpack("ll", stamp)
+        at = seconds + micros / 1e6
+        if packet[9] == socket.IPPROTO_UDP:
+            udp_at = udp_at or at
+        if packet[9] == socket.IPPROTO_TCP and packet[33] & SYN:
+            break
+    say(waited := at - (udp_at or at))
+    expect(
+        waited < 0.2, f"the second start waits {waited:.2f} s before it dials by TCP"
+    )
 
 
 @case()

@@ -14,17 +14,11 @@ from nats.aio.client import Client
 
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
-from rig.nats import OLD, RECENT, Nats
-from rig.process import HOMING, ROOT, Probe, Process
+from rig.nats import PROGRAM, Nats
+from rig.process import HOMING, Probe, Process
 
 # Backends reach the server at an address of their own, so that they alone can be cut off.
 BACKENDS_WAY = "127.0.2.1"
-
-
-def start_nats(*options: str) -> Process:
-    server = Process("nats", "nats-server", *options)
-    need(until(lambda: "Server is ready" in server.log(), 30), "NATS did not start")
-    return server
 
 
 def pause(process: Process) -> None:
@@ -33,9 +27,9 @@ def pause(process: Process) -> None:
     os.waitid(os.P_PID, process.child.pid, os.WSTOPPED)
 
 
-async def start(*options: str, backends: int = 1) -> tuple[Fleet, Client]:
-    """Gives a fleet and a dispatcher's connection. The options are the NATS server's."""
-    start_nats(*options)
+async def start(backends: int = 1) -> tuple[Fleet, Client]:
+    """Gives a fleet and a dispatcher's connection."""
+    Nats().start()
     return await join(backends)
 
 
@@ -82,7 +76,9 @@ def tls_hides_announced_servers(control: bool) -> None:
     def start_server(n: int) -> Process:
         own = f"-a 127.0.0.1 -p {4222 + n} --cluster nats://127.0.0.1:{6222 + n}"
         cluster = "--cluster_name test --routes nats://127.0.0.1:6222"
-        return start_nats(*f"{own} {cluster}".split(), *tls)
+        server = Process("nats", PROGRAM, *f"{own} {cluster}".split(), *tls)
+        need(until(lambda: "Server is ready" in server.log(), 30), "no NATS")
+        return server
 
     def is_announced() -> bool:
         with socket.create_connection(("127.0.0.1", 4222), 30) as link:
@@ -238,25 +234,9 @@ def copy_outlives_its_backend(control: bool) -> None:
 @case()
 def hung_backend_swallows_requests(control: bool) -> None:
     """One of two backends is paused under a trickle of requests, and forty are sent 15 s later. In the control both run."""
-    pause_a_backend(control, RECENT)
 
-
-@case()
-def old_nats_keeps_a_hung_backend(control: bool) -> None:
-    """The same on NATS 2.9."""
-    pause_a_backend(control, OLD)
-
-
-@case()
-def old_nats_drops_a_hung_backend_with_its_own_settings(control: bool) -> None:
-    """The same on NATS 2.9, with `deploy/nats-2.9.conf`."""
-    Path("deploy").symlink_to(ROOT / "deploy")
-    pause_a_backend(control, OLD, 'include "deploy/nats-2.9.conf"')
-
-
-def pause_a_backend(control: bool, program: str | Path, more: str = "") -> None:
     async def story() -> None:
-        Nats(program=program, more=more).start()
+        Nats().start()
         fleet, dispatcher = await join(backends=2)
         # A malformed request is answered by whichever backend takes it.
         headers = {"Homing-Sequence": "none"}
@@ -268,7 +248,6 @@ def pause_a_backend(control: bool, program: str | Path, more: str = "") -> None:
                 await dispatcher.request("homing.update.ann", b"", 10, headers=headers)
         if not control:
             pause(fleet.backends[1].process)
-        # NATS 2.9 pings no client that it is sending to.
         paused, trickle = time.monotonic(), {}
         while (elapsed := time.monotonic() - paused) < 15:
             request = dispatcher.request("homing.update.ann", b"", 5, headers=headers)

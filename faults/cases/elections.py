@@ -25,7 +25,7 @@ Trouble = Callable[[int, list[int]], list[object] | None]
 
 def expect_order(pings: int, trouble: Trouble, listing: object = None) -> None:
     """The stream must come to hold every ping, in order. Any listing of streams gets `listing`."""
-    server = Nats().start()
+    server = Nats(jetstream=False).start()
     events = Subscription(server, PINGS)
     Subscription(server, "$JS.API.STREAM.LIST").answer = listing
     start_app(start_fleet(ping="E")).do(*(f"post {it + 1}" for it in range(pings)))
@@ -101,7 +101,7 @@ def other_streams_answer_reorders_pings(control: bool) -> None:
 
 @case()
 def away_photo_stream_holds_pings(control: bool) -> None:
-    """The stream of photos' events never answers. In the control none is named."""
+    """The stream of photos' events never answers. In the control it is there."""
     pings = Subscription(Nats().start(), PINGS)
     app = start_app(start_fleet() if control else start_fleet(photo="E"))
     app.do("upload 1")

@@ -106,7 +106,7 @@ def post(app: Probe, pings: Subscription, *sizes: int) -> list[Msg]:
 
 def leaf_node(login: str = "", more: str = "") -> Nats:
     remote = f'{{url: "nats://{login}127.0.0.1:7422"}}'
-    return Nats(9, f"leafnodes {{ remotes: [{remote}] }}\n{more}").start()
+    return Nats(9, f"leafnodes {{ remotes: [{remote}] }}\n{more}", False).start()
 
 
 @case()
@@ -250,7 +250,7 @@ def start_hub(has_leaf: bool) -> Nats:
         }
         no_auth_user: h
         leafnodes { listen: "127.0.0.1:7422" }"""
-    hub = Nats(0, accounts, jetstream=True).start()
+    hub = Nats(0, accounts, events=False).start()
     if has_leaf:
         leaf_node("h:h@")
         has_leaf = until(lambda: "Leafnode connection created" in hub.process.log(), 30)
@@ -269,11 +269,11 @@ def api_as(server: Nats, login: str, call: str, **body: object) -> dict[str, int
 
 @case()
 def unanswered_listing_keeps_events(control: bool) -> None:
-    """JetStream is off for the backend's account, which has a leaf node, so NATS never answers for it. In the control it has none."""
-    pings, fleet = Subscription(start_hub(not control), PINGS), start_fleet()
-    post(start_app(fleet), pings, 1)
-    is_rid = until(lambda: not fleet.backends[0].metric(QUEUED), 60)
-    expect(is_rid, "events are kept for a stream that there is not")
+    """JetStream is off for the backend's account, which has a leaf node, so NATS never answers for it. Pings are only sent. In the control it has no leaf."""
+    pings, fleet = Subscription(start_hub(not control), PINGS), start_fleet(ping="none")
+    app = start_app(fleet)
+    post(app, pings, 1)
+    expect(app.does("ping 2", 60), "pings are kept for a stream that there is not")
 
 
 @case()
@@ -281,7 +281,7 @@ def new_backend_starves_another_account(control: bool) -> None:
     """The same, where a stream in another account keeps the pings."""
     hub = start_hub(not control)
     api_as(hub, "j:j@", "STREAM.CREATE.E", name="E", subjects=[PINGS])
-    pings, fleet = Subscription(hub, PINGS), start_fleet()
+    pings, fleet = Subscription(hub, PINGS), start_fleet(ping="none")
     post(start_app(fleet), pings, 1, 2, 3)
     fleet.backends[0].kill()
     has_all = until(lambda: api_as(hub, "j:j@", "STREAM.INFO.E")["messages"] == 3, 30)
@@ -290,10 +290,10 @@ def new_backend_starves_another_account(control: bool) -> None:
 
 @case()
 def gone_stream_repeats_a_stale_ping(control: bool) -> None:
-    """A lone server with a stream that no setting names is restarted with JetStream off. In the control it stays on."""
+    """A lone server with a stream of pings, which are only sent, is restarted with JetStream off. In the control it stays on."""
     server = Nats(jetstream=True).start()
     server.add_stream("E", PINGS)
-    pings, app = Subscription(server, PINGS), start_app(start_fleet())
+    pings, app = Subscription(server, PINGS), start_app(start_fleet(ping="none"))
     post(app, pings, 1)
     app.do("ping 1")
     server.kill()

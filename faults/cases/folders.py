@@ -4,6 +4,7 @@ That release kept no checksum, and no owner before a session. Both date from the
 """
 
 import os
+import subprocess
 from pathlib import Path
 
 from rig.case import case, expect, need, until
@@ -14,10 +15,20 @@ PHOTO = os.urandom(5000)
 PHOTOS = Path("queue/v1/photos")
 
 
+def queue_as_of_old(photo: bytes) -> None:
+    PHOTOS.mkdir(parents=True)
+    (PHOTOS / f"0-{b'parcel'.hex()}").write_bytes(photo)
+
+
+def stored(fleet: Fleet, driver: str) -> bytes:
+    """The driver's photo of the parcel, which is empty if there is none."""
+    argv = HOMING, "photos", "read", driver, "parcel", "--config", fleet.config
+    return subprocess.run([*map(str, argv)], capture_output=True, check=False).stdout
+
+
 def upgrade_offline(fleet: Fleet) -> None:
     """Ann's app, which has no token, opens a folder in which release 0.2 queued a photo."""
-    PHOTOS.mkdir(parents=True)
-    (PHOTOS / f"0-{b'parcel'.hex()}").write_bytes(PHOTO)
+    queue_as_of_old(PHOTO)
     app = Probe("courier", PUBLIC, fleet.ca, "none")
     app.do("enqueue next", seconds=60)
     app.kill()
@@ -46,3 +57,30 @@ def old_queue_has_no_checksum(control: bool) -> None:
     outcome = Probe("courier", PUBLIC, fleet.ca, fleet.token()).ask("receipt", 50)
     need(outcome.startswith("ok" if control else ("ok", "error")), outcome)
     expect(control or not outcome.startswith("ok"), "a damaged photo gets a receipt")
+
+
+@case()
+def old_photo_is_stored_as_the_upgrade_found_it(control: bool) -> None:
+    """A file lost half its length before the upgrade, so it looks like a shorter photo. In the control it is whole."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    found = PHOTO if control else PHOTO[:2500]
+    queue_as_of_old(found)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token())
+    expect(app.does("receipt", 50), "the photo gets no receipt")
+    expect(stored(fleet, "ann") == found, "the store has other bytes than the file")
+
+
+@case()
+def first_driver_to_open_an_old_folder_keeps_it(control: bool) -> None:
+    """Bob's app is the first to open a folder with no owner, and Ann's is next. In the control they swap."""
+    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    first, second = ("ann", "bob") if control else ("bob", "ann")
+    queue_as_of_old(PHOTO)
+    app = Probe("courier", PUBLIC, fleet.ca, fleet.token(first))
+    expect(app.does("receipt", 50), "the photo gets no receipt")
+    app.kill()
+    late = Probe("courier", PUBLIC, fleet.ca, fleet.token(second))
+    is_refused = until(lambda: f"this courier is for {first}" in late.log(), 30)
+    expect(is_refused, "the folder changes hands")
+    expect(stored(fleet, first) == PHOTO, "the first driver lacks the photo")
+    expect(not stored(fleet, second), "both drivers have the photo")

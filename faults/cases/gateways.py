@@ -20,7 +20,11 @@ def burst_of_downloads_closes_sessions(control: bool) -> None:
     """20 clients each ask a worker of 32 MiB for 100 large files at once. The control has one client."""
     Path("file").write_bytes(bytes(2_000_000))
     Process("service", sys.executable, "-c", SERVICE)
-    settings = "backend.memory_mib=32", 'http3.to="127.0.0.1:8080"'
+    settings = (
+        "backend.memory_mib=32",
+        'http3.to="127.0.0.1:8080"',
+        "http3.identity=plain",
+    )
     (backend,) = Fleet().start(1, 1, PUBLIC, HOMING, settings).backends
     argv = "gtlsclient", "-q", "--exit-on-all-streams-close", "-n", 100
     clients = [

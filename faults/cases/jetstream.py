@@ -18,7 +18,7 @@ from faults.cases.events import (
 )
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, drain, wait_ready
-from rig.nats import Nats, join
+from rig.nats import EVENTS, KINDS, Nats, join
 from rig.network import drop
 from rig.process import UPLOAD, run
 
@@ -44,7 +44,9 @@ class Cluster:
         """`plain` has the settings of the backend's server."""
         own = f"jetstream {{ store_dir: js%d, domain: {domain} }}" if domain else ""
         others = (Nats(n, own and own % n, not domain) for n in (1, 2, 3))
-        self.plain, *self.others = servers = join(Nats(0, plain), *others)
+        self.plain, *self.others = servers = join(Nats(0, plain, False), *others)
+        if domain:
+            self.others[0].add_events()
         self.others[0].add_stream("E", f"homing.{kind}.*")
         self.holder = servers[self.others[0].leader("E")]
         streams = {kind: "E"} | ({"domain": domain} if domain else {})
@@ -244,7 +246,7 @@ def stream_on_a_later_page(control: bool) -> None:
     for name in (f"A{it}" for it in range(1 if control else 256)):
         server.api(f"STREAM.CREATE.{name}", name=name, storage="memory")
     stream = {"name": "E", "subjects": [PINGS], "discard": "new"}
-    server.api("STREAM.CREATE.E", **stream, max_msgs=1)
+    server.add_stream("E", PINGS, discard="new", max_msgs=1)
     fleet = start_fleet(ping="E")
     start_app(fleet).do("saved 1", "post 2")
     is_told = until(lambda: "maximum messages" in fleet.backends[0].process.log(), 30)
@@ -260,9 +262,9 @@ def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
           H: { jetstream: enabled, users: [{user: h, password: h}], exports: [{stream: "homing.ping.*"}] }
           A: { jetstream: enabled, users: [{user: a, password: a}], imports: [{stream: {account: H, subject: "homing.ping.*"}}] }
         }"""
-    near, _, far = join(
-        *(Nats(n, f"server_tags: [n{n}]\n{accounts}", True) for n in range(3))
-    )
+    near, _, far = join(*(Nats(n, accounts, events=False) for n in range(3)))
+    others = [f"homing.{it}.*" for it in KINDS if it != "ping"]
+    near.add_stream(EVENTS, *others, replicas=3)
     for login, server in ("h:h@", far), ("a:a@", near):
         place = {"cluster": "c", "tags": [server.name]}
         api_as(
@@ -285,26 +287,33 @@ def pause_one_accounts_stream(is_paused: bool, **streams: str) -> bool:
     is_prompt = other_holds(3, 3 if is_paused else 30)
     far.resume()
     expect(other_holds(3, 60), "the other account's stream loses a ping")
-    if streams:
+    if streams["ping"] != "none":
         expect_pings(far, 3)
     return is_prompt
 
 
 @case()
 def lost_stream_delays_another_account(control: bool) -> None:
-    """The server of a stream that no setting names is paused. In the control it runs."""
-    is_prompt = pause_one_accounts_stream(not control)
+    """Pings are only sent, and the server of a stream that keeps them is paused. In the control it runs."""
+    is_prompt = pause_one_accounts_stream(not control, ping="none")
     expect(is_prompt, "another account's stream waits")
 
 
 @case()
-def named_stream_starves_another_account(control: bool) -> None:
-    """The same with a named stream. The other then waits for it, and must lose nothing."""
-    pause_one_accounts_stream(not control, ping="E")
+def copy_of_a_stream_refuses_pings(control: bool) -> None:
+    """A second stream has the first as its source, and numbers the pings differently. In the control it numbers them alike."""
+    server = Nats().start()
+    server.add_stream("F", PINGS)
+    server.add_stream("E", "other", sources=[{"name": "F"}])
+    if not control:
+        need(Subscription(server, "nothing").is_answered("other"), "E takes nothing")
+        server.api("STREAM.PURGE.E")
+    start_app(start_fleet(ping="F")).do("saved 1", "saved 2", "saved 3")
+    expect(until(lambda: count(server) == 3, 30), "the second stream lacks a ping")
 
 
 @case()
 def named_stream_delays_another_account(control: bool) -> None:
-    """The same, but the other must not wait."""
+    """The same, where that stream saves the pings."""
     is_prompt = pause_one_accounts_stream(not control, ping="E")
     expect(is_prompt, "another account's stream waits")

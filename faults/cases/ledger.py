@@ -185,14 +185,20 @@ def ledger_settings_are_refused_with_their_remedies(control: bool) -> None:
     key, certificate = server.data / "server.key", server.data / "server.crt"
     files = "-keyout", key, "-out", certificate
     run(*AS_USER, "openssl", "req", "-x509", "-noenc", *subject, *leaf, *files)
+    ledger.sql("CREATE ROLE ledger LOGIN SUPERUSER")
     ledger.sql("CREATE ROLE courier LOGIN PASSWORD 'p@ss word'")
     rules = "hostssl all courier all scram-sha-256\nhost all homing all trust\n"
-    (server.data / "pg_hba.conf").write_text(rules)
+    (server.data / "pg_hba.conf").write_text(f"hostssl all ledger all cert\n{rules}")
+    server.set("ssl_ca_file", str(certificate))
     server.set("ssl", "on")
     url = url.replace("//homing@", "//courier@").replace("=disable", "=verify-full")
     Backend(url).is_refused("create", "sslrootcert")
     url += f"&sslrootcert={certificate}"
     Backend(url).is_refused("create", "password_file")
+    certified = url.replace("//courier@", "//ledger@")
+    Backend(certified).is_refused("get d", "client certificate")
+    certified += f"&sslcert={certificate}&sslkey={key}"
+    Backend(certified).is_refused("get d", "homing photos create")
 
     password = Path("password").absolute()
     backend = Backend(f"{url}&password_file={password}")

@@ -21,7 +21,11 @@ def expect_clients_to_wait(count: int, *request: str) -> None:
     """Each sends 100 requests at once, through a worker of 32 MiB, to a service that reads nothing."""
     sh(SMALL_BUFFERS)
     with socket.create_server(("127.0.0.1", 8080), backlog=4096):
-        settings = "backend.memory_mib=32", 'http3.to="127.0.0.1:8080"'
+        settings = (
+            "backend.memory_mib=32",
+            'http3.to="127.0.0.1:8080"',
+            "http3.identity=plain",
+        )
         (backend,) = Fleet().start(1, 1, PUBLIC, HOMING, settings).backends
         argv = "gtlsclient", "-q", "-n", "100", *request, *PUBLIC.split(":")
         for _ in range(count):
@@ -101,7 +105,11 @@ def stock_upload_crawls_beside_unread_ones(control: bool) -> None:
     """A full worker's service reads one of a session's 61 uploads. In the control the others send nothing."""
     sh(SMALL_BUFFERS)
     with socket.create_server(("127.0.0.1", 8080), backlog=4096) as service:
-        settings = "backend.memory_mib=32", 'http3.to="127.0.0.1:8080"'
+        settings = (
+            "backend.memory_mib=32",
+            'http3.to="127.0.0.1:8080"',
+            "http3.identity=plain",
+        )
         fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
         host, port = PUBLIC.split(":")
         client = Uploader(fleet, (host, int(port)))

@@ -1,8 +1,16 @@
 """What a fleet does past its capacity, or when it only seems to be. These run on the virtual clock."""
 
+import itertools
 from typing import Any
 
-from faults.cases.simulated import ROOT, changed, simulate, without
+from faults.cases.simulated import (
+    ROOT,
+    SCENARIOS,
+    changed,
+    expect_promises,
+    simulate,
+    without,
+)
 from rig.case import case, expect
 
 LONGER_LINKS = """
@@ -42,6 +50,27 @@ def longer_round_trip_passes_for_a_queue(control: bool) -> None:
 
 
 @case()
+def longer_lossy_way_passes_for_a_queue(control: bool) -> None:
+    """The same, on links that also lose a twentieth of their packets. In the control they only lose them."""
+    delay = "0ms" if control else "20ms"
+    lossy = 'delay = "20ms"', f'delay = "{delay}", loss = "5%"'
+    took = simulate(changed(LONGER_LINKS, lossy))["photo_ms"]["p50"] / 1000
+    expect(took <= 20, f"an idle fleet holds photos back for {took:.0f} s")
+
+
+@case()
+def longer_way_to_most_balancers_stops_photos(control: bool) -> None:
+    """The way to three of five balancers grows by 40 ms, under a steady flow of photos. The control has no fault."""
+    scenario = (SCENARIOS / "failures/longer-way-to-balancers.toml").read_text()
+    if control:
+        scenario = changed(scenario, ('delay = "40ms"', 'delay = "0ms"'))
+    report = simulate(scenario)
+    expect_promises(report)
+    took, left = report["photo_ms"]["p99"] / 1000, report["photos"]["unfinished"]
+    expect(took <= 3 and not left, f"photos take {took:.1f} s, and {left} are left")
+
+
+@case()
 def quota_breaks_sessions_under_too_many_moves(control: bool) -> None:
     """A balancer with a CPU quota gets too many moves. In the control it has the same capacity, and no quota."""
     whole_core = changed(MOVES_UNDER_A_QUOTA, (', quota = "10%"', ""))
@@ -57,9 +86,13 @@ def quota_starves_bystanders_moves(control: bool) -> None:
         ("count = 300", "count = 1000"),
         ("hard = 1200", f"hard = {0 if control else 3000}"),
     )
-    report = simulate(changed(MOVES_UNDER_A_QUOTA, *more))
-    took = report["handover"]["by_group"]["others"]["stall_ms"]["max"] / 1000
-    expect(took <= 3, f"a bystander's move takes {took:.0f} s")
+    # Most seeds show it on the smaller balancer, and few on the larger.
+    for packets, seed in itertools.product((750, 1500), range(1, 25)):
+        size = "packets = 1500", f"packets = {packets}"
+        scenario = changed(MOVES_UNDER_A_QUOTA, *more, size)
+        report = simulate(scenario, "--seed", str(seed))
+        took = report["handover"]["by_group"]["others"]["stall_ms"]["max"] / 1000
+        expect(took <= 3, f"a bystander's move takes {took:.1f} s")
 
 
 @case()
@@ -74,24 +107,29 @@ def tiny_quota_prolongs_a_flood(control: bool) -> None:
         expect(late <= 10, f"under half of the pings pass for {late} s after the flood")
 
 
-def lose_a_third(control: bool, packets: int) -> dict[str, Any]:
+def lose_a_third(control: bool, packets: int, *options: str) -> dict[str, Any]:
     scenario = (ROOT / "faults/scenarios/third-is-lost.toml").read_text()
     scenario = changed(scenario, ("packets = 1700", f"packets = {packets}"))
-    return simulate(without(scenario, "kill", "attack") if control else scenario)
+    scenario = without(scenario, "kill", "attack") if control else scenario
+    return simulate(scenario, *options)
 
 
 @case()
 def lost_zone_slows_moves(control: bool) -> None:
     """A third of a fleet is lost under a flood of handshakes. The control has neither."""
-    delay = lose_a_third(control, 1700)["handover"]["all"]["excess_ms"]["p99"]
-    expect(delay <= 300, f"the handover delay is {delay:.0f} ms at p99")
+    for seed in 1, 2:
+        report = lose_a_third(control, 1700, "--seed", str(seed))
+        delay = report["handover"]["all"]["excess_ms"]["p99"]
+        expect(delay <= 300, f"the handover delay is {delay:.0f} ms at p99")
 
 
 @case()
 def lost_zone_leaves_sessions_unanswered(control: bool) -> None:
     """The same, on links that are a fifth fuller."""
-    unanswered = lose_a_third(control, 1400)["violations"]["P4"]
-    expect(not unanswered, f"sessions go unanswered {unanswered} times")
+    for seed in 1, 2, 3:
+        report = lose_a_third(control, 1400, "--seed", str(seed))
+        unanswered = report["violations"]["P4"]
+        expect(not unanswered, f"sessions go unanswered {unanswered} times")
 
 
 @case()

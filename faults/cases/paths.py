@@ -103,9 +103,8 @@ def padded_challenges_flood_slow_links(control: bool) -> None:
     time.sleep(1)
     phone.do("switch_to cell")
     longest, end = 0.0, time.monotonic() + 5
-    while (began := time.monotonic()) < end:
-        phone.do("echo 10")
-        longest = max(longest, time.monotonic() - began)
+    while time.monotonic() < end:
+        longest = max(longest, phone.do("echo 10")[0])
         time.sleep(0.1)
     need("Moved" in phone.log(), "the session did not move")
     say(f"the longest echo took {longest:.2f} s")

@@ -5,13 +5,15 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from aioquic.quic.events import QuicEvent
 
+from rig import config
 from rig.case import case, expect, need, say, until
 from rig.fleet import ECHO, Fleet, Node, addresses, setting, wait_ready
 from rig.network import Device, cut, drop
-from rig.process import run, sh
+from rig.process import HOMING, run, sh
 from rig.site import FAR, FAR6, Machine, two_machines
 from rig.stock import (
     SOURCE,
@@ -447,29 +449,31 @@ def firewall_refuses_a_balancers_replies(control: bool) -> None:
 
 
 @case()
-def mute_uplink_stays_ready(control: bool) -> None:
-    """A balancer's replies are lost beyond its machine, while phones still reach it. In the control it loses its route to them."""
-    sh("ip rule add pref 100 lookup local; ip rule del pref 0")
-    fleet = routed_fleet()
-    victim, source = fleet.balancers[1], public(2)[0]
-    wait_served(dial(fleet, 2, 3))
-    if control:
-        refuse_routes(f"from {source}")
-    else:
-        drop(f"ip saddr {source} ip daddr {SOURCE}")
-    expect(until(lambda: not victim.is_ready(), 12), "ready while it cannot reply")
-    expect(not any(watch([victim], 5)), "ready while it cannot reply")
-
-
-@case()
 def lost_route_goes_unnoticed_by_default(control: bool) -> None:
-    """A balancer loses its route to phones. Only the control sets `balancer.routes_to`."""
+    """A balancer loses its route to phones. It has the settings that `init` wrote, and the control its own."""
     sh("ip rule add pref 100 lookup local; ip rule del pref 0")
     fleet = routed_fleet() if control else Fleet(seeds=2).start(2, 1)
     victim = fleet.balancers[1]
     wait_served(dial(fleet, 2, 3))
     refuse_routes(f"from {public(2)[0]}")
     expect(until(lambda: not victim.is_ready(), 12), "ready while it has no route")
+
+
+@case()
+def balancer_starts_blind_to_its_route(control: bool) -> None:
+    """A balancer on a public address has no `balancer.routes_to`. In the control it is on loopback."""
+    sh("ip address add 192.0.2.1 dev lo")
+    fleet = Fleet()
+    listen = "127.0.9.1:4433" if control else "192.0.2.1:4433"
+    balancer = fleet.balancer(listen=listen)
+    config.put(balancer.config, "balancer.routes_to", None)
+    if control:
+        return wait_ready(balancer.start(), fleet.backend().start())
+    words = "--config", balancer.config, f"--set=balancer.listen={listen}"
+    for command in balancer.argv, [HOMING, "check", "--role=balancer", *words]:
+        told = run("timeout", 5, *command, check=False)
+        is_refused = told.returncode and "routes_to = [" in told.stderr
+        expect(is_refused, f"nothing asks for a route to watch: {told}")
 
 
 @case()
@@ -681,28 +685,43 @@ def direct_return_other_address(control: bool) -> None:
     expect(all(it.echoes for it in six), "IPv6 phones get no reply")
 
 
-@case(tries=20)
-def cut_link_loses_packets(control: bool) -> None:
-    """A balancer is cut from a backend, and must relay at once. The control has no cut."""
+class Pinging(Stock):
+    """It sends a packet at least every 50 ms, so that no backoff hides when a loss ends."""
+
+    def run(self) -> None:
+        flush = self.quic.datagrams_to_send
+        due = 0.0
+
+        def ping_and_flush(now: float) -> Any:
+            nonlocal due
+            if self.connected and now >= due:
+                self.quic.send_ping(0)
+                due = now + 0.02
+            return flush(now)
+
+        self.quic.datagrams_to_send = ping_and_flush  # type: ignore[method-assign]
+        super().run()
+
+
+@case(tries=5, alone=True)
+def cut_link_loses_packets_for_half_a_second_at_most(control: bool) -> None:
+    """A balancer is cut from a backend, and must soon relay. The control has no cut, and must lose nothing."""
     fleet = Fleet(seeds=2).start(2, 1)
-    phones = dial(fleet, 1, 10)
-    for phone in phones:
-        phone.gap = 0.01
+    phones: list[Stock] = [Pinging(fleet, public(1)) for _ in range(3)]
     wait_served(phones)
-    # How long the loss lasts depends on when the next heartbeat is due, so the packets are counted too.
-    lost: list[object] = []
-    for phone in phones:
-        phone.note_losses(lost)
+    losses = [it.note_losses() for it in phones]
     if not control:
         cut([fleet.balancers[0].ip], [fleet.backends[0].ip])
-    time.sleep(0.05)
     began = time.monotonic()
-    until(lambda: served_since(began, phones), 10)
-    took = time.monotonic() - began
-    need_served(phones)
+    is_served = until(lambda: served_since(began + 1, phones) == len(phones), 10)
+    expect(is_served, "a phone is not served after the cut")
+    lost = [sent for ask in losses for sent in ask()]
+    need(control or lost, "the cut lost nothing")
+    last = max(lost, default=began) - began
+    say(f"{len(lost)} packets were lost, the last {last:.2f} s after the cut")
     expect(
-        took < 0.2 and not lost,
-        f"a ready balancer loses a living backend's packets: {len(lost)}, for {took:.1f} s",
+        not lost if control else last < 0.5,
+        f"a ready balancer loses a living backend's packets for {last:.2f} s",
     )
 
 

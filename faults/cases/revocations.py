@@ -9,10 +9,11 @@ import time
 import nats
 from nats.aio.client import Client
 
-from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start, start_nats
+from faults.cases.dispatch import BACKENDS_WAY, restart_with_clock, start
 from faults.cases.store import wait_for_store
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, addresses, drain, setting, wait_ready
+from rig.nats import Nats
 from rig.network import cut, drop
 from rig.process import HOMING, Probe
 
@@ -92,8 +93,8 @@ def held_up_lift_undoes_a_revocation(control: bool) -> None:
 
 
 @case()
-def unreadable_store_admits_nobody(control: bool) -> None:
-    """The only backend restarts while its store is away. In the control the store goes just after the restart."""
+def backend_waits_for_an_unreadable_ledger(control: bool) -> None:
+    """The only backend restarts while its folder and ledger are away. In the control the store goes just after the restart."""
 
     async def story() -> None:
         fleet, _ = await start()
@@ -103,10 +104,13 @@ def unreadable_store_admits_nobody(control: bool) -> None:
         if control:
             backend.start()
             need(is_admitted(fleet, "bob", 60), "the restart failed")
-        (backend.folder / "photos").unlink()
+        (backend.folder / "photos").rename(away := backend.folder / "away")
         if not control:
             backend.start()
-        expect(is_admitted(fleet, "ann", 30), "no driver is admitted in 30 s")
+        is_in = is_admitted(fleet, "ann", 30 if control else 8)
+        expect(is_in == control, f"with no ledger, a driver is admitted: {is_in}")
+        away.rename(backend.folder / "photos")
+        expect(is_admitted(fleet, "cy", 30), "the ledger is back, and nobody gets in")
 
     asyncio.run(story())
 
@@ -144,7 +148,7 @@ def restamped_lift_supersedes_a_revocation(control: bool) -> None:
 
 async def ask_across_a_cut(starts_later: bool, is_cut: bool) -> None:
     """Ann is served by a backend beside the third balancer, which NATS does not reach."""
-    start_nats()
+    Nats().start()
     table = f'dispatch.nats="nats://{BACKENDS_WAY}:4222"'
     fleet = Fleet(seeds=3)
     for listen in None, None, PUBLIC:

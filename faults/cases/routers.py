@@ -32,7 +32,8 @@ def expect_quick_pings(scenario: str) -> None:
 def slower_router_prefers_a_dead_balancer(control: bool) -> None:
     """One of two balancers vanishes, and the router takes 20 s to notice. In the control it takes 10 s."""
     slower = HALF_LOST.replace('"10s"', '"20s"')
-    expect_quick_pings(HALF_LOST if control else slower)
+    for seed in 1, 2, 3, 4:
+        expect_quick_pings(f"seed = {seed}\n{HALF_LOST if control else slower}")
 
 
 @case()

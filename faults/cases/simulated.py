@@ -97,6 +97,16 @@ def full_link_stays_full(control: bool) -> None:
 
 
 @case()
+def pressed_balancers_hide_their_links_queue(control: bool) -> None:
+    """A third of the fleet dies while balancers are short of CPU and their links are full. In the control none dies."""
+    file = ROOT / "faults/scenarios/long-queue-behind-pressed-balancers.toml"
+    report = simulate(without(file.read_text(), *["kill"] * control))
+    moves = report["handover"]["all"]["stall_ms"]["p99"]
+    expect(moves < 1000, f"moves take {moves:.0f} ms at p99")
+    expect(report["orphaned_ms"]["p99"] < 12_000, "phones get no new session")
+
+
+@case()
 def returning_carrier_waits(control: bool) -> None:
     """A carrier's phones all return at once. In the control they never left."""
     scenario = (SCENARIOS / "failures/carrier-returns.toml").read_text()
@@ -143,10 +153,15 @@ def expect_recovery(report: dict[str, Any], group: str, load_ends: int) -> None:
 
 @case()
 def quiet_phones_prolong_overload(control: bool) -> None:
-    """A balancer that is two thirds busy is flooded until second 78. The control has no flood."""
+    """A balancer that is three quarters busy, or two thirds, is flooded until second 78. The control has no flood."""
     scenario = (ROOT / "faults/scenarios/busy-thread-is-flooded.toml").read_text()
-    report = simulate(without(scenario, "attack") if control else scenario)
-    expect_recovery(report, "road", 78)
+    scenario = without(scenario, "attack") if control else scenario
+    # Most seeds show it on the busier one, and about one in twelve on the other.
+    busier = changed(scenario, ("packets = 3_000", "packets = 2_700"))
+    for seed in range(6, 7 if control else 12):
+        expect_recovery(simulate(busier, "--seed", str(seed)), "road", 78)
+    for seed in range(6, 8 if control else 46):
+        expect_recovery(simulate(scenario, "--seed", str(seed)), "road", 78)
 
 
 @case()

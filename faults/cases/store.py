@@ -5,6 +5,7 @@ import signal
 import time
 from pathlib import Path
 
+from faults.kit.small_disks import fleet_on_a_disk_of
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, Node, drain, setting
 from rig.process import HOMING, UPLOAD, Probe, Process, run, sh
@@ -35,10 +36,7 @@ def fill(folder: Path) -> None:
 
 def on_a_small_disk(size: str) -> Fleet:
     """A running fleet whose store has a file system of its own."""
-    sh(
-        f"mkdir -p fleet/photos; mount -t tmpfs -o size={size},mode=700 none fleet/photos"
-    )
-    fleet = Fleet().start(1, 2, PUBLIC, HOMING)
+    fleet = fleet_on_a_disk_of(size).start(1, 2, PUBLIC, HOMING)
     wait_for_store(*fleet.backends)
     return fleet
 

@@ -211,6 +211,8 @@ def survivors_reset_no_stranger(control: bool) -> None:
     time.sleep(15)
     wait_ready(*[it.start() for it in fleet.balancers if it in kept])
     for phone in phones:
+        # A ping that was unanswered at the kill has made it back off since, and the limit is for one that has not.
+        phone.quic._loss._pto_count = 0
         phone.talking = True
     expect_resets(phones, 25)
 

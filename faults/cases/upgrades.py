@@ -1,10 +1,10 @@
-"""Stores that earlier releases wrote. `crates/homing-store/e2e/upgrade.py` made the fixtures, with those releases."""
+"""What earlier releases wrote, from the fixtures in `faults/stores`. Each JSON file maps a store's keys to their bytes."""
 
 import hashlib
 import json
+import shutil
 import time
 from pathlib import Path
-from xml.etree import ElementTree
 
 from faults.cases.buckets import (
     LABEL,
@@ -14,15 +14,21 @@ from faults.cases.buckets import (
     running_fleet,
 )
 from faults.cases.store import have_receipts, upload, wait_for_store
+from faults.kit.archives import (
+    FIXTURES,
+    PHOTO,
+    archived_site,
+    settle_own_ledger,
+    unpack,
+)
 from rig import bucket, config
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, drain
 from rig.postgres import Ledger
-from rig.process import HOMING, ROOT, UPLOAD, Process, run
+from rig.process import HOMING, UPLOAD, Probe, Process, run
 from rig.service import Service
 from rig.up import Up
 
-FIXTURES = ROOT / "faults/stores"
 PHOTOS = {
     ("ann", "parcel-1"): "a porch\n",
     ("ann", "empty"): "",
@@ -31,6 +37,7 @@ PHOTOS = {
     ("bob__XLDIR__", "parcel"): "a door\n",
 }
 REVOKED, LIFTED = "mallory", "bob"
+UP, FORWARD = ("--listen", PUBLIC, "--threads=1"), "--forward=127.0.0.1:7007"
 
 
 def send(fleet: Fleet | Up, driver: str, delivery: str, photo: str) -> str:
@@ -103,27 +110,65 @@ def bucket_of_c18dcb62_opens_whole(control: bool) -> None:
     migrate("c18dcb62-service")
 
 
+def start_on_the_folders_of(commit: str) -> None:
+    """`homing up` runs where that release's ran, first as a gateway, and an app opens the folder of that release's."""
+    run(HOMING, "init", "--dir=fleet", "--name=localhost", "--name=127.0.0.1")
+    shutil.rmtree("fleet/photos", ignore_errors=True)
+    Path("fleet/ledger.id").unlink(missing_ok=True)
+    unpack(f"{commit}-fleet")
+    if has_ledger := Path("fleet/ledger.id").exists():
+        settle_own_ledger(Path("fleet/photos"))
+    label = Path("fleet/photos/v1/label").read_text()
+    Up(*UP, FORWARD).stop()
+    fleet = Up(*UP)
+    is_relabelled = Path("fleet/photos/v1/label").read_text() != label
+    expect(is_relabelled != has_ledger, f"the store has a new label: {is_relabelled}")
+    epoch = json.loads(fleet.homing("keys", "status", "--json"))["epoch"]
+    expect(epoch == 1, f"the state files give the epoch {epoch}")
+    expect_all_of_the_old_store(fleet, True)
+    app = Probe("courier", PUBLIC, fleet.ca, Path("ann.token").read_text().strip())
+    expect(app.does("receipt", 30), "the phone's photo has no receipt")
+    waited = fleet.homing("photos", "read", "ann", "waiting")
+    expect(waited == b"\x07" * 100_000, "the phone's photo has other bytes")
+    expect(not fleet.homing("photos", "verify"), "the store is not whole")
+
+
+@case()
+def fleet_and_phone_of_c18dcb62_open_whole(control: bool) -> None:
+    """The settings, secrets, state files, store and queue are that release's. It has no trigger."""
+    start_on_the_folders_of("c18dcb62")
+
+
+@case()
+def fleet_and_phone_of_a895c637_open_whole(control: bool) -> None:
+    """The same, with the folder's own ledger. It has no trigger."""
+    start_on_the_folders_of("a895c637")
+
+
+@case()
+def fleet_and_phone_of_cf46680e_open_whole(control: bool) -> None:
+    """The same, with the count of that ledger's commits. It has no trigger."""
+    start_on_the_folders_of("cf46680e")
+
+
+@case()
+def database_of_a895c637_opens_whole(control: bool) -> None:
+    """Its migration is finished before any backend starts. In the control it is not finished."""
+    site, _ = archived_site("a895c637-moved")
+    if not control:
+        site.photos("migrate", "--finish")
+    site.start()
+    for names in ("ann", "parcel"), ("bob", "parcel"), ("ann", "later"):
+        expect(site.read(*names) == PHOTO, f"{names} is lost")
+        expect("different photo" in site.send(*names, b"x"), f"{names} takes a rival")
+        expect(site.send(*names, PHOTO) == "receipt", f"{names} takes no repeat")
+    expect(not site.photos("verify").stdout, "the store is not whole")
+
+
 def ask(url: str, body: str, *options: str) -> str:
     login = "--aws-sigv4", "aws:amz:us-east-1:s3", f"-u{bucket.KEY_ID}:{bucket.SECRET}"
     digest = f"-Hx-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"
     return run("curl", "-fsS", *login, digest, *options, url).stdout
-
-
-@case()
-def earlier_create_takes_a_bucket_back(control: bool) -> None:
-    """The label is read as c18dcb62's `create` does, which deletes one that it can read. The control is the same.
-
-    `e2e/upgrade.py` tries that release's own program.
-    """
-    fleet = Fleet(on_minio=True)
-    url = f"{fleet.minio.endpoint}/photos"
-    is_doubted = "text/" in ask(f"{url}/v1/label", "", "-w%{content_type}")
-    listing = ask(f"{url}?list-type=2&prefix=v1%2F&start-after=v1%2Flabe", "")
-    keys = ElementTree.fromstring(listing).iterfind(".//{*}Key")
-    if not is_doubted or all((it.text or "").isprintable() for it in keys):
-        ask(f"{url}/v1/label", "", "-XDELETE")
-    checked = fleet.homing("check", check=False)
-    expect(checked.returncode == 0, "an earlier release takes the bucket back")
 
 
 @case()

@@ -21,9 +21,13 @@ Address = tuple[str, int]
 
 class App(Process):
     def __init__(
-        self, fleet: Fleet, address: str = PUBLIC, token: Path = TOKEN
+        self,
+        fleet: Fleet,
+        address: str = PUBLIC,
+        token: Path = TOKEN,
+        beside: Path = HOMING,
     ) -> None:
-        program = HOMING.with_name("fault-app")
+        program = beside.with_name("fault-app")
         super().__init__("app", program, address, fleet.ca, token)
 
     def ask(self, command: str, seconds: float = 20) -> str:
@@ -40,11 +44,19 @@ class App(Process):
 
 
 class Radio:
-    """Passes datagrams between `address` and the fleet, as a NAT does, while it `has_coverage`. Its uplink takes `kbit` a second."""
+    """Passes datagrams between `address` and the fleet, as a NAT does, while it `has_coverage`. Its uplink takes `kbit` a second, and its downlink `down_kbit`."""
 
     def __init__(
-        self, round_trip: float = 0.06, port: int = 5433, kbit: float = 1e9
+        self,
+        round_trip: float = 0.06,
+        port: int = 5433,
+        kbit: float = 1e9,
+        down_kbit: float = 1e9,
+        fleet: str = "127.0.0.1:4433",
     ) -> None:
+        host, fleet_port = fleet.split(":")
+        self.fleet, self.bytes_down = (host, int(fleet_port)), 0
+        self.backs: dict[Address, socket.socket] = {}
         self.address, self.delay, self.has_coverage = (
             f"127.0.0.1:{port}",
             round_trip / 2,
@@ -53,35 +65,34 @@ class Radio:
         self.front = socket.socket(type=socket.SOCK_DGRAM)
         self.front.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         self.front.bind(("127.0.0.1", port))
-        threading.Thread(target=self.carry, args=[kbit], daemon=True).start()
+        threading.Thread(target=self.carry, args=[kbit, down_kbit], daemon=True).start()
 
-    def carry(self, kbit: float) -> None:
-        backs: dict[Address, socket.socket] = {}
+    def rebind(self) -> None:
+        """Gives each client a new port. What comes to an old one is lost."""
+        self.backs = {}
+
+    def carry(self, kbit: float, down_kbit: float) -> None:
         clients: dict[socket.socket, Address] = {}
         due: list[tuple[float, int, bytes, socket.socket, Address]] = []
-        order, free_at = itertools.count(), 0.0
+        order, free_at = itertools.count(), {True: 0.0, False: 0.0}
         while True:
             wait = max(0, due[0][0] - time.monotonic()) if due else 1
             for inlet in select.select([self.front, *clients], [], [], wait)[0]:
                 data, sender = inlet.recvfrom(2000)
-                sent_at = time.monotonic()
-                if (
-                    not self.has_coverage
-                    or inlet is self.front
-                    and free_at > sent_at + 0.3
-                ):
+                now, is_up, backs = time.monotonic(), inlet is self.front, self.backs
+                is_mapped = is_up or inlet in backs.values()
+                if not (self.has_coverage and is_mapped) or free_at[is_up] > now + 0.3:
                     continue
-                if inlet is self.front:
-                    sent_at = free_at = (
-                        max(free_at, sent_at) + len(data) * 8 / kbit / 1000
-                    )
-                if inlet is self.front and sender not in backs:
+                takes = len(data) * 8 / (kbit if is_up else down_kbit) / 1000
+                sent_at = free_at[is_up] = max(free_at[is_up], now) + takes
+                self.bytes_down += 0 if is_up else len(data)
+                if is_up and sender not in backs:
                     backs[sender] = socket.socket(type=socket.SOCK_DGRAM)
                     backs[sender].bind(("127.0.0.1", 0))
                     clients[backs[sender]] = sender
                 way = (
-                    (backs[sender], ("127.0.0.1", 4433))
-                    if inlet is self.front
+                    (backs[sender], self.fleet)
+                    if is_up
                     else (self.front, clients[inlet])
                 )
                 heapq.heappush(due, (sent_at + self.delay, next(order), data, *way))

@@ -1,18 +1,15 @@
 """A fleet that starts on the last release, and is upgraded with every node stopped."""
 
-import re
 from typing import Any
 
 from faults.kit.tools import Site
-from rig.case import given
+from rig import config
 from rig.fleet import PUBLIC, Fleet, drain
-from rig.process import HOMING, ROOT, release
+from rig.process import HOMING, release
 
 
 class EarlierSite(Site):
-    def __init__(
-        self, commit: str = "c18dcb62", dispatch: bool = False, **options: Any
-    ) -> None:
+    def __init__(self, commit: str, dispatch: bool = False, **options: Any) -> None:
         self.fleet = Fleet(program=release(commit), **options)
         self.folder = options.get("folder") or self.fleet.home / "photos"
         self.put("backend.drain", "1s")
@@ -37,7 +34,10 @@ class EarlierSite(Site):
         self.balancer.start()
 
 
-def upgrade_step(title: str) -> str:
-    """The changelog's numbered step whose title has these words."""
-    steps = (ROOT / "CHANGELOG.md").read_text()
-    return given(re.search(rf"(?m)^\d+\. \*\*[^*]*{title}.*(\n   .*)*", steps))[0]
+def migrated_fleet(commit: str, **options: Any) -> Fleet:
+    """An earlier release has made it, and this one has migrated its ledger. So the backends of either can run."""
+    fleet = Fleet(program=release(commit), **options)
+    fleet.program = HOMING
+    config.put(fleet.config, "fleet.quorum", 1)
+    fleet.homing("photos", "migrate")
+    return fleet

@@ -16,6 +16,7 @@ from aioquic.quic.events import ConnectionTerminated, QuicEvent, StreamReset
 
 class Client(QuicConnectionProtocol):
     answer: dict[str, Any]
+    body: bytearray
 
     def __init__(self, *args: Any, **options: Any) -> None:
         super().__init__(*args, **options)
@@ -35,7 +36,7 @@ class Client(QuicConnectionProtocol):
                     [x.decode("latin1") for x in h] for h in it.headers
                 ]
             elif isinstance(it, DataReceived):
-                self.answer["body"] += it.data.decode("latin1")
+                self.body += it.data
             if isinstance(it, HeadersReceived | DataReceived) and it.stream_ended:
                 self.ended.set()
 
@@ -46,7 +47,8 @@ class Client(QuicConnectionProtocol):
         headers: Sequence[tuple[str, str]] = (),
         body: str = "",
     ) -> dict[str, Any]:
-        self.answer, self.ended = {"headers": [], "body": ""}, asyncio.Event()
+        self.answer, self.ended = {"headers": []}, asyncio.Event()
+        self.body = bytearray()
         head = [(":method", method), (":scheme", "https"), (":authority", "localhost")]
         head += [(":path", path), *headers]
         if body:
@@ -58,7 +60,8 @@ class Client(QuicConnectionProtocol):
             self.http.send_data(stream, body.encode("latin1"), True)
         self.transmit()
         await asyncio.wait_for(self.ended.wait(), 30)
-        return {**self.answer, "status": dict(self.answer["headers"]).get(":status")}
+        status = dict(self.answer["headers"]).get(":status")
+        return {**self.answer, "body": self.body.decode("latin1"), "status": status}
 
 
 async def main(server: str, ca: str) -> None:

@@ -20,10 +20,12 @@ def jetstream(domain: str) -> str:
 
 
 def hub_and_leaf(leaf_has_jetstream: bool) -> tuple[Nats, Nats]:
-    """The hub's JetStream has the domain `hub`, and the leaf's has `edge`."""
-    hub = Nats(1, jetstream("hub") + 'leafnodes { listen: "127.0.0.1:7422" }').start()
+    """The hub's JetStream has the events and the domain `hub`, and the leaf's has `edge`."""
+    listen = 'leafnodes { listen: "127.0.0.1:7422" }'
+    hub = Nats(1, jetstream("hub") + listen, jetstream=False).start()
+    hub.add_events()
     remote = 'leafnodes { remotes: [{ url: "nats://127.0.0.1:7422" }] }'
-    leaf = Nats(0, jetstream("edge") * leaf_has_jetstream + remote).start()
+    leaf = Nats(0, jetstream("edge") * leaf_has_jetstream + remote, False).start()
     need(
         until(lambda: "Leafnode connection created" in hub.process.log(), 20),
         "the leaf does not join",
@@ -74,11 +76,14 @@ class Operator:
     """It has one account. `settings` are for its servers."""
 
     def __init__(self) -> None:
-        own, self.account = NKey("O"), NKey("A")
+        own, self.account, system = NKey("O"), NKey("A"), NKey("A")
         limits = dict.fromkeys(["subs", "data", "payload", "conn", "leaf"], -1)
+        limits |= {"disk_storage": -1, "streams": -1}
+        systems = own.issue(system, 9999, type="account")
         account = own.issue(self.account, 9999, type="account", limits=limits)
         self.settings = f"""operator: "{own.issue(own, 9999, type="operator")}"
-            resolver: MEMORY, resolver_preload: {{ {self.account.public}: "{account}" }}"""
+            system_account: {system.public}, resolver: MEMORY
+            resolver_preload: {{ {self.account.public}: "{account}", {system.public}: "{systems}" }}"""
 
     def write_credentials(self, file: Path, seconds: int, **claims: object) -> None:
         user = NKey("U")

@@ -83,9 +83,9 @@ class World:
         )
         sh(f"ip address add {PUBLIC_IP} dev lo")
         self.fleet = Fleet()
-        self.fleet.balancer(listen=f"{PUBLIC_IP}:443").start()
+        self.fleet.balancer(*setting(*settings), listen=f"{PUBLIC_IP}:443").start()
         self.fleet.backend(*setting(*settings), program=HOMING).start()
-        bridge = self.fleet.bridge()
+        bridge = self.fleet.bridge(*setting(*settings))
         bridge.set_option("--listen", f"{PUBLIC_IP}:443")
         wait_ready(bridge.start(), *self.fleet.nodes)
         # The links' own IPv6 addresses take this long to come into use.

@@ -8,11 +8,24 @@ from pathlib import Path
 
 from rig import depot, gateway
 from rig.case import need, until
-from rig.fleet import Fleet, setting, wait_ready
+from rig.fleet import Fleet, Node, setting, wait_ready
 from rig.network import Device, listens
 from rig.process import HOMING, ROOT, Process, run
 
 PUBLIC_IP = "192.0.2.1"
+
+
+def start_haproxy(bridges: list[Node], more: str = "") -> None:
+    """`more` has options for each bridge."""
+    manual = (ROOT / "docs/bridges.md").read_text()
+    recipe = manual.split("```haproxy")[1].split("```")[0]
+    recipe = re.sub(r"(?m)^ +server .*\n", "", recipe)
+    recipe = recipe.replace("bind :", f"bind {PUBLIC_IP}:")
+    for it in bridges:
+        recipe += f"    server {it.name} {it.ip}:443 port {it.admin} {more}\n"
+    Path("haproxy.cfg").write_text(recipe)
+    Process("haproxy", "haproxy", "-n", 200, "-f", "haproxy.cfg")
+    need(until(lambda: listens(PUBLIC_IP, 443), 30), "HAProxy did not start")
 
 
 class Site:
@@ -24,20 +37,7 @@ class Site:
         trust = setting('bridge.proxy_protocol_from=["127.0.0.0/8"]')
         self.bridges = [self.fleet.bridge(*trust).start() for _ in range(bridges)]
         wait_ready(*self.bridges)
-        recipe = (
-            (ROOT / "docs/bridges.md")
-            .read_text()
-            .split("```haproxy")[1]
-            .split("```")[0]
-        )
-        recipe = re.sub(r"(?m)^ +server .*\n", "", recipe).replace(
-            "bind :", f"bind {PUBLIC_IP}:"
-        )
-        for it in self.bridges:
-            recipe += f"    server {it.name} {it.ip}:443 port {it.admin}\n"
-        Path("haproxy.cfg").write_text(recipe)
-        Process("haproxy", "haproxy", "-n", 200, "-f", "haproxy.cfg")
-        need(until(lambda: listens(PUBLIC_IP, 443), 30), "HAProxy did not start")
+        start_haproxy(self.bridges)
         self.mend = depot.block_udp("wifi")
 
     def counts(self) -> list[object]:

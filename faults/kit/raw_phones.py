@@ -1,4 +1,4 @@
-"""Couriers on aioquic, from docs/wire-formats.md."""
+"""Couriers on aioquic, from docs/courier-protocol.md."""
 
 import re
 import selectors

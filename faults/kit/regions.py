@@ -1,12 +1,12 @@
-"""Two regions as in docs/deployment.md, each 50 ms of round trip from the phones."""
+"""Two regions as in docs/regions.md, each 50 ms of round trip from the phones."""
 
 import queue
-import shutil
 import socket
 import time
 from pathlib import Path
 
-from rig.fleet import ECHO, Fleet, wait_ready
+from faults.kit.region_names import Region, one_fleet
+from rig.fleet import ECHO
 from rig.process import Probe, sh
 from rig.slow_link import Address, background
 
@@ -51,21 +51,14 @@ class Distance:
             self.send(self.front, back.recv(2000), phone)
 
 
-def two_regions(bridges: bool = False, program: Path = ECHO) -> tuple[Fleet, Fleet]:
+def two_regions(bridges: bool = False, program: Path = ECHO) -> tuple[Region, Region]:
     """Their public addresses are EAST and WEST, on port 4433."""
-    east, west = Fleet(), Fleet(name="west")
-    for file in "token.key", "server.pem", "server.key":
-        shutil.copy(east.home / file, west.home)
-    for n, (fleet, public) in enumerate(((east, EAST), (west, WEST)), 1):
+    for n, public in enumerate((EAST, WEST), 1):
         sh(f"ip address add {public} dev lo")
-        fleet.start(1, 1, f"127.0.9.{n}:4433", program)
         Distance((public, 4433), (f"127.0.9.{n}", 4433))
-        if bridges:
-            bridge = fleet.bridge()
-            bridge.set_option("--listen", f"{public}:4433")
-            wait_ready(bridge.start())
-    return east, west
+    by_tcp = [f"{it}:4433" if bridges else None for it in (EAST, WEST)]
+    return one_fleet(("127.0.9.1:4433", "127.0.9.2:4433"), by_tcp, program=program)
 
 
-def start_phone(fleet: Fleet) -> Probe:
-    return Probe("phone", "fleet.test:4433", fleet.ca)
+def start_phone(region: Region) -> Probe:
+    return Probe("phone", "fleet.test:4433", region.ca)

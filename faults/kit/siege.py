@@ -52,8 +52,9 @@ class Siege:
             f"dispatch.nats={nats.url}",
             f"services.sound=tcp://127.0.0.1:{SOUND}",
             f"services.hung=tcp://127.0.0.1:{HUNG}",
-            f"services.web=http://127.0.0.1:{HUNG}",
+            f"services.web=http://127.0.0.1:{HUNG}?identity=plain",
             f'http3.to="127.0.0.1:{HUNG}"',
+            "http3.identity=plain",
             f'forward.to="127.0.0.1:{SOUND}"',
             "forward.anonymous=true",
         ]
@@ -75,12 +76,12 @@ class Siege:
         expect(photo == RECEIPT, f"beside {beside}, a photo ended with {photo}")
         stream = bob.ask(service("sound") + b"50000\n", 60)
         expect(stream == RECEIPT, f"beside {beside}, a stream ended with {stream}")
-        with socket.create_connection(self.nats) as link:
-            push = f"PUB homing.update.bob answer {len(update)}\r\n{update}\r\n"
-            link.sendall(b"CONNECT {}\r\n")
-            # A full worker answers `backed-up` after 5 s, and a dispatcher then tries again.
-            for _ in range(10):
-                link.sendall(push.encode())
+        push = f"PUB homing.update.bob answer {len(update)}\r\n{update}\r\n"
+        # A full worker answers `backed-up` after 5 s, and a dispatcher then tries again.
+        for _ in range(10):
+            # NATS soon drops a connection that answers none of its pings.
+            with socket.create_connection(self.nats) as link:
+                link.sendall(f"CONNECT {{}}\r\n{push}".encode())
                 if has_come := pump([bob], lambda: update.encode() in bob.got[0], 6):
                     break
         expect(has_come, f"beside {beside}, an update did not arrive")

@@ -1,17 +1,28 @@
-"""Real HTTP/1 servers. Each leaves bodies unread, answers with the request's target, and notes its head in `SEEN`."""
+"""Real HTTP/1 servers. Each leaves bodies unread, answers with the request's target, and notes its head in `SEEN`.
+
+They check signatures only at `PROBE`, so that a case sees all else that reaches them.
+"""
 
 import contextlib
 import json
 from pathlib import Path
 
+from faults.kit import signatures
 from rig import gateway
 from rig.case import need, until
 from rig.network import listens
 from rig.process import Process
 
 SEEN = Path("seen")
+PROBE = "/probe"
 NODE = """
 require("http").createServer((request, response) => {
+    if (request.url == "/probe") {
+        const [at, mac, ...names] = request.headers["homing-signature"].split(" ");
+        const text = [at, "GET", "/probe", ...names.map(it => `${it}:${request.headers[it] ?? 0}`)].join("\\n");
+        const right = require("crypto").createHmac("sha256", process.argv[1]).update(text).digest("hex");
+        return response.writeHead(mac == right ? 204 : 403).end();
+    }
     require("fs").appendFileSync("seen", JSON.stringify([request.method, request.url, request.headers]) + "\\n");
     response.end(request.url);
 }).listen(8081, "127.0.0.1");
@@ -21,6 +32,9 @@ import json
 
 def application(request, respond):
     headers = {k[5:].lower().replace("_", "-"): v for k, v in request.items() if k[:5] == "HTTP_"}
+    if request["RAW_URI"] == "/probe":
+        respond("204 Good" if is_signed(KEY, "GET", "/probe", headers) else "403 Bad", [])
+        return []
     with open("seen", "a") as seen:
         seen.write(json.dumps([request["REQUEST_METHOD"], request["RAW_URI"], headers]) + "\\n")
     respond("200 OK", [])
@@ -57,6 +71,10 @@ class Site(gateway.Web):
 
     def do_GET(self) -> None:
         headers = self.joined_headers()
+        if self.path == PROBE:
+            if signatures.is_signed(self.command, self.path, headers):
+                return self.reply(b"")
+            return self.send_error(403)
         with SEEN.open("a") as seen:
             seen.write(json.dumps([self.command, self.path, headers]) + "\n")
         self.reply(self.path.encode())
@@ -71,8 +89,10 @@ def once_it_listens(port: int) -> str:
 
 def start() -> dict[str, str]:
     """Their addresses, by name."""
-    Path("wsgi.py").write_text(WSGI)
-    Process("node", "node", "-e", NODE)
+    Path("wsgi.py").write_text(
+        f"{signatures.manuals_check()}\nKEY = b{signatures.KEY!r}\n{WSGI}"
+    )
+    Process("node", "node", "-e", NODE, signatures.KEY)
     Process("gunicorn", "gunicorn", "--threads=8", "--bind=127.0.0.1:8082", "wsgi")
     others = {"node": once_it_listens(8081), "gunicorn": once_it_listens(8082)}
     return {"python": gateway.serve(Site), **others}

@@ -1,4 +1,4 @@
-//! What a client sends to a bridge: a proxy's header, the request and frames.
+//! What a client sends to a bridge: a proxy's header, a hello, the request and frames.
 #![no_main]
 
 use homing_bridge::wire::{Ending, MAX_DATAGRAM, Message, Reader, proxy_header, write_pong};

@@ -6,17 +6,15 @@ use homing_gateway::{Pulled, Rewriter};
 fn rewrite(bytes: &[u8], step: usize, name: &str) -> (Rewriter, Vec<u8>) {
     let vouched = [("homing-driver".parse().unwrap(), name.parse().unwrap())];
     let (mut rewriter, mut out) = (Rewriter::default(), Vec::new());
-    for chunk in bytes.chunks(step).chain([&[][..]]) {
+    for chunk in bytes.chunks(step) {
         rewriter.push(chunk.to_vec());
-        if chunk.is_empty() {
-            rewriter.hurry();
-        }
         loop {
-            match rewriter.pull(&vouched) {
+            match rewriter.pull(&vouched, None) {
                 Ok(Pulled::Bytes(bytes)) => out.extend(bytes),
-                Ok(Pulled::NeedsConnection) => rewriter.reconnect(),
                 Ok(Pulled::NeedsInput) => break,
-                Ok(Pulled::NeedsAnswer) | Err(_) => return (rewriter, out),
+                Ok(Pulled::NeedsAnswer | Pulled::NeedsConnection) | Err(_) => {
+                    return (rewriter, out);
+                }
             }
         }
     }

@@ -1,33 +1,29 @@
 # Bugs
 
 Each file says who found a bug, how it showed, what caused it, how it was fixed and which test shows it.
-The [known issues](../../docs/known-issues.md) describe for users what is still open.
+The [known issues](../../docs/known-issues.md) describe for users what is still open, and [the sightings](sightings.md) list what was never traced.
 
 ## Open
 
-- [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
-- [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
-- [A deletion by age leaves a copy of an undecided photo of 0.3.0](deletion-by-age-leaves-an-undecided-copy.md)
+- [A balancer's brief stall can cost a stock client its reset](stalled-balancer-misses-a-reset.md)
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
+- [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
-- [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
-- [A firewall that blocks only outbound UDP passes for a false alarm](firewall-passes-for-a-false-alarm.md)
 - [A full fleet slows moves, though they are promised to wait last](full-fleet-slows-moves.md)
 - [A link whose queue has filled stays full for up to 14 s after the cause](full-link-stays-full.md)
 - [A hard move on a slow path is late](hard-move-is-late-on-a-slow-path.md)
 - [With no key, lines of JSON or a stack trace are refused if they name a `GET`](json-lines-that-name-a-get-are-refused.md)
 - [At the target scale, some handovers and closes are late](late-handovers-at-scale.md)
+- [A photo repeats what a paused balancer has held](photo-repeats-what-a-paused-balancer-held.md)
 - [A retried update shows twice if an app with no folder has restarted](restarted-app-shows-an-update-again.md)
 - [A return to a busy worker stops a standby's copies for 20 s](return-to-a-busy-worker-stops-a-standbys-copies.md)
 - [When a carrier's phones all return at once, their moves wait for seconds](returning-carrier-waits.md)
 - [A planned stop with a short grace leaves phones without a session, and restarts photos](short-drain-leaves-gaps.md)
 - [An older session's download keeps a newer one's behind a policer](slowed-sessions-download-hides-a-policer.md)
 - [On a very small disk, `delete` can fail for want of room](small-disks-ballast-is-less-than-the-log.md)
-- [A quiet phone whose socket is killed twice in a second is left with none](socket-killed-twice-holds-an-update.md)
 - [With a session in each region, a move can be 10 s late](two-regions-sessions-delay-a-move.md)
 - [A replacement that was once undone lets two stale backends in](undone-replacement-lets-two-stale-backends-in.md)
-- [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
-- [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
+- [An update is risked in a probe of the path's size](update-is-risked-in-a-size-probe.md)
 - [When a zone is lost, moves miss their goal of 300 ms](width-tests-slow-a-zones-loss.md)
 
 ## Partly fixed
@@ -35,23 +31,17 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
 - [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
-- [While one backend is cut from NATS, no answer is `offline`](backend-without-nats-hides-who-is-offline.md)
 - [One driver's body gives another's signed request a body](body-gives-a-signed-request-a-body.md)
 - [One driver's body becomes a request under another driver's name and session](body-takes-the-next-drivers-identity.md)
 - [Some checks failed now and then on a busy machine](checks-fail-on-a-busy-machine.md)
 - [Some checks excuse known bugs, or would miss a fault](checks-with-holes.md)
 - [A backend's wrong clock puts a restarted app's pings out of order](clock-that-is-set-back-hides-a-pings-wait.md)
-- [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
 - [A colleague's JWT passes as a renewal, and his photos are stored as the owner's](colleagues-jwt-passes-as-a-renewal.md)
 - [With no coverage, a folder that has had a session still takes a colleague's JWT](colleagues-jwt-passes-with-no-coverage.md)
-- [With no quorum and no ledger, one backend's crash held all the others](crash-holds-a-fleet-with-no-quorum.md)
 - [A cut hid a standby without fsync](cut-hides-a-standby-without-fsync.md)
 - [When a leaf node with most of the backends loses its hub, the backends that still work send their phones to those that are cut off](cut-off-leaf-takes-every-phone.md)
-- [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
 - [Replies stayed on a balancer whose link to phones was dead](dead-uplink-keeps-replies.md)
 - [A failure reads as an end on Swift's detached descriptor](detached-descriptor-hides-a-failure.md)
-- [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
-- [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
 - [A few drivers could have everyone's items deferred](few-drivers-defer-everyones-items.md)
 - [The packet that finds a backend dead gets no reset](first-packet-draws-no-reset.md)
 - [A Wi-Fi that flapped during a gap in coverage ended living sessions](flapping-wifi-ends-a-living-session.md)
@@ -63,7 +53,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A held-back session starves the stream that its service is reading](held-back-session-starves-its-reader.md)
 - [HTTP/3 requests with bodies use up the backend's ports, and then get 502](http3-posts-use-up-the-backends-ports.md)
 - [After every disk is lost, a flood of junk delays the resets of old sessions](junk-delays-the-epoch-search.md)
-- [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
+- [A burst of unknown IDs passes for an overload](a-burst-of-junk-passes-for-an-overload.md)
 - [An outage of the ledger stops a plain update that never had a key](ledger-outage-stops-a-plain-update.md)
 - [An accepted upload loses its end at HAProxy](left-connection-cuts-an-upload-at-a-proxy.md)
 - [Some servers still take part of a body for a request](lenient-servers.md)
@@ -89,14 +79,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A repeated deletion silently missed photos of release 0.3](repeated-deletion-misses-an-undated-photo.md)
 - [A phone kept a replaced key's JWT for as long as the keys could not be fetched](replaced-keys-jwt-waits-out-a-key-outage.md)
 - [Four kinds of retry show a replaced route after its replacement](replaced-routes-retry-has-no-trace.md)
-- [A backend that restarts on a full folder admits no driver](restart-on-a-full-folder-admits-nobody.md)
 - [If an app restarts while the stream is away, the stream keeps its newer pings before its older ones](restarted-apps-pings-are-saved-out-of-order.md)
 - [A restarted app's ping is saved before its earlier run's, though no backend is given up](restarted-apps-pings-pass-older-ones.md)
 - [A restore by one mark goes unseen](restore-by-one-mark-goes-unseen.md)
 - [A second restart kept every backend out with the right token key](second-restart-forgets-a-restored-token-key.md)
 - [One driver adds headers to another's signed request and shortens its body, and the signature stays good](signed-request-carries-anothers-headers.md)
 - [On a far path, each attempt at a bridge was ended before it could open](slow-bridge-waits-for-a-later-attempt.md)
-- [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [A router that is slow to notice a dead balancer sends it everything](slow-router-prefers-a-dead-balancer.md)
 - [Standbys' packets filled a fleet again as soon as it was only busy](standbys-fill-a-fleet-again.md)
 - [The store's commands could lose a photo, allow a second receipt, or bring back a forgotten one](store-commands-trust-too-much.md)
@@ -107,16 +95,24 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Proven impossible to fix
 
+- [A clone takes over from a paused fleet](clone-takes-over-from-a-paused-fleet.md)
 - [A balancer that is cut from a worker loses its packets for up to 1 s](cut-link-loses-packets.md)
+- [A deletion by age leaves a copy of an undecided photo of 0.3.0](deletion-by-age-leaves-an-undecided-copy.md)
 - [With a full store, backends that restarted together refused every session](full-store-refuses-all-sessions.md)
 - [When half of the fleet vanishes, a balancer among them, stock clients get no close](half-the-fleet-vanishes.md)
 - [While one stream is away, a stream of the same subjects in another account waits](lost-stream-starves-another-account.md)
 - [Photos that release 0.2 queued before a first session go to whoever opens the folder](old-photos-go-to-the-first-driver.md)
 - [A damaged photo that release 0.2 queued gets a receipt](old-queue-has-no-checksum.md)
 - [A firewall that rejected the balancers' packets got a living backend declared dead](rejecting-firewall.md)
+- [A backend that restarts on a full folder admits no driver](restart-on-a-full-folder-admits-nobody.md)
+- [A whole listing lacks a photo that MinIO hides](whole-listing-lacks-a-hidden-photo.md)
 
 ## Fixed
 
+- [A firewall that blocks only outbound UDP passes for a false alarm](firewall-passes-for-a-false-alarm.md)
+- [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
+- [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
+- [A quiet phone whose socket is killed twice in a second is left with none](socket-killed-twice-holds-an-update.md)
 - [A fleet that started afresh accepted a wrong store](a-fresh-fleet-accepts-a-wrong-store.md)
 - [A slow photo went up whole on two sessions](a-slow-photo-went-up-twice.md)
 - [An abandoned repeat panics in the store](abandoned-repeat-panics-in-the-store.md)
@@ -143,6 +139,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend without a ledger hides an outage](backend-without-a-ledger-hides-an-outage.md)
 - [A backend without dispatch admitted a revoked driver](backend-without-dispatch-admits-a-revoked-driver.md)
 - [A backend that is unready for lack of JWT keys is still given new sessions, and turns each away](backend-without-jwt-keys-takes-sessions.md)
+- [While one backend is cut from NATS, no answer is `offline`](backend-without-nats-hides-who-is-offline.md)
 - [A backend that has lost NATS keeps its shards, so other backends' drivers get no updates for 33 s](backend-without-nats-keeps-its-shards.md)
 - [A backend without NATS stops every `kept`](backend-without-nats-stops-kept.md)
 - [Running backends made `cp -a` fail during a restore](backends-break-a-restoring-copy.md)
@@ -236,6 +233,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [An acceptance that arrived with a copy was taken for the operator's](copied-acceptance-counts-as-create.md)
 - [An address that alternates with a backup of the bucket gives false receipts](copied-anchor-gives-false-receipts.md)
 - [A store that was copied to too long a prefix on Garage passed `create` and `check`](copied-bucket-skips-the-longest-key.md)
+- [With no quorum and no ledger, one backend's crash held all the others](crash-holds-a-fleet-with-no-quorum.md)
 - [A crash while saving lost the JWT keys](crash-while-saving-loses-the-jwt-keys.md)
 - [A crashed balancer is passed on to later successors, so answers and verdicts stop](crashed-balancer-is-passed-on.md)
 - [After a balancer's crash, replacing the survivor left dispatch `unknown`](crashed-balancer-leaves-answers-unknown.md)
@@ -255,6 +253,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A phone keeps returning to a bridge that is cut from its balancers](cut-off-bridge-keeps-its-sessions.md)
 - [`cut_off` misses a reset that a read has taken](cut-off-misses-a-reset.md)
 - [A balancer that started in a cut-off rack declared every backend dead](cut-off-newcomer-kills-fleet.md)
+- [A region that is cut from the shared ledger and NATS takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-region-serves-a-revoked-driver.md)
+- [A region with no `[dispatch]` takes its cut from the ledger for an outage](cut-off-region-without-dispatch-serves-on.md)
 - [`offline`, `backends` and `revoked` left out the backends beyond a cut, on both of its sides](cut-off-zone-outlasts-revocation.md)
 - [A backend that is cut off together with one balancer takes that for an outage, and serves a revoked driver for as long as the cut lasts](cut-off-zone-serves-a-revoked-driver.md)
 - [When a cut shifted after ten minutes, the side that had been the larger ended living sessions](cut-shifts-after-ten-minutes.md)
@@ -294,6 +294,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A drain cuts a whole upload that its service is reading](drain-cuts-a-whole-upload-that-is-being-read.md)
 - [A drain cut an HTTP/3 upload that already had its 2xx](drain-cuts-accepted-upload.md)
 - [A drain cuts an advancing upload through a gateway](drain-cuts-an-advancing-gateway-upload.md)
+- [A planned stop drops arrivals and departures while NATS is away](drain-drops-a-departure-while-nats-is-away.md)
 - [A planned stop cancelled handlers that were still reading acknowledged bytes](drain-drops-acknowledged-bytes.md)
 - [A draining backend left its last photo's pieces](drain-leaves-the-last-photos-pieces.md)
 - [Once a draining backend's first worker was empty, every receipt took 3.9 s](drain-slows-receipts.md)
@@ -464,6 +465,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A backend that was cut from NATS numbered updates below a dead backend's](lead-unheard-by-survivor.md)
 - [A stream of the same name in another domain makes the phone discard a ping that the named stream would take](leafs-namesake-stream-discards-a-ping.md)
 - [A backend with no lease escaped a revocation](leaseless-backend-escapes-a-revocation.md)
+- [A backend with no lease was never announced gone](leaseless-backend-is-never-announced-gone.md)
 - [Two errors of the ledger named no remedy](ledgers-errors-name-no-remedy.md)
 - [The ledger's `password_file` is accepted though every user can read it](ledgers-password-file-may-be-open-to-all.md)
 - [Left connections take their driver's places](left-connections-take-their-drivers-places.md)
@@ -537,6 +539,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [Behind a newer balancer, a backend of the build before gave no receipt](new-field-voids-a-heartbeats-tail.md)
 - [Nodes with empty disks take themselves for a new fleet, and a ready balancer drops valid IDs](new-fleet-drops-valid-ids.md)
 - [A stream missed events when NATS's new leader listed no streams](new-leader-lists-no-stream.md)
+- [A new NATS cluster got no stream](new-nats-cluster-gets-no-stream.md)
 - [A backend that was added during a cut hid the one beyond it](new-node-hides-a-cut-off-backend.md)
 - [A new part was called invalid during a split](new-part-is-called-invalid-during-a-split.md)
 - [On Garage, each new photo fetched a list of up to 1,000 of its driver's keys](new-photo-lists-a-thousand-keys.md)
@@ -626,6 +629,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A quoted `nbf` was ignored](quoted-nbf-is-ignored.md)
 - [An attacker who races a stock client's packets keeps its replies on a failed balancer](raced-replies-stay-on-a-failed-balancer.md)
 - [A backend whose subscriptions NATS refused for `max_subs` takes no updates after the limit is raised, while it says that it is ready and connected](raised-subscription-limit-leaves-a-backend-deaf.md)
+- [A read-only ledger with no log could not be opened](read-only-ledger-with-no-log-cannot-be-opened.md)
 - [An update without a sequence was answered `read` and never shown](read-but-never-shown.md)
 - [An update was answered `read` though the app was killed before it saw it](read-but-the-app-was-killed.md)
 - [A stored photo on a read-only mount got no second receipt](read-only-photo-gets-no-second-receipt.md)
@@ -633,6 +637,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A rolling restart carried an unusable store through the fleet](ready-gate-passes-an-unusable-store.md)
 - [A soft move whose new path rebinds takes a round trip too long](rebinding-in-a-soft-move-is-late.md)
 - [A phone that waited for a receipt noticed its backend's death only after 20 s](receipt-wait-misses-a-death.md)
+- [The check of P4 blamed a sound balancer for a reply that another had lost](p4-blames-a-sound-balancer.md)
 - [Receipts skipped a newly named standby](receipts-skip-a-newly-named-standby.md)
 - [On a full folder, `recover` needs `delete`, and `delete` needs `recover`](recover-and-delete-wait-for-each-other-on-a-full-folder.md)
 - [`recover` deleted a second backup of a folder's own ledger](recover-deletes-a-later-backup-of-its-own-ledger.md)
@@ -797,6 +802,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A slow failover shuffles the queue](slow-failover-shuffles-the-queue.md)
 - [Slow fetches of the keys outlasted a dead JWT's visit](slow-fetches-outlast-a-dead-jwts-visit.md)
 - [With no NATS, a slow ledger holds sessions that a dead one does not](slow-ledger-holds-sessions.md)
+- [A lapsed backend served a revoked driver beside a slow ledger, or in a later outage](slow-ledger-lets-a-lapsed-backend-serve.md)
 - [With a slow ledger, no update is answered `kept`](slow-ledger-never-answers-kept.md)
 - [A backend on a slow link to NATS sent the same batch of pings for ever](slow-link-repeats-one-batch.md)
 - [In a rush over slow paths, phones connect many times more slowly than with release 0.2](slow-rush-never-connects.md)
@@ -833,6 +839,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [After a stall, a standby keeps probing the other region, so an update takes 10 s when Wi-Fi dies](standby-is-left-pointing-at-the-other-region.md)
 - [A standby kept a port that led to a failed balancer, just when it was needed](standby-keeps-a-failed-port.md)
 - [A session with no ID left ended, though it still had its standby path](standby-session-ends-out-of-ids.md)
+- [A standby overtook a new TCP connection, which then had to prove its width](standby-overtakes-a-new-tcp-connection.md)
 - [A standby path never leaves the first address that it tried](standby-stays-on-a-dead-address.md)
 - [A standby without fsync was accepted](standby-without-fsync-is-accepted.md)
 - [After a rolling restart, `homing status` hid a lost balancer that was not listed](status-hides-a-lost-balancer.md)
@@ -942,6 +949,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A stream that was read whole is reported as undelivered](whole-stream-is-reported-as-undelivered.md)
 - [A wide space in a request's subject takes down a backend's connection to NATS](wide-space-drops-nats.md)
 - [Widening an IPv6 backend network sent every ID to the wrong address](widen-ipv6-network.md)
+- [An outage of the ledger holds sessions if it looks like a cut](wider-outage-holds-sessions.md)
 - [A reload that admitted more clients closed good sessions](wider-reload-closes-good-sessions.md)
 - [A balancer with an empty disk gave restarting balancers no vote, so the smaller side ended living sessions](wiped-balancer-forgets-restarting-seeds.md)
 - [A balancer that restarted with an empty disk behind a cut stayed ready](wiped-balancer-stays-ready-behind-a-cut.md)
@@ -954,6 +962,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 - [A wrong server on one network kept a phone off its slow, working one](wrong-server-ends-every-race.md)
 - [A Wi-Fi that leads to the wrong server keeps the phone off its working cellular](wrong-server-on-wifi-blocks-standby.md)
 - [A backend on the wrong store could be ready, if it was asked just after its start](wrong-store-is-ready-at-its-start.md)
+- [An overruled last search left a session silent until its idle timeout](overruled-last-search-leaves-a-session-silent.md)
 - [A test of XDP failed now and then on a loaded machine](xdp-test-meets-its-own-port.md)
 - [A folder's last step was swept away once its backend had run for a year](year-old-trail-is-swept.md)
 - [Draining a backend in its first 30 s can repeat all its pings](young-backend-drain-repeats-pings.md)

@@ -14,3 +14,5 @@ An event that has no such row still asks its receipt's part. That is so after th
 **Cost.** The old part keeps one row for each moved receipt that has an event, until that is erased. The last release's `delete` does not drop it. An erasure takes one more request for each earlier part.
 
 **Tests.** The cases `absent-new-part-stops-the-first-parts-events` and `first-part-keeps-an-erased-items-body`.
+
+**Later.** Remnants got [a table of their own](../migrating-the-ledger.md), and an erasure now leaves an empty one. The case `erased-items-event-waits-for-the-new-part` tests that.

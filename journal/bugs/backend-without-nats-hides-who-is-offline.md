@@ -21,3 +21,5 @@ So it would have to answer through the ledger, or promise there to admit nobody.
 **Tests.** `stopping-backend-without-nats-hides-who-is-offline`. The expected failure `backend-without-nats-hides-who-is-offline` shows the rest.
 
 That fix at first [hid a stopped backend's pings](stopped-backends-pings-are-not-waited-for.md), so it now has a note of its own.
+
+**Later.** What was left of this ended when [a backend came to speak through its lease](../speaking-through-the-lease.md).

@@ -11,3 +11,5 @@
 **Test.** The case of this name.
 
 **Cost.** A firewall that rejects a cut-off zone's packets makes the others look dead, so that zone serves on, as in a895c637. The expected failure `rejected-zone-serves-a-revoked-driver` shows it.
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

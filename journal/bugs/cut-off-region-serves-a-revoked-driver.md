@@ -19,3 +19,5 @@
 **Tests.** The case of this name, and `a_region_serves_through_an_outage_unless_it_has_lost_nats_too`.
 
 **Cost.** With two regions, an outage of both the ledger and NATS holds named services too.
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

@@ -15,3 +15,5 @@ The roll's names would help a backend that has `[dispatch]`, but has had no NATS
 
 **An independent reading.** The argument holds for a ledger that falls silent. The case of the outage kills the ledger, so it does not play quite the same packets as the cut, but a firewall that rejects would make them the same.
 The cases' set-up now retries its first echo, and what they expect after the revocation has not changed.
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

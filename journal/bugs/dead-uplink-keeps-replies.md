@@ -15,4 +15,4 @@ Stock clients that were waiting for data got none, and their sessions were left 
 
 **What failed.** Sending all of a session's datagrams the other way after such a timeout also diverted the challenges of a phone that had just returned. `slow-balancer-makes-moves-late` then broke P8 at 19 of 4,000 seeds, and at none with probes alone.
 
-**What is left.** The balancer still does not know, and stays ready. If the router goes on sending it phones, because only the way out is dead, stock clients there are not served. The case `mute-uplink-stays-ready` shows that.
+**What is left.** The balancer still does not know, and stays ready. If the router goes on sending it phones, because only the way out is dead, stock clients there are not served. The fault model now says so, and `our-client-gets-round-a-mute-uplink` checks that ours is.

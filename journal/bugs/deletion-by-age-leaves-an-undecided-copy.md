@@ -7,4 +7,4 @@ It is not served, and `verify` names it as `unclaimed`. A deletion with a later 
 
 **Cause.** That release's keys have no time, so the second copy has the time of the import. `delete` spares a later write of other bytes, since it may have had a receipt that a restore has lost.
 
-**Open.** Erasing every candidate of an undecided row would also erase such a later photo, and the row does not say which kind of doubt it is. The case of this name shows it, as an expected failure.
+**A limit.** Erasing every candidate of an undecided row would also erase such a later photo, and the row does not say which kind of doubt it is. The case `undecided-copy-of-an-erased-photo-is-named` tests that `verify` names the copy and can clear it.

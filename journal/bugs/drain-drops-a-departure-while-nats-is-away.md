@@ -22,3 +22,5 @@ A handler that is cancelled announces its departure as it is dropped. That used 
 **Cost.** While NATS is away, stopping a backend that had sessions takes 2 minutes by default, where it took 30 s.
 
 **Tests.** `drain-drops-a-departure-while-nats-is-away`. The expected failure `outage-of-nats-outlasts-the-drain-limit` shows the rest.
+
+**Later.** What was left of this ended when [a backend came to speak through its lease](../speaking-through-the-lease.md).

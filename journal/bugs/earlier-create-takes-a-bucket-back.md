@@ -19,3 +19,5 @@ which we knew from [a bug of its own](odd-key-stops-a-drivers-photos.md). So the
 
 **Tests.** `e2e/upgrade.py` runs c18dcb62's own `create` and `up`, which are refused on MinIO, on Garage and in a folder, and leave the store usable. CI has no such binary,
 so `faults/run earlier-create-takes-a-bucket-back` reads the label on MinIO by that release's rule.
+
+**Since then,** that key and its cases [have gone](../only-the-last-release.md). The operator withdraws that release's access.

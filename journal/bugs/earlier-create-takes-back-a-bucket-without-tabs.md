@@ -7,3 +7,5 @@ Such a bucket cannot hold the key that keeps release 0.2 out, so its `photos cre
 **Fix.** That release also fails a listing in which a key has two slashes in a row. Such a key is written where the tab is refused. A service that takes neither still gets a warning, for [the reason given here](../moving-a-ledger.md#what-cannot-be-fixed).
 
 **Test.** The case `earlier-create-takes-back-a-bucket-without-tabs`.
+
+**Since then,** that key and its cases [have gone](../only-the-last-release.md). The operator withdraws that release's access.

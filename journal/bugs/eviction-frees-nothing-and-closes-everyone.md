@@ -9,4 +9,4 @@ An evicted session [counts for no account](eviction-drops-acknowledged-bytes.md)
 application releases it, and an evicted one drops what lies beyond its gaps. Only sessions that were open count as evictions.
 
 `strangers_with_many_streams_cost_a_newcomer_nothing_and_are_each_evicted_once` and `a_closed_session_holds_nothing_once_it_is_released` in
-`crates/homing-quic/src/tests/ledger.rs` show it. It has no known cost.
+`crates/homing-quic/src/tests/memory.rs` show it. It has no known cost.

@@ -11,3 +11,6 @@
 **Cost.** A server that is slow at every step holds a connection attempt for longer. Callers still wait 5 s at most.
 
 **Test.** The case `far-region-never-reaches-the-ledger`.
+
+**It came back by luck.** A later check waits until it has seen one commit wait for the standby. Its watcher looked for a few milliseconds in each round trip, and the wait lasts under one, so at 180 ms the two seldom met.
+The first receipt took 14 to over 60 s, and two of six starts got none. The server now looks without a pause until it sees a wait, for up to a second, and six of six took 14 s.

@@ -4,4 +4,6 @@
 
 Programs that use the crate `object_store` cannot list all of `v1/` in a bucket, because that key has a tab. They can list `v1/photos/`. [Moving a ledger](../moving-a-ledger.md) has the argument.
 
-**Open.** The case `fence-spoils-other-programs-listings` shows it, as an expected failure.
+**Fix.** That key is [no longer written](../only-the-last-release.md), and an operator may delete one that is there.
+
+**Test.** The cases `fence-spoils-other-programs-listings` and `last-releases-fence-can-be-deleted`.

@@ -1,6 +1,6 @@
 # A firewall that blocks only outbound UDP passes for a false alarm
 
-**Found by** the independent test of named services through bridges. It is open, and is in a895c637 too.
+**Found by** the independent test of named services through bridges. It is in a895c637 too.
 
 **How it showed.** A firewall began to drop a laptop's outbound UDP, and `homing connect` took a bridge after 5.3 s. The block ended, and the session went back to UDP. A second block then cost 25.3 s.
 `docs/bridges.md` gives 25 s only after a false alarm or in a busy fleet, and there was neither. If the firewall blocks both ways, each block costs 5 s.
@@ -10,6 +10,6 @@ That acknowledgement usually beats the bridge's own answer, as it did in 7 of 10
 
 **What failed.** Counting no false alarm when the latest datagram came by TCP changed nothing, since that datagram came by UDP.
 
-**Left to try.** Count none while the path's bridge is open. A full fleet also ends silences then, so that needs the scenarios `tcp/crowd` and `tcp/no-stampede`.
+**Fix.** The alarm still counts when the silence ends, and is taken back once the session runs on TCP where UDP had not failed. To count none while a bridge is open would have let each pause of the balancers draw every phone's dial.
 
-**Test.** The case of this name, as an expected failure.
+**Test.** The case of this name.

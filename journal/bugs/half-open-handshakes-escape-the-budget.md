@@ -14,6 +14,6 @@ two round trips, as its Retry timed them. And long hellos overfilled the part, w
 `handshakes_over_slow_paths_are_not_displaced_before_they_could_finish` and `long_hellos_are_evicted_before_an_ordinary_handshake_that_is_older` show those.
 A further test showed that a peer could then keep its places by answering late, so at most 2.5 s is believed (`handshakes_that_answered_their_retries_late_still_give_way`).
 
-`handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/ledger.rs` show it.
+`handshakes_are_charged_whether_their_hellos_are_short_long_or_unfinished` and the three tests of floods in `crates/homing-quic/src/tests/memory.rs` show it.
 
 That left a worker 153 handshakes for each 32 MiB, where it ran 4,096 with any budget, and [slowed a rush](slow-rush-never-connects.md) until they could borrow free memory.

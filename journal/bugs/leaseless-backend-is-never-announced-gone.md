@@ -19,3 +19,5 @@ A dispatcher can tell such arrivals by their `lease` of 0, and check them with `
 **Tests.** `leaseless-backend-is-never-announced-gone` and `leaseless-backend-is-forgotten-with-its-witness`. The expected failure `leaseless-backend-is-forgotten-with-its-fleet` shows the rest.
 
 **Cost.** Its `gone` has an empty `name`, since heartbeats carry none.
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

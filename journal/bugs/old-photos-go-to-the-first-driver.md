@@ -14,4 +14,4 @@ and the app makes the same calls. The photo was confirmed as saved, so it must b
 
 **Later.** The app must now name the driver, who owns the folder from that first run. The manual states the rest, and the case checks that a second driver is refused.
 
-The expected failure `old-folder-is-first-opened-by-another-driver` shows the bug as it was found.
+The case `first-driver-to-open-an-old-folder-keeps-it` checks what the fault model says of the rest.

@@ -13,4 +13,4 @@ Judging it as an image would refuse whole photos that are encrypted or of anothe
 
 **Later.** Such a file now gains a checksum when its folder is first opened, and the case checks that later damage is refused. The manual states the rest.
 
-The expected failure `old-photo-is-damaged-before-the-upgrade` shows the bug as it was found.
+The case `old-photo-is-stored-as-the-upgrade-found-it` checks what the fault model says of the rest.

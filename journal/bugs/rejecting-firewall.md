@@ -20,4 +20,4 @@ do not draw that combination. A rejection from any other machine on the way is i
 **Seen again.** Plain seed 1101056400 comes to the same by another way. A balancer is added after the firewall has begun to reject, so the backend cannot learn of it. The only other balancer is then killed.
 The backend's heartbeats now reach no balancer, and the new one declares it dead 1.2 s later. If the old balancer lives on, no promise is broken.
 
-The expected failure `rejecting-firewall-ends-a-paused-backends-sessions` shows the bug as it was found.
+The cases `rejecting-firewall` and `rejecting-firewall-loses-no-photo` check what the fault model says of it.

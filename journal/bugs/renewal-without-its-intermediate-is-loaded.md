@@ -36,3 +36,6 @@ To load a new issuer only at a signal was rejected too. Renewal hooks send that 
 A node whose file has the issuer after the leaf is safe, so put the root there.
 
 **An independent reading** of that argument finds it sound. A leaf names its issuer, but does not say whether that is a root, and the node does not know what phones trust.
+
+**Closed** by giving up the other half. A running node now refuses any certificate of a new issuer unless that issuer follows it in the file. A new private root takes a restart, or its certificate after the leaf.
+`a-bridge-reloads-its-certificate` and two tests of `reloading.rs` now install the root after the leaf. Two issuers count as one if their names agree, and their keys' identifiers do where both leaves give one.

@@ -17,3 +17,5 @@ An upgrade's restart is enough, and `spent-ballast-leaves-a-folder-full-for-good
 **What is left.** Another program can take the freed room, and a disk that fills before it has a ballast has none to free. A full PostgreSQL still admits no driver to a backend that starts alone.
 
 **Test.** The case of this name.
+
+**Later.** A full ledger now counts as away, which is a limit of [one plain lease](../one-plain-lease.md).

@@ -17,3 +17,5 @@ For the outage, `revoked` waits until the ledger has been read a term after each
 **Cost.** Within an hour of a lapse, a ledger whose answers take over 1.5 s gives no `revoked`. Nor is there one for about 9 s after a backend with no lease falls silent. The revocation is still committed and enforced.
 
 **An independent reading.** The changed story is right to give up `revoked` after 1 s. Its 15 s are the promise's, and its other checks remain. On real processes, `revoked` came 11 s after a kill or a pause. But the wait also held up answers [for a backend that had the revocation](steady-revocations-are-never-confirmed.md).
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

@@ -12,4 +12,4 @@ and handshakes are closed as sessions come to need it.
 
 **Cost.** A flood from real addresses can make an idle worker hold most of its budget, where it held an eighth. A worker whose sessions fill five eighths still has 153 places.
 
-**Test.** `a_rush_of_handshakes_borrows_free_memory_and_gives_it_back` in `crates/homing-quic/src/tests/ledger.rs`. The run with 900 real phones was not repeated.
+**Test.** `a_rush_of_handshakes_borrows_free_memory_and_gives_it_back` in `crates/homing-quic/src/tests/memory.rs`. The run with 900 real phones was not repeated.

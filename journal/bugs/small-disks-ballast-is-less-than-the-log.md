@@ -7,4 +7,6 @@ In the two that went on, it came to fail at every repeat, also with the backend 
 
 **Cause, by the files' sizes.** The ballast is a 32nd of the disk, and half of it is left for a deletion. SQLite's log has up to 4 MiB, and cannot be reused until the ledger's file has grown by the pages that it adds. Here they needed more than that half.
 
-**Open.** A ballast of at least 8 MiB would be a third of such a disk. There is no case, since whether a round fails depends on how full the log is when the disk fills.
+**Fix.** A ballast of at least 8 MiB would be a third of such a disk. So no ledger is made on a disk under 128 MiB, and `homing check` fails for one that is there. That one still opens, since its data must stay within reach.
+
+**Test.** The case `own-ledger-is-refused-on-a-tiny-disk`.

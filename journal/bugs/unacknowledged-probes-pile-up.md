@@ -8,5 +8,5 @@ The log and its lists of frames are charged, as are the log of received packets,
 The thousand sessions that grew a process by 117 MiB grow it by 9, and most are closed. A server also forgets bare probes after 20 s. Otherwise each honest phone in an
 outage would gather enough of them to be charged, and a large outage would fill the budget.
 
-`unacknowledged_probes_are_charged` and `a_session_whose_peer_is_out_of_reach_stays_within_what_a_session_is_allowed` in `crates/homing-quic/src/tests/ledger.rs` show it.
+`unacknowledged_probes_are_charged` and `a_session_whose_peer_is_out_of_reach_stays_within_what_a_session_is_allowed` in `crates/homing-quic/src/tests/memory.rs` show it.
 A session's charge takes a few more additions each time that it sends.

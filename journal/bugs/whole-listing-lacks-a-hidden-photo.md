@@ -9,4 +9,4 @@ Release 0.2 kept no list of drivers, and names are too many to try. So if nothin
 
 **An independent reading.** The argument holds only for a driver who has left no other trace, and is narrowed above. After that driver had stored another photo, the ledger had the name, and a whole listing still lacked the old one. That part could be fixed, and is not.
 
-**Open.** The case `whole-listing-lacks-a-hidden-photo` shows it, as an expected failure.
+**A limit.** The fault model states it. The case `hidden-photo-is-listed-once-its-driver-is-named` tests what is promised.

@@ -18,3 +18,5 @@ These two cases kill the servers, so their ports are closed, which a cut's are n
 **An independent reading.** The pair of two regions is alike once the servers fall silent. The other pair is not alike as it is played: in `half-a-fleet-stops-without-the-ledger` the backend still has NATS, and in `cut-off-zone-serves-a-revoked-driver` it has none.
 It is alike only to a cut-off zone that keeps a server of NATS. A region in that state serves on, since dispatch can reach it there, so holding here is a choice, and the opposite one. Neither expected failure is proved impossible to pass as it stands.
 Nor does the hold always take two faults. If one region has both the ledger and NATS, losing that region stops the other's named services.
+
+**Later.** What was left of this ended when [one plain lease](../one-plain-lease.md) replaced the guess between an outage and a cut.

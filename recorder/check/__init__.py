@@ -8,7 +8,16 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-from recorder.check import events, items, operations, photos, pings, transport, updates
+from recorder.check import (
+    events,
+    items,
+    operations,
+    photos,
+    pings,
+    topics,
+    transport,
+    updates,
+)
 from recorder.check.record import Events, Record, by, load
 
 CHECKS = [
@@ -34,6 +43,8 @@ CHECKS = [
     updates.kept,
     updates.online,
     updates.revocations,
+    topics.showings,
+    topics.answers,
     events.numbering,
     events.sessions,
     events.losses,
@@ -49,6 +60,7 @@ UNTIMED = (
     *("S1 a stored", "I1", "I2", "E2", "J1", "J3"),
     *("D1 read", "D1 offline and", "D1 superseded", "D1 a malformed"),
     *("D4 each", "D4 a ping", "D4 an announced", "D6 a revocation"),
+    *("W1", "W2"),
     "No node",
 )
 

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from recorder.check.photos import name
-from recorder.check.pings import ELECTION, LOST_BY_NATS, acknowledged_as
+from recorder.check.pings import ELECTION
 from recorder.check.record import NEVER, Record, by, driver_of
 
 KINDS = "arrived", "departed", "photo"
@@ -60,13 +60,10 @@ def sessions(r: Record) -> None:
 
 def losses(r: Record) -> None:
     """Counts every lost event, whatever the faults, except after a backend's last."""
-    acks = by(r["acked"], "reply")
     for kind in KINDS:
         heard, kept = r[f"on_{kind}"], r[f"kept_{kind}"]
-        copies = by(heard, lambda it: (it["backend"], it["number"]))
         rules = {f"E1 a subscriber hears each `{kind}`": heard}
-        if r.plan["has_stream"]:
-            rules[f"J2 the stream keeps each `{kind}`"] = kept
+        rules[f"J2 the stream keeps each `{kind}`"] = kept
         for rule, events in rules.items():
             got = {(it["backend"], it["number"]) for it in events}
             for backend, known in by(heard + kept, "backend").items():
@@ -77,13 +74,7 @@ def losses(r: Record) -> None:
                     if t >= r.over - 1:
                         continue
                     is_missing, node = event not in got, r.node_of[backend]
-                    if (
-                        is_missing
-                        and events is kept
-                        and acknowledged_as(copies.get(event, []), acks)
-                    ):
-                        r.uncovered[LOST_BY_NATS] += 1
-                    elif is_missing and kind != "photo" and died_holding(r, backend, t):
+                    if is_missing and kind != "photo" and died_holding(r, backend, t):
                         r.uncovered[
                             "died with a backend that could not reach NATS"
                         ] += 1
@@ -123,7 +114,6 @@ def deaths(r: Record) -> None:
         had_lease = not r.during(born, born + 2, node="ledger") and born + 2 < died
         if (
             had_lease
-            and born > r.migrated
             and died < r.over - 30
             and not r.during(born, born + 2, {"cut-ledger"})
         ):

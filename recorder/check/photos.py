@@ -51,8 +51,7 @@ def receipts(r: Record) -> None:
         if len({it["sha"] for it in sent[key]}) > 1:
             is_one = len({sha for sha, _ in each}) == 1
             r.holds("C2 rival photos never both get receipts", is_one, t, (key, each))
-        if r.plan["has_stream"] or not r.may_lose_events(sent[key][0]["t"], t + 1):
-            r.holds("D4/D7 a photo with a receipt is announced", announced[key], t, key)
+        r.holds("D4/D7 a photo with a receipt is announced", announced[key], t, key)
 
 
 def store(r: Record) -> None:
@@ -98,7 +97,6 @@ def drains(r: Record) -> None:
             met = r.during(t, end["t"], {"drain"}, session["node"])
             if (
                 is_next
-                and session["t"] > r.migrated
                 and any(drain.since > t + 0.01 for drain in met)
                 and session["end"] > t + 0.5
                 and not r.during(t - 3, end["t"], ON_PATHS)

@@ -1,6 +1,5 @@
 """Pings, from the phone's call to the subscriber and the stream."""
 
-import json
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -8,7 +7,6 @@ from recorder.check.record import (
     NEVER,
     OK,
     ON_PATHS,
-    Event,
     Record,
     by,
     driver_of,
@@ -18,7 +16,6 @@ from recorder.check.record import (
 )
 
 SAVED, SENT = "Ok(Saved)", "Ok(Sent)"
-LOST_BY_NATS = "were acknowledged by the stream, which then lost them"
 # How long a stream may need for a leader after a fault of its servers has ended.
 ELECTION = 20
 # The last release's client does not say which.
@@ -52,8 +49,8 @@ def outcomes(r: Record) -> None:
             r.cases[RESENT] += 1
             rule = "C9/D7 a confirmed ping reaches dispatch"
             r.holds(rule, heard[name], end["t"], what)
-            is_true = end["outcome"] != (SENT if r.plan["has_stream"] else SAVED)
-            r.holds("C11 a ping is saved just if a stream is named", is_true, t, what)
+            is_true = end["outcome"] != (SENT if r.plan["saves_pings"] else SAVED)
+            r.holds("C11 a ping is saved just if it has a stream", is_true, t, what)
         elif "Rejected" in end["outcome"]:
             r.holds(
                 RESENT, r.may_be_revoked(driver_of(phone), t - 65, end["t"]), t, what
@@ -120,37 +117,15 @@ def copies(r: Record) -> None:
         r.holds(KEEPS_ITS_ID, len({it["name"] for it in each}) == 1, each[0]["t"], each)
 
 
-def acknowledged_as(copies: list[Event], acks: dict[str, list[Event]]) -> list[int]:
-    """The places that the stream said an event had."""
-    said = (ack["said"] for it in copies for ack in acks.get(it["reply"], []))
-    answers = (json.loads(it) for it in said if it)
-    return [it["seq"] for it in answers if "error" not in it]
-
-
 def stream(r: Record) -> None:
-    """A stream of NATS 2.9 can go back to the log of a server that was cut off. What it told the backend then counts."""
-    if not r.plan["has_stream"]:
+    if not r.plan["saves_pings"]:
         return
-    kept, heard = by(r["kept_ping"], "name"), by(r["on_ping"], "name")
-    acks = by(r["acked"], "reply")
-    told = {name: acknowledged_as(each, acks) for name, each in heard.items()}
+    kept = by(r["kept_ping"], "name")
     for name, _, t in (it for it in confirmed(r) if it[2] < r.over - 1):
-        copies = kept[name]
-        if not copies and told.get(name):
-            r.uncovered[LOST_BY_NATS] += 1
-        elif (
-            len(copies) > 1
-            and len({it["id"] for it in copies} - {None}) == 1
-            and r.during(t - ELECTION, r.over, node="nats")
-        ):
-            r.uncovered["were kept twice under one Nats-Msg-Id"] += 1
-        else:
-            rule = "J1 the stream keeps each confirmed ping once"
-            r.holds(rule, len(copies) == 1, t, f"ping {name}: {len(copies)} times")
+        rule = "J1 the stream keeps each confirmed ping once"
+        r.holds(rule, len(kept[name]) == 1, t, f"ping {name}: {len(kept[name])} times")
     times, last = {it["name"]: it["t"] for it in r["ping"]}, defaultdict[str, int](int)
-    places = [
-        (min(told.get(it["name"]) or [it["at"]]), it["name"]) for it in r["kept_ping"]
-    ]
+    places = [(it["at"], it["name"]) for it in r["kept_ping"]]
     for _, name in sorted(places):
         run, number = name.rsplit(".", 1)
         rule = "J3 the stream keeps a phone's pings in order"

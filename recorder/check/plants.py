@@ -155,6 +155,15 @@ def of_requests(r: Record) -> Iterator[Plant]:
     yield "D6/Z3", lambda: r["on_photo"].append(trespass)
 
 
+def of_topics(r: Record) -> Iterator[Plant]:
+    if r.plan.get("has_doors"):
+        yield "W1", lambda: r["shown_topic"].append(pick(r, "shown_topic"))
+        yield "W1", lambda: pick(r, "shown_topic").update(driver="d1002")
+        yield "W2", r["shown_topic"].clear
+        yield "W3", lambda: change(r["pushed_topic"], drivers={})
+        yield "W5", lambda: change(r["pushed_topic"], is_whole=False)
+
+
 def of_events(r: Record) -> Iterator[Plant]:
     def is_first_phones(ping: Event) -> bool:
         return bool(ping["name"].startswith("1000."))
@@ -164,14 +173,12 @@ def of_events(r: Record) -> Iterator[Plant]:
         remove(r[kind], lambda it: it["id"] == lost["id"])
 
     def reverse_stream() -> None:
-        r["acked"].clear()
         for it in r["kept_ping"]:
             it["at"] *= -1
 
-    def lose_unacknowledged(kind: str, test: Callable[[Event], object]) -> None:
+    def lose_kept(kind: str, test: Callable[[Event], object]) -> None:
         lost = pick(r, kind, test)
         r[kind].remove(lost)
-        r["acked"].clear()
 
     arrival, ping = pick(r, "on_arrived"), pick(r, "pinged", is_first_phones)
     yield "C9/D7", lambda: remove(r["on_ping"], is_first_phones)
@@ -188,14 +195,14 @@ def of_events(r: Record) -> Iterator[Plant]:
         "E4",
         lambda: r["kill"].append({"t": r["start"][0]["t"] + 5, "node": "backend0"}),
     )
-    yield "J1", lambda: lose_unacknowledged("kept_ping", is_first_phones)
+    yield "J1", lambda: lose_kept("kept_ping", is_first_phones)
     yield (
         "J1",
         lambda: r["kept_ping"].append(
             pick(r, "kept_ping", is_first_phones) | {"id": "x"}
         ),
     )
-    yield "J2", lambda: lose_unacknowledged("kept_departed", bool)
+    yield "J2", lambda: lose_kept("kept_departed", bool)
     yield "J3", reverse_stream
 
 
@@ -212,7 +219,7 @@ def is_caught(index: int) -> bool:
 
 def are_caught(folder: Path) -> bool:
     record = judge(load(folder))
-    groups = of_the_transport, of_photos, of_items, of_requests, of_events
+    groups = of_the_transport, of_photos, of_items, of_requests, of_topics, of_events
     PLANTED[:] = [(record, plant) for group in groups for plant in group(record)]
     unplanted = []
     if record.plan.get("is_untimed"):

@@ -81,8 +81,6 @@ class Record:
         self.events, self.plan = events, events["scenario"][0]
         self.t0: float = self.plan["t"]
         self.over: float = events["over"][0]["t"]
-        # Backends that started before this are of the last release.
-        self.migrated: float = max((it["t"] for it in events["migrated"]), default=0)
         self.cases = Counter[str]()
         # Losses that no promise covers, by cause.
         self.uncovered = Counter[str]()

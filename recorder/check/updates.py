@@ -4,6 +4,8 @@ from collections import Counter
 
 from recorder.check.record import NEVER, Event, Record, by, is_steady, rtt
 
+# Time to give up one renewal and to make the next.
+CATCH_UP = 5
 # After these, answers are exact again within 15 s.
 STOP_LEASES = {"down", "pause", "cut-ledger"}
 
@@ -150,6 +152,14 @@ def online(r: Record) -> None:
             r.holds(rule, not missing, t, f"{len(counts)} answered, without {missing}")
 
 
+def catches_up(r: Record, backend: str, t: float) -> float:
+    """By when a backend that a `revoked` of time `t` names as lapsed must have learnt of it."""
+    if backend not in r.node_of or r.lives[backend][1] <= t:
+        return t
+    faults = r.during(t - CATCH_UP, t, node=r.node_of[backend])
+    return max([t, *(fault.until + CATCH_UP for fault in faults)])
+
+
 def revocations(r: Record) -> None:
     for it in r["saved"]:
         # The ledger moves an unsigned number into the signed range.
@@ -175,15 +185,21 @@ def revocations(r: Record) -> None:
             rule = "D6 a lifted revocation lets the driver in"
             r.holds(rule, not refusals, t, f"{driver} was refused by {refusals}")
             continue
+        ends = {each: catches_up(r, each, t) for each in it.get("lapsed", [])}
+        # A ping or an update does not say which backend had it. A receipt has no excuse.
+        anywhere = max([t, *ends.values()])
+        excused = {("on_arrived", backend): at for backend, at in ends.items()}
+        excused["on_ping", None] = anywhere
         later = [
             (at, act["e"])
             for act in acts[driver]
-            if t + 0.02 < (at := r.clock(act.get("ms") or act["time_ms"])) < end
+            for since in [excused.get((act["e"], act.get("backend")), float(t))]
+            if since + 0.02 < (at := r.clock(act.get("ms") or act["time_ms"])) < end
         ]
         later += [
             (act["t"], "shown")
             for act in shown[driver]
-            if t < pushed[act["head"]] and act["t"] < end
+            if anywhere < pushed[act["head"]] and act["t"] < end
         ]
         last = max([t, *(at for at, _ in later)])
         what = f"{driver}: {dict(Counter(kind for _, kind in later))}, up to {last - t:.2f} s after {it}"

@@ -27,6 +27,7 @@ GOALS: dict[str, dict[str, float | None]] = {
     "one-of-four": {STALL: 700, f"{PING}.p999": 700},
     "slow-balancer": {STALL: 800, f"{PING}.p999": 800},
     "lossy-balancer": {STALL: 800, f"{PING}.p999": 800},
+    "longer-way-to-balancers": {"photo_ms.p99": 3000, "photos.unfinished": 0},
     "told-full": {f"{PING}.p99": 500},
     "stalling-balancers": {"handover.every_ms.p99": 200, STALL: 700},
     "silent-backends": {

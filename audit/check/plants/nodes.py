@@ -1,6 +1,6 @@
 """Faults in what nodes store and report."""
 
-from .. import operations, photos, uploads
+from .. import frames, operations, photos, uploads
 from ..record import Record
 from .tools import caught_by, delay
 
@@ -67,6 +67,11 @@ def released_store_is_not_read(record: Record) -> None:
 @caught_by(operations.record_is_whole)
 def recorder_crashes(record: Record) -> None:
     record["recorder_ended"][0].code = 1
+
+
+@caught_by(operations.record_is_whole)
+def watch_takes_another_path(record: Record) -> None:
+    next(e for e in record["up"] if frames.is_watch(e.data)).inner = "127.0.0.1:9"
 
 
 @caught_by(operations.nodes_stay_up)

@@ -21,7 +21,8 @@ def slow_store_drains_a_backend(record: Record) -> None:
 
 @caught_by(brownouts.pings_outlive_shared_outages)
 def ping_waits_for_the_store(record: Record) -> None:
-    ping = next(e for e in record["pinged"] if e.since > record["outage"][0].since)
+    pings = (e for e in record["pinged"] if record.phones[e.phone].dispatched)
+    ping = next(e for e in pings if e.since > record["outage"][0].since)
     ping.t = ping.since + brownouts.PING + 0.01
 
 

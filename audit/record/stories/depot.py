@@ -109,7 +109,7 @@ class Depot:
         copy_old_state()
         await asyncio.sleep(CALM)
         Path("revoked").touch()
-        await stage.login.replace_key(fleet.reload)
+        await stage.login.replace_key(fleet)
         await self.restart_app()
         episodes = [
             self.backends_fail,

@@ -3,12 +3,8 @@
 import asyncio
 import random
 import signal
-import time
 from contextlib import AsyncExitStack
 from dataclasses import replace
-from pathlib import Path
-
-from rig import config
 
 from ..fleet import Fleet
 from ..node import CONFIG, copy_old_state
@@ -40,8 +36,7 @@ def cast(full: bool) -> list[Phone]:
 
 async def prepare_for(fleet: Fleet, binary: str) -> None:
     fleet.binary = binary
-    config.put(Path(CONFIG), "fleet.quorum", len(fleet.balancers) // 2 + 1)
-    await must(binary, "photos", "create", "--config", CONFIG)
+    await must(binary, "photos", "migrate", "--config", CONFIG)
 
 
 async def upgrade(fleet: Fleet, binary: str) -> None:
@@ -91,26 +86,15 @@ async def play(stage: Stage) -> None:
 
 
 async def roll(stage: Stage) -> None:
-    """Half of the backends go first, and wait for a balancer of their own release."""
+    """The backends go first, and then the balancers."""
     fleet, binary = stage.fleet, stage.newest_binary
     stage.tell_router(attack=True)
     await asyncio.sleep(5)
-    first, rest = fleet.backends[:2], fleet.backends[2:]
-    for node in first:
-        async with node.fault("drain"):
-            await node.end(signal.SIGTERM)
-    since = time.time()
     await prepare_for(fleet, binary)
-    for node in first:
-        node.binary = binary
-        await node.start(misled=True)
-    # The old backends go before the last old balancer, whose drain their packets would prolong.
-    *balancers, last = fleet.balancers
-    for node in (*balancers, *rest, last):
+    for node in (*fleet.backends, *fleet.balancers):
         await asyncio.sleep(2)
         node.binary = binary
         await node.drain()
-    note("migration", since=since)
     await asyncio.sleep(8)
     await fleet.command("status")
 

@@ -60,13 +60,14 @@ class Bench:
     async def start(self) -> None:
         Path("phones.json").write_text("[]")
         STORE.mkdir()
-        await must("mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", str(STORE))
+        await must("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", str(STORE))
         await asyncio.gather(self.tcp.listen(), self.web.listen())
         self.up = Up(
             *("--listen", PUBLIC, "--threads", "1"),
             *("--forward", "{}:{}".format(*plan.ECHO_SERVICE)),
             *("--http3", "{}:{}".format(*plan.WEB_SERVICE)),
             "--set=forward.proxy_protocol=true",
+            "--set=http3.identity=plain",
             "--set=http3.timeout=1s",
             f"--set=courier.photos={STORE.resolve()}",
             f"--set=backend.drain={plan.DRAIN_SECONDS}s",

@@ -47,7 +47,7 @@ async def disk_is_full(bench: Bench) -> str:
     answers = [await upload(link, b"first", photo)]
     filler = STORE / "filler"
     with filler.open("wb", buffering=0) as file:
-        file.write(bytes(4 << 20))
+        file.write(bytes(128 << 20))
     answers += [await upload(link, name, photo) for name in (b"second", b"first")]
     answers.append(stored())
     filler.unlink()

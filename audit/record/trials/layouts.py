@@ -5,7 +5,7 @@ from contextlib import AsyncExitStack
 
 from rig.network import get
 
-from .bench import Bench, Trial, running
+from .bench import STORE, Bench, Trial, running
 from .forwarding import connected, round_trip
 
 ADMIN = "127.0.0.7", 9100
@@ -22,6 +22,7 @@ async def echo_through(
         f'--set=fleet.backend_network="{network}"',
         '--set=forward.to="127.0.0.3:7000"',
         "--set=forward.proxy_protocol=true",
+        f"--set=courier.photos={STORE.resolve()}",
         *(f"--set={setting}" for setting in settings),
     ]
     async with AsyncExitStack() as stack:
@@ -44,10 +45,11 @@ async def echo_through(
     rows = (
         row
         for row in metrics.splitlines()
-        if row.startswith("homing_forwarded_packets_total")
+        if row.startswith("homing_forwarded_bytes_total")
     )
     replies = sum(float(row.split()[1]) for row in rows if '"phone"' in row)
-    return f"whole={all(results)}, replies through the balancer={replies > 0}"
+    # The balancer's own words and doubts count too, but come to less than a backend's first packet.
+    return f"whole={all(results)}, replies through the balancer={replies >= 1200}"
 
 
 async def ipv6_inside_and_both_outside(bench: Bench) -> str:

@@ -7,6 +7,7 @@ import io
 import random
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from aioquic.h3.exceptions import InvalidConnectionStateError as GoneAway
@@ -46,7 +47,9 @@ async def request(bench: Bench) -> tuple[http.client.HTTPMessage, Connection]:
 def respond(connection: Connection, body: bytes, length: int | None = None) -> None:
     head = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: %d\r\n\r\n"
     connection[1].write(head % (length or len(body)) + body)
-    connection[1].write_eof()
+    # The gateway resets a connection once it has the whole answer.
+    with suppress(OSError):
+        connection[1].write_eof()
 
 
 async def headers_for_the_service(bench: Bench) -> str:

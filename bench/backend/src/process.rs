@@ -109,8 +109,10 @@ fn start_balancer(identity: &Identity, workers: u16) -> Result<Balancer> {
         state_dir: tempfile::tempdir_in(&identity.directory)?.keep(),
         new_fleet_file: None,
         zone: None,
+        region: None,
         shared_address: false,
+        known_as: None,
         pin: None,
-        xdp: None,
+        xdp: homing_balancer::XdpUse::Off,
     })?)
 }

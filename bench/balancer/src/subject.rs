@@ -121,7 +121,9 @@ impl Subject {
                 let mut config = support::config(PUBLIC.into(), TUNNEL.into(), load::range(), &dir);
                 config.threads = NonZeroUsize::new(rig.cores.len()).context("no threads")?;
                 config.pin = (self == Self::Unpinned).then_some(false);
-                config.xdp = (self == Self::Xdp).then(|| rig.arm.name.clone());
+                if self == Self::Xdp {
+                    config.xdp = rig.arm.name.as_str().into();
+                }
                 let balancer = running.homing.insert(rig.inside.enter(|| {
                     pin(0, &rig.cores)?;
                     anyhow::Ok(Balancer::start(config)?)

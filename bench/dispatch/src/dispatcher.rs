@@ -1,10 +1,13 @@
-//! One connection's share of a dispatch system: it pushes updates, revokes drivers, and takes events in a queue group.
+//! One connection's share of a dispatch system: it pushes updates, revokes drivers, and outside a depot takes events in a queue group.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::Result;
 use async_nats::{Client, ConnectOptions, HeaderMap, Message, Request};
 use futures_util::StreamExt;
+use homing_dispatcher::{Settings, Update, Verdict};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
@@ -13,8 +16,6 @@ use crate::record::{Label, PING_BYTES, Record, UPDATE_BYTES, UPDATE_EVERY_US};
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A phone's updates begin this long after its first dial.
 const GRACE_US: u64 = 2_000_000;
-/// The golden section of the period, which spreads any run of phones evenly over it.
-const STRIDE_US: u64 = 3_708_203;
 
 pub async fn connect(servers: Vec<String>) -> Client {
     let options = ConnectOptions::new()
@@ -25,7 +26,20 @@ pub async fn connect(servers: Vec<String>) -> Client {
     options.connect(servers).await.expect("NATS is up")
 }
 
+/// For the folder that `homing init` wrote.
+pub fn settings(fleet: &Path) -> Result<Settings> {
+    let files = ["ca.pem", "dispatcher.pem", "dispatcher.key"].map(|it| fleet.join(it));
+    Ok(Settings::from_files("localhost".try_into()?, files)?)
+}
+
+pub enum Way {
+    Name,
+    Via,
+    Door(Box<Settings>),
+}
+
 struct Dispatcher {
+    library: Option<homing_dispatcher::Dispatcher>,
     client: Client,
     record: &'static Record,
     uses_via: bool,
@@ -38,22 +52,30 @@ pub async fn run(
     record: &'static Record,
     first: usize,
     step: usize,
-    uses_via: bool,
+    way: Way,
 ) {
+    let (client, uses_via) = (connect(servers).await, matches!(way, Way::Via));
+    let mut library = None;
+    if let Way::Door(settings) = way {
+        let opened = homing_dispatcher::Dispatcher::connect(client.clone(), *settings);
+        library = Some(opened.await.expect("a door is open"));
+    }
     let dispatcher: &Dispatcher = Box::leak(Box::new(Dispatcher {
-        client: connect(servers).await,
+        library,
+        client,
         record,
         uses_via,
     }));
-    dispatcher.follow("homing.ping.*", take_ping).await;
-    dispatcher.follow("homing.arrived.*", take_arrival).await;
+    if !record.plan.is_depot {
+        dispatcher.follow("homing.ping.*", take_ping).await;
+    }
     for phone in record.plan.own.clone().skip(first).step_by(step) {
         match record.will_be_revoked(phone) {
             true => tokio::spawn(dispatcher.revoke(phone)),
             false => tokio::spawn(dispatcher.serve(phone)),
         };
     }
-    if record.plan.has_photos {
+    if record.plan.is_depot {
         dispatcher.ask_for_nobody().await;
     }
     std::future::pending().await
@@ -83,8 +105,8 @@ impl Dispatcher {
     }
 
     /// Takes an answer that is not the last, and waits before the next try.
-    async fn back_off(&self, answer: &Value, tries: u64) {
-        match answer["result"].as_str().unwrap_or("none") {
+    async fn back_off(&self, result: &str, tries: u64) {
+        match result {
             result @ ("none" | "unknown" | "backed-up" | "offline") => {
                 let mut retries = self.record.retries.lock().unwrap();
                 *retries.entry(result.into()).or_default() += 1;
@@ -101,7 +123,8 @@ impl Dispatcher {
             if answer["result"] == result {
                 return answer;
             }
-            self.back_off(&answer, tries).await;
+            self.back_off(answer["result"].as_str().unwrap_or("none"), tries)
+                .await;
             tries += 1;
         }
     }
@@ -109,9 +132,15 @@ impl Dispatcher {
     /// An update waits for the answer to the one before, and that wait counts as its own.
     async fn serve(&self, phone: usize) {
         let (record, mut via) = (self.record, None);
-        let from_us = record.now_us().max(record.dials_at_us(phone) + GRACE_US);
-        let mut due_us =
-            from_us + (u64::MAX - from_us - phone as u64 * STRIDE_US) % UPDATE_EVERY_US;
+        sleep(record.until(record.dials_at_us(phone) + GRACE_US)).await;
+        while record.welcomed_us[phone].load(Relaxed) == 0 {
+            sleep(Duration::from_micros(GRACE_US)).await;
+        }
+        let (from_us, every_us) = (
+            record.now_us(),
+            record.plan.every_us(phone, UPDATE_EVERY_US),
+        );
+        let mut due_us = from_us + fastrand::u64(..every_us);
         for number in 1.. {
             let mut sent_us = due_us;
             if record.now_us() < due_us {
@@ -129,7 +158,7 @@ impl Dispatcher {
                 tries: 0,
             };
             via = Box::pin(self.push(label, via)).await;
-            due_us += UPDATE_EVERY_US;
+            due_us += every_us;
         }
     }
 
@@ -140,31 +169,39 @@ impl Dispatcher {
         tally.update_answered.owed.fetch_add(1, Relaxed);
         tally.update_read.owed.fetch_add(1, Relaxed);
         loop {
-            let subject = match via.take() {
-                None => format!("homing.update.{phone}"),
-                Some(backend) => format!("homing.via.{backend}.{phone}"),
-            };
             let (asked_us, body) = (record.now_us(), label.message(UPDATE_BYTES));
-            let answer = self.ask(subject, label.number, body).await;
-            match answer["result"].as_str() {
-                Some("read") if record.read[phone].load(Relaxed) >= label.number => {
+            let (result, is_in_doubt) = match &self.library {
+                Some(library) => by_door(library, label, body).await,
+                None => (Box::pin(self.by_nats(label, body, &mut via)).await, false),
+            };
+            match &*result {
+                "read" if record.read[phone].load(Relaxed) >= label.number => {
                     if unsent.contains(&record.read_try[phone].load(Relaxed)) {
                         record.fault("tries that were read though they were said to send nothing");
                     }
                     tally.update_answered.add(label.sent_us, record.now_us());
-                    let via = answer["via"].as_str().filter(|_| self.uses_via);
-                    return via.map(Into::into);
+                    return via;
                 }
-                Some("offline") => {
+                "offline" => {
                     record.offline_us[phone].store(asked_us, Relaxed);
-                    unsent.push(label.tries);
+                    unsent.extend((!is_in_doubt).then_some(label.tries));
                 }
-                Some("backed-up") => unsent.push(label.tries),
+                "backed-up" => unsent.push(label.tries),
                 _ => {}
             }
-            self.back_off(&answer, label.tries).await;
+            self.back_off(&result, label.tries).await;
             label.tries += 1;
         }
+    }
+
+    async fn by_nats(&self, label: Label, body: Vec<u8>, via: &mut Option<String>) -> String {
+        let subject = match via.take() {
+            None => format!("homing.update.{}", label.phone),
+            Some(backend) => format!("homing.via.{backend}.{}", label.phone),
+        };
+        let answer = self.ask(subject, label.number, body).await;
+        *via = (answer["via"].as_str().filter(|_| self.uses_via)).map(Into::into);
+        answer["result"].as_str().unwrap_or("none").into()
     }
 
     async fn revoke(&self, phone: usize) {
@@ -199,23 +236,51 @@ impl Dispatcher {
     }
 }
 
+/// Gives the result as NATS would name it, and whether an earlier try is in doubt.
+pub async fn by_door(
+    library: &homing_dispatcher::Dispatcher,
+    label: Label,
+    body: Vec<u8>,
+) -> (String, bool) {
+    let outcome = library.push_update(Update {
+        driver: label.phone.to_string(),
+        body: body.into(),
+        sequence: Some(label.number),
+        ..Update::default()
+    });
+    let outcome = outcome.await;
+    let result = match outcome.verdict {
+        Verdict::Read => "read".into(),
+        Verdict::BackedUp => "backed-up".into(),
+        other => format!("{other:?}").to_lowercase(),
+    };
+    (result, outcome.is_in_doubt)
+}
+
 fn phone_of(event: &Message) -> Option<usize> {
     event.subject.rsplit('.').next()?.parse().ok()
 }
 
-fn take_ping(record: &Record, ping: &Message) -> Option<()> {
-    let label = Label::check(&ping.payload, phone_of(ping)?, PING_BYTES)?;
-    let earlier = record.pinged[label.phone].fetch_or(1 << label.number, Relaxed);
-    let (now_us, last) = (record.now_us(), record.tallies.len() - 1);
-    let times = match earlier >> label.number {
-        0 => &record.tallies[label.phase].ping_heard,
-        _ => &record.tallies[record.phase(now_us).unwrap_or(last)].ping_out_of_turn,
-    };
-    times.add(label.sent_us, now_us);
-    Some(())
+pub fn take_ping(record: &Record, ping: &Message) -> Option<()> {
+    hear_ping(record, phone_of(ping)?, &ping.payload)
 }
 
-fn take_arrival(record: &Record, arrival: &Message) -> Option<()> {
-    record.arrived_us[phone_of(arrival)?].fetch_max(record.now_us(), Relaxed);
+pub fn take_pack(record: &Record, pack: &Message) -> Option<()> {
+    let pings = homing_packs::Pack::read(pack.payload.clone()).ok()?.pings;
+    (pings.iter()).try_for_each(|it| hear_ping(record, it.driver.parse().ok()?, &it.body))
+}
+
+fn hear_ping(record: &Record, phone: usize, ping: &[u8]) -> Option<()> {
+    let label = Label::check(ping, phone, PING_BYTES)?;
+    let earlier = record.pinged[label.phone].fetch_or(1 << label.number, Relaxed);
+    let (now_us, last) = (record.now_us(), record.tallies.len() - 1);
+    let current = &record.tallies[record.phase(now_us).unwrap_or(last)];
+    let times = match earlier >> label.number {
+        0 => &record.tallies[label.phase].ping_heard,
+        // Any event may be published again, and only a stream drops the repeat.
+        bits if bits & 1 == 1 => &current.ping_repeated,
+        _ => &current.ping_out_of_turn,
+    };
+    times.add(label.sent_us, now_us);
     Some(())
 }

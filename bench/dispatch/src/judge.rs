@@ -1,35 +1,42 @@
-//! Judges a run on many machines, by the shares' records and by what the ledger and the bucket hold afterwards.
+//! Judges a depot, by its streams as they fill, by the shares' records, and by what the ledger holds afterwards.
 
 use std::collections::HashMap;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use async_nats::Client;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use futures_util::{StreamExt, stream};
+use homing_dispatcher::{Dispatcher, Event, Kind, Position, Verdict};
 use serde::Deserialize;
-use serde_json::json;
-use tokio::time::timeout;
+use serde_json::{Value, json};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::{sleep, timeout};
 
-use crate::record::{Label, PHOTO_BYTES, Record, Tally, Times, cells};
+use crate::photos::{self, Stored};
+use crate::record::{Label, PING_BYTES, Record, TOPIC, TOPIC_UPDATE, Tally, Times};
 use crate::{dispatcher, report, shares};
 
 /// How far apart the machines' clocks may be.
 const SKEW_US: u64 = 100_000;
-const READS_AT_ONCE: usize = 256;
+const TOPICS_A_PERIOD: u64 = 3;
+/// The seconds in each line of the timeline.
+const STEP: u64 = 5;
+/// The pause between two readings of the ledger, and how long it may go on growing.
+const REST: Duration = Duration::from_secs(5);
+const MOST_UNREST: Duration = Duration::from_secs(600);
+const PAGES_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     run: shares::Run,
-    /// Those of the service that has the bucket `photos`
+    /// Every stream of the fleet's
     #[arg(required = true)]
-    endpoints: Vec<String>,
+    streams: Vec<String>,
 }
 
 /// A line of a listing, or an event.
@@ -46,65 +53,167 @@ struct Photo {
 #[derive(Deserialize)]
 struct Page {
     events: Vec<Photo>,
-    last: usize,
+    last: u64,
+}
+
+struct Listener {
+    record: &'static Record,
+    /// By their `seq`.
+    photos: Mutex<HashMap<u64, Photo>>,
+    shares: Vec<UnboundedSender<Stored>>,
+}
+
+impl Listener {
+    fn take(&self, event: Event) -> Option<()> {
+        let (record, phone) = (self.record, event.name.parse::<usize>().ok());
+        match event.kind {
+            Kind::Ping => {
+                let label = Label::check(&event.body, phone?, PING_BYTES)?;
+                if record.pinged[label.phone].swap(label.number + 1, Relaxed) != label.number {
+                    record.fault("pings lost, repeated or out of order");
+                }
+                if event.is_outdated {
+                    record.fault("pings wrongly marked as outdated");
+                }
+                (record.tallies[label.phase].ping_heard).add(label.sent_us, record.now_us());
+            }
+            Kind::Arrived => {
+                let arrival: Value = serde_json::from_slice(&event.body).ok()?;
+                record.arrived_us[phone?].fetch_max(arrival["time_ms"].as_u64()? * 1000, Relaxed);
+            }
+            Kind::Photo => {
+                let photo: Photo = serde_json::from_slice(&event.body).ok()?;
+                let stored = (phone?, photo.delivery.parse().ok()?, photo.key.clone());
+                self.shares[phone? / shares::STRIDE - 1].send(stored).ok()?;
+                let earlier = self.photos.lock().unwrap().insert(photo.seq, photo.clone());
+                if earlier.is_some_and(|it| it != photo) {
+                    record.fault("events that share a seq");
+                }
+            }
+            Kind::Missed => record.fault("gaps in the streams"),
+            Kind::Departed | Kind::Quiet | Kind::Gone => {}
+        }
+        Some(())
+    }
+}
+
+/// Gives how many it has pushed, and for each phone how many were said to be read.
+async fn push_topics(record: &Record, library: Dispatcher) -> Result<(u64, Vec<u64>)> {
+    let (measured, mut told) = (record.measured_us(), vec![0; record.plan.phones]);
+    let count = TOPICS_A_PERIOD * record.plan.periods.len() as u64;
+    let every_us = (measured.end - measured.start) / count;
+    for due_us in (measured.start + every_us / 2..measured.end).step_by(every_us as usize) {
+        sleep(record.until(due_us)).await;
+        let sent_us = record.now_us();
+        let reached = library.push_topic(TOPIC, &TOPIC_UPDATE[..], None).await?;
+        let tally = &record.tallies[record.phase(due_us).expect("it is measured")];
+        tally.topic_answered.add(sent_us, record.now_us());
+        let mut read = 0;
+        for (driver, _) in reached.drivers.iter().filter(|it| *it.1 == Verdict::Read) {
+            told[driver.parse::<usize>()?] += 1;
+            read += 1;
+        }
+        println!(
+            "A topic at {} s was answered in {} ms: {read} of {} read, and whole is {}.",
+            (sent_us - record.started_us) / 1_000_000,
+            (record.now_us() - sent_us) / 1000,
+            reached.drivers.len(),
+            reached.is_whole,
+        );
+    }
+    Ok((count, told))
 }
 
 #[tokio::main]
-pub async fn run(homing: &Path, Args { run, endpoints }: Args) -> Result<()> {
-    let (record, client) = (run.record(0), dispatcher::connect(run.nats.clone()).await);
-    let heard = Arc::new(Mutex::new(HashMap::new()));
-    let (mut published, hearing) = (client.subscribe("homing.photo.*").await?, heard.clone());
-    tokio::spawn(async move {
-        while let Some(event) = published.next().await {
-            let photo: Photo = serde_json::from_slice(&event.payload).expect("it is an event");
-            let earlier = hearing.lock().unwrap().insert(photo.seq, photo.clone());
-            if earlier.is_some_and(|it| it != photo) {
-                record.fault("events that share a seq");
+pub async fn run(homing: &Path, Args { run, streams }: Args) -> Result<()> {
+    let (record, client) = (run.record(0)?, dispatcher::connect(run.nats.clone()).await);
+    let tell = |share| {
+        let (sender, events) = unbounded_channel();
+        tokio::spawn(photos::tell(client.clone(), share, events));
+        sender
+    };
+    let listener: &Listener = Box::leak(Box::new(Listener {
+        record,
+        photos: Mutex::default(),
+        shares: (0..run.shares).map(tell).collect(),
+    }));
+    let mut settings = dispatcher::settings(&run.fleet)?;
+    settings.sender = "topics".into();
+    let library = Dispatcher::connect(client.clone(), settings).await?;
+    for stream in &streams {
+        let mut events = library.events(stream, Some(Position::START)).await?;
+        tokio::spawn(async move {
+            loop {
+                let taken = listener.take(events.next().await);
+                taken.unwrap_or_else(|| record.fault("events with a wrong byte"));
             }
-        }
-    });
+        });
+    }
+    let topics = tokio::spawn(push_topics(record, library));
     shares::gather(&client, record, run.shares).await?;
+    let gathered = Instant::now();
+    while record.left_over() > 0 && gathered.elapsed() < 4 * REST {
+        sleep(REST / 10).await;
+    }
+    let (pushed, told) = topics.await??;
+    for (phone, (told, read)) in told.into_iter().zip(&record.topics_read).enumerate() {
+        let most = pushed * u64::from(phone.is_multiple_of(record.plan.members));
+        if !(told..=most).contains(&read.load(Relaxed)) {
+            record.fault("phones whose topics were answered wrongly");
+        }
+    }
     timeline(record);
-    report::traffic(record, 2, 2);
+    report::traffic(record);
     for (denied, arrived) in record.offline_us.iter().zip(&record.arrived_us) {
         if denied.load(Relaxed) > arrived.load(Relaxed) + SKEW_US {
             record.fault("answers of offline that no arrival followed");
         }
     }
 
-    let events = tokio::spawn(fetch_events(client, record));
-    let mut listed = list(homing, &run.fleet)?;
-    read_back(record, &listed, &buckets(&run.fleet, &endpoints)?).await?;
-    let (mut events, heard) = (events.await??, heard.lock().unwrap());
+    let (mut listed, mut events) = read_at_rest(&client, homing, &run.fleet).await?;
+    let mut unnumbered = Vec::from_iter(events.iter().map(|it| Photo {
+        seq: 0,
+        ..it.clone()
+    }));
+    unnumbered.sort_unstable();
+    listed.sort_unstable();
+    if unnumbered != listed {
+        record.fault("ledgers whose events are not one for each photo");
+    }
+    let is_second =
+        |it: &[Photo; 2]| it[0].driver == it[1].driver && it[0].delivery == it[1].delivery;
+    let seconds = listed.array_windows().filter(|it| is_second(it));
+    record.add_faults("deliveries with two photos", seconds.count() as u64);
+
+    // Whatever has been heard by now is in a fetch that begins later. Each receipt has been matched with one of those.
+    let heard = listener.photos.lock().unwrap().clone();
+    let unpublished = events.iter().filter(|it| !heard.contains_key(&it.seq));
+    record.add_faults("events that no stream has", unpublished.count() as u64);
+    fetch_events(&client, &mut events).await?;
+    let misnumbered = events.iter().zip(1..).filter(|(it, seq)| it.seq != *seq);
+    record.add_faults("events after a gap", misnumbered.count() as u64);
     let differ = (heard.values()).filter(|&it| events.get(it.seq as usize - 1) != Some(it));
     record.add_faults(
         "events that were published and are not in the ledger",
         differ.count() as u64,
     );
     println!(
-        "The ledger has {} events, and a subscriber heard {}.",
+        "The ledger has {} events, and their stream had {}.",
         events.len(),
         heard.len()
     );
-    events.iter_mut().for_each(|it| it.seq = 0);
-    events.sort_unstable();
-    listed.sort_unstable();
-    if events != listed {
-        record.fault("ledgers whose events are not one for each photo");
-    }
     report::verdict(record)
 }
 
-/// Prints what ended in each second.
+/// Prints how much ended in a second.
 fn timeline(record: &Record) {
     println!("second  updates    pings receipts");
     let first = record.started_us / 1_000_000;
-    for second in first..record.now_us() / 1_000_000 {
+    for second in (first..record.now_us() / 1_000_000).step_by(STEP as usize) {
         let ended = |times: fn(&Tally) -> &Times| -> u64 {
-            let tallies = record.tallies.iter();
-            tallies
-                .map(|it| times(it).in_second(second).load(Relaxed))
-                .sum()
+            let tallies = record.tallies.iter().map(times);
+            let counts = tallies.flat_map(|it| (second..second + STEP).map(|at| it.in_second(at)));
+            counts.map(|it| it.load(Relaxed)).sum::<u64>() / STEP
         };
         println!(
             "{:>6}{:>9}{:>9}{:>9}",
@@ -127,70 +236,68 @@ fn list(homing: &Path, fleet: &Path) -> Result<Vec<Photo>> {
     Ok(lines.into_iter().collect::<Result<_, _>>()?)
 }
 
-async fn fetch_events(client: Client, record: &Record) -> Result<Vec<Photo>> {
-    let mut events = Vec::<Photo>::new();
+/// Gives a listing and the events that agree in time. Backends go on committing what they hold after the phones
+/// have gone, and neither reading is of one instant. So the listing is repeated until no event has come since before it.
+async fn read_at_rest(
+    client: &Client,
+    homing: &Path,
+    fleet: &Path,
+) -> Result<(Vec<Photo>, Vec<Photo>)> {
+    let (mut events, began) = (Vec::new(), Instant::now());
+    fetch_events(client, &mut events).await?;
     loop {
-        let request = json!({"after": events.len()}).to_string();
+        let before = events.len();
+        println!("{before} events after {:.0?}", began.elapsed());
+        let listed = list(homing, fleet)?;
+        sleep(REST).await;
+        fetch_events(client, &mut events).await?;
+        if events.len() == before {
+            return Ok((listed, events));
+        }
+        ensure!(
+            began.elapsed() < MOST_UNREST,
+            "the ledger does not come to rest"
+        );
+    }
+}
+
+/// Asks again after `unknown` or no answer, as the manual says.
+async fn fetch_page(client: &Client, after: u64) -> Result<Page> {
+    let fetch = async || -> Result<Page> {
+        let request = json!({ "after": after }).to_string();
         let answer = client.request("homing.photos", request.into());
-        let answer = timeout(Duration::from_secs(30), answer).await??;
-        let page: Page = serde_json::from_slice(&answer.payload)?;
-        events.extend(page.events);
-        if events.len() >= page.last || events.last().is_some_and(|it| it.seq == page.last as u64) {
-            let misnumbered = events.iter().zip(1..).filter(|(it, seq)| it.seq != *seq);
-            record.add_faults("events after a gap", misnumbered.count() as u64);
-            return Ok(events);
-        }
-    }
-}
-
-fn buckets(fleet: &Path, endpoints: &[String]) -> Result<Vec<AmazonS3>> {
-    let keys = std::fs::read_to_string(fleet.join("s3.keys"))?;
-    let (id, secret) = keys.trim().split_once(' ').context("expected two words")?;
-    let builder = AmazonS3Builder::new()
-        .with_access_key_id(id)
-        .with_secret_access_key(secret)
-        .with_allow_http(true)
-        .with_bucket_name("photos");
-    let at = |endpoint| Ok(builder.clone().with_endpoint(endpoint).build()?);
-    endpoints.iter().map(at).collect()
-}
-
-/// Reads each photo straight from the bucket, and compares every byte with what its phone sent.
-async fn read_back(record: &Record, photos: &[Photo], buckets: &[AmazonS3]) -> Result<()> {
-    let whole = cells(record.plan.phones);
-    let check = async |(photo, bucket): (&Photo, &AmazonS3)| {
-        let (key, bucket) = (photo.key.as_str().into(), bucket.clone());
-        let bytes = tokio::spawn(async move { bucket.get(&key).await?.bytes().await });
-        let bytes = match bytes.await? {
-            Err(object_store::Error::NotFound { .. }) => Default::default(),
-            read => read?,
-        };
-        let (phone, number) = (photo.driver.parse()?, photo.delivery.parse::<u64>()?);
-        let label = Label::check(&bytes, phone, PHOTO_BYTES).filter(|it| it.number == number);
-        match label {
-            None => record.fault("photos that are missing or damaged"),
-            Some(_) if whole[phone].fetch_or(1 << number, Relaxed) & (1 << number) > 0 => {
-                record.fault("deliveries with two photos");
-            }
-            Some(it) if (1..it.sent_us).contains(&record.revoked_us[phone].load(Relaxed)) => {
-                record.fault("receipts for revoked drivers");
-            }
-            Some(_) => {}
-        }
-        anyhow::Ok(())
+        Ok(serde_json::from_slice(
+            &timeout(REST, answer).await??.payload,
+        )?)
     };
-    let reads = stream::iter(photos.iter().zip(buckets.iter().cycle())).map(check);
-    let () = reads.buffer_unordered(READS_AT_ONCE).try_collect().await?;
-    let (mut given, mut lost) = (0, 0);
-    for (receipts, whole) in record.receipts.iter().zip(&whole) {
-        given += receipts.load(Relaxed).count_ones();
-        lost += (receipts.load(Relaxed) & !whole.load(Relaxed)).count_ones();
+    for _ in 0..5 {
+        match fetch().await {
+            Ok(page) => return Ok(page),
+            Err(_) => sleep(REST / 5).await,
+        }
     }
-    println!(
-        "Phones got {given} receipts, and {} read back whole. The ledger lists {}.",
-        given - lost,
-        photos.len()
-    );
-    record.add_faults("receipts that do not read back", lost.into());
-    Ok(())
+    fetch().await
+}
+
+/// Adds those that follow `events`, until it has caught up.
+async fn fetch_events(client: &Client, events: &mut Vec<Photo>) -> Result<()> {
+    let seen = |events: &[Photo]| events.last().map_or(0, |it| it.seq);
+    loop {
+        let page = fetch_page(client, seen(events)).await?;
+        let has_ended = page.events.last().is_none_or(|it| it.seq >= page.last);
+        let size = page.events.len();
+        events.extend(page.events);
+        if has_ended {
+            return Ok(());
+        }
+        // It asks ahead for as long as the pages are of one size.
+        let places = (seen(events)..page.last).step_by(size);
+        let fetch = async |after| (after, fetch_page(client, after).await);
+        let mut pages = stream::iter(places).map(fetch).buffered(PAGES_AT_ONCE);
+        while let Some((after, page)) = pages.next().await
+            && after == seen(events)
+        {
+            events.extend(page?.events);
+        }
+    }
 }

@@ -2,19 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use crate::photos::Photos;
+
 pub const UPDATE_BYTES: usize = 1000;
+pub const TOPIC_UPDATE: [u8; UPDATE_BYTES] = [0xff; UPDATE_BYTES];
+pub const TOPIC: &str = "members";
 pub const UPDATE_EVERY_US: u64 = 6_000_000;
 pub const PING_BYTES: usize = 200;
 pub const PING_EVERY_US: u64 = 10_000_000;
-pub const PHOTO_BYTES: usize = 3000;
+const PHOTO_BYTES: Range<usize> = 100_000..400_000;
 pub const PHOTO_EVERY_US: u64 = 240_000_000;
-/// Where photos are sent, one driver in this many is revoked.
+/// In a depot, one driver in the first number is revoked, and one in the second has a fifth of all traffic.
 const REVOKED: usize = 1000;
+const BUSY: usize = 100;
 
 /// Phase 0 warms up, and after the last measured one nothing new is sent.
 pub const STEADY: usize = 1;
@@ -32,13 +37,39 @@ pub struct Plan {
     /// Those that this process plays.
     pub own: Range<usize>,
     pub dial_gap_us: u64,
-    pub has_photos: bool,
+    /// There are photos and revocations too, the traffic is uneven, and a judge reads the pings from their streams.
+    pub is_depot: bool,
     /// What the phones add to each round trip.
     pub delay_us: u64,
+    /// Each phone adds up to this much more.
+    pub spread_us: u64,
+    pub ping_every_us: u64,
+    /// Updates do not wait for each other, so a phone may miss some. Pings need not be saved.
+    pub is_open_loop: bool,
+    /// One phone in this many has [`TOPIC`] in its token, or none if it is 0.
+    pub members: usize,
     /// How long a dispatcher waits for an answer before it tries again.
     pub patience: Duration,
     /// The names of the measured phases.
     pub periods: &'static [&'static str],
+}
+
+impl Plan {
+    /// The time between this phone's messages, where the mean rate is one in `mean_us`.
+    pub fn every_us(&self, phone: usize, mean_us: u64) -> u64 {
+        match (self.is_depot, phone % BUSY == 1) {
+            (false, _) => mean_us,
+            (true, true) => mean_us * 5 / BUSY as u64,
+            (true, false) => mean_us * 5 / 4 * (BUSY as u64 - 1) / BUSY as u64,
+        }
+    }
+
+    pub fn round_trip_us(&self, phone: usize) -> u64 {
+        self.delay_us
+            + (phone as u64 * 7919)
+                .checked_rem(self.spread_us)
+                .unwrap_or(0)
+    }
 }
 
 pub struct Record {
@@ -48,12 +79,20 @@ pub struct Record {
     /// When the first period begins, and the length of each.
     pub periods_us: OnceLock<(u64, u64)>,
     pub welcomed: AtomicUsize,
+    /// How often a topic's update has been read, and when last.
+    pub topic_read: [AtomicU64; 2],
     /// For each phone, how many updates it has read, and which try brought the last.
     pub read: Cells,
     pub read_try: Cells,
-    /// A bit for each of its pings that has come, and for each of its photos that has a receipt.
+    /// A bit for each of the last 64 numbers that it has read, at that number's remainder.
+    read_lately: Cells,
+    /// A bit for each of its pings that has come, or in a depot their count.
     pub pinged: Cells,
-    pub receipts: Cells,
+    /// When it was first welcomed, or 0.
+    pub welcomed_us: Cells,
+    /// How many of a topic's updates it has read.
+    pub topics_read: Cells,
+    pub photos: Photos,
     /// When the last request was sent that got `offline`, and when its last arrival was heard.
     pub offline_us: Cells,
     pub arrived_us: Cells,
@@ -74,22 +113,28 @@ pub struct Tally {
     pub update_read: Times,
     pub update_answered: Times,
     pub ping_heard: Times,
+    pub ping_repeated: Times,
     pub ping_out_of_turn: Times,
     pub probe_echoed: Times,
     pub photo_stored: Times,
+    pub photo_read_back: Times,
+    pub topic_answered: Times,
     pub absent_denied: Times,
     pub revoked: Times,
 }
 
 impl Tally {
-    pub fn rows(&self) -> [(&'static str, &Times); 8] {
+    pub fn rows(&self) -> [(&'static str, &Times); 11] {
         [
             ("echo, with no NATS", &self.probe_echoed),
             ("update, until its answer", &self.update_answered),
             ("update, until it is read", &self.update_read),
             ("ping, until it is heard", &self.ping_heard),
-            ("ping, again or overtaken", &self.ping_out_of_turn),
+            ("ping, heard again", &self.ping_repeated),
+            ("ping, after a later one", &self.ping_out_of_turn),
             ("photo, until its receipt", &self.photo_stored),
+            ("photo, until read back", &self.photo_read_back),
+            ("topic, until its answer", &self.topic_answered),
             ("no driver, until offline", &self.absent_denied),
             ("revocation, until revoked", &self.revoked),
         ]
@@ -148,7 +193,7 @@ impl Record {
     pub fn new(plan: Plan) -> &'static Self {
         let each = || cells(plan.phones);
         let tally = |_| Tally {
-            pings: each(),
+            pings: if plan.is_depot { Vec::new() } else { each() },
             ..Tally::default()
         };
         Box::leak(Box::new(Self {
@@ -156,10 +201,14 @@ impl Record {
             started_us: UNIX_EPOCH.elapsed().expect("1970 is past").as_micros() as u64,
             periods_us: OnceLock::new(),
             welcomed: 0.into(),
+            topic_read: Default::default(),
             read: each(),
             read_try: each(),
+            read_lately: each(),
             pinged: each(),
-            receipts: each(),
+            welcomed_us: each(),
+            topics_read: each(),
+            photos: Photos::default(),
             offline_us: each(),
             arrived_us: each(),
             revoked_us: each(),
@@ -199,7 +248,30 @@ impl Record {
 
     /// Such a phone sends a photo in place of each ping, and gets no updates.
     pub fn will_be_revoked(&self, phone: usize) -> bool {
-        self.plan.has_photos && phone.is_multiple_of(REVOKED)
+        self.plan.is_depot && phone.is_multiple_of(REVOKED)
+    }
+
+    pub fn note_read(&self, phone: usize, number: u64) {
+        let bit = |number: u64| 1_u64 << (number % 64);
+        let missed = (self.read[phone].load(Relaxed) + 1..number).take(64);
+        let bits = missed.fold(self.read_lately[phone].load(Relaxed), |bits, it| {
+            bits & !bit(it)
+        });
+        self.read_lately[phone].store(bits | bit(number), SeqCst);
+        self.read[phone].store(number, SeqCst);
+    }
+
+    /// `None` if it is too long ago to tell.
+    pub fn has_read(&self, phone: usize, number: u64) -> Option<bool> {
+        let has_passed = self.read[phone].load(SeqCst) >= number;
+        let has_bit = self.read_lately[phone].load(SeqCst) >> (number % 64) & 1 == 1;
+        (self.read[phone].load(SeqCst) < number + 32).then_some(has_passed && has_bit)
+    }
+
+    /// How many waits that must end have not.
+    pub fn left_over(&self) -> u64 {
+        let rows = self.tallies.iter().flat_map(|it| it.rows());
+        rows.map(|(_, times)| times.left_over()).sum()
     }
 
     pub fn fault(&self, what: impl Into<String>) {
@@ -215,14 +287,10 @@ impl Record {
     /// All that the judge of several processes needs from each, but for `faults` and `retries`.
     pub fn columns(&self) -> Vec<(&[AtomicU64], Merge)> {
         let mut columns: Vec<(&[AtomicU64], Merge)> = vec![
-            (&self.pinged, AtomicU64::fetch_or),
-            (&self.receipts, AtomicU64::fetch_or),
+            (&self.topics_read, AtomicU64::fetch_add),
             (&self.offline_us, AtomicU64::fetch_max),
-            (&self.arrived_us, AtomicU64::fetch_max),
-            (&self.revoked_us, AtomicU64::fetch_max),
         ];
         for tally in &self.tallies {
-            columns.push((&tally.pings, AtomicU64::fetch_or));
             for (_, it) in tally.rows() {
                 let counts = [std::slice::from_ref(&it.owed), &it.by_length, &it.by_second];
                 columns.extend(counts.map(|it| (it, AtomicU64::fetch_add as Merge)));
@@ -261,17 +329,28 @@ impl Label {
         message
     }
 
+    pub fn photo_bytes(phone: usize, number: u64) -> usize {
+        fastrand::Rng::with_seed((phone as u64) << 20 | number).usize(PHOTO_BYTES)
+    }
+
     /// `None` unless every byte is right, and the message is this phone's.
     pub fn check(message: &[u8], phone: usize, len: usize) -> Option<Self> {
-        let words: &[_; 5] = message.as_chunks().0.first_chunk()?;
-        let [_, number, phase, sent_us, tries] = words.map(u64::from_le_bytes);
         let label = Self {
             phone,
+            ..Self::read(message)?
+        };
+        (label.message(len) == message).then_some(label)
+    }
+
+    pub fn read(message: &[u8]) -> Option<Self> {
+        let words: &[_; 5] = message.as_chunks().0.first_chunk()?;
+        let [phone, number, phase, sent_us, tries] = words.map(u64::from_le_bytes);
+        Some(Self {
+            phone: phone as usize,
             number,
             phase: phase as usize,
             sent_us,
             tries,
-        };
-        (label.message(len) == message).then_some(label)
+        })
     }
 }

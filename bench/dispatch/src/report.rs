@@ -51,10 +51,10 @@ pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
     );
 }
 
-/// Prints each period. In the first `lossless` no ping may be lost, and in the first `orderly` none may come out of turn.
-pub fn traffic(record: &Record, lossless: usize, orderly: usize) {
+/// Prints each period.
+pub fn traffic(record: &Record) {
     let periods = record.plan.periods.iter().zip(&record.tallies[STEADY..]);
-    for (period, (title, tally)) in periods.enumerate() {
+    for (title, tally) in periods {
         println!(
             "{title:<27}{:>9}{:>8}{:>8}{:>8}{:>8}",
             "count", "p50 ms", "p99", "p99.9", "max"
@@ -65,24 +65,6 @@ pub fn traffic(record: &Record, lossless: usize, orderly: usize) {
                 println!("  {name:<25}{count:>9}{p50:>8.1}{p99:>8.1}{p999:>8.1}{max:>8.0}");
             }
         }
-        let (mut lost, mut came) = (0, 0);
-        for (sent, heard) in tally.pings.iter().zip(&record.pinged) {
-            lost += u64::from((sent.load(Relaxed) & !heard.load(Relaxed)).count_ones());
-            came += u64::from((sent.load(Relaxed) & heard.load(Relaxed)).count_ones());
-        }
-        // A ping that goes to two shares is new to each.
-        let twice = tally.ping_heard.count().saturating_sub(came);
-        let added = tally.update_answered.quantile_ms(0.99) - tally.probe_echoed.quantile_ms(0.99);
-        println!("  NATS adds {added:.1} ms at p99; {lost} pings lost, and {twice} heard twice");
-        if period < lossless {
-            record.add_faults("pings lost", lost);
-        }
-        if period < orderly {
-            record.add_faults(
-                "pings repeated or out of order",
-                tally.ping_out_of_turn.count(),
-            );
-        }
     }
     for (name, times) in record.tallies.iter().flat_map(|it| it.rows()) {
         record.add_faults(format!("left over: {name}"), times.left_over());
@@ -91,6 +73,30 @@ pub fn traffic(record: &Record, lossless: usize, orderly: usize) {
         "Retries, by their answer: {:?}",
         record.retries.lock().unwrap()
     );
+}
+
+/// In the first `lossless` periods no ping may be lost, and in the first `orderly` none may come out of turn.
+pub fn heard_pings(record: &Record, lossless: usize, orderly: usize) {
+    let periods = record.plan.periods.iter().zip(&record.tallies[STEADY..]);
+    for (period, (title, tally)) in periods.enumerate() {
+        let (mut lost, mut came) = (0, 0);
+        for (sent, heard) in tally.pings.iter().zip(&record.pinged) {
+            lost += u64::from((sent.load(Relaxed) & !heard.load(Relaxed)).count_ones());
+            came += u64::from((sent.load(Relaxed) & heard.load(Relaxed)).count_ones());
+        }
+        // A ping that goes to two shares is new to each.
+        let twice = tally.ping_heard.count().saturating_sub(came);
+        let added = tally.update_answered.quantile_ms(0.99) - tally.probe_echoed.quantile_ms(0.99);
+        println!(
+            "{title}: NATS adds {added:.1} ms at p99; {lost} pings lost, and {twice} heard twice"
+        );
+        if period < lossless {
+            record.add_faults("pings lost", lost);
+        }
+        if period < orderly {
+            record.add_faults("pings out of order", tally.ping_out_of_turn.count());
+        }
+    }
 }
 
 pub fn verdict(record: &Record) -> Result<()> {

@@ -3,25 +3,37 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::spawn;
+use std::thread::Builder;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_nats::Client;
 use futures_util::StreamExt;
 use tokio::time::sleep;
 
-use crate::record::{Plan, Record};
-use crate::{dispatcher, phones};
+use crate::dispatcher::{self, Way};
+use crate::record::{PING_EVERY_US, Plan, Record};
+use crate::{phones, photos};
 
-const PERIODS: [&str; 4] = ["steady", "power cut", "zone cut", "healed"];
+const PERIODS: [&str; 6] = [
+    "steady",
+    "backends killed",
+    "NATS killed",
+    "power cut",
+    "zone cut",
+    "healed",
+];
+/// Share N has the drivers from N + 1 times this, so that a photo's key shows its share.
+pub const STRIDE: usize = 100_000;
+/// A small depot has fewer, since no more than a sixth of its phones are.
+const TOPIC_MEMBERS: usize = 40_000;
 /// The end of the ramp, in which every phone has dialled and gets its first update.
-const WARM_UP_S: u64 = 10;
+const WARM_UP_S: u64 = 12;
 /// A share that still has work this long after the last period leaves it over.
-const SETTLE_US: u64 = 40_000_000;
-/// Pings may be on their way from other shares' phones for this long.
-const LINGER_US: u64 = 10_000_000;
-const PHONES_PER_THREAD: usize = 42_000;
+const SETTLE_US: u64 = 60_000_000;
+/// Phones stay for this long, since their last pings may be unsaved.
+const LINGER_US: u64 = 5_000_000;
+const PHONES_PER_THREAD: usize = 10_000;
 const CELLS_PER_MESSAGE: usize = 1 << 16;
 
 /// What every share and the judge must agree on.
@@ -36,33 +48,38 @@ pub struct Run {
     phones: usize,
     #[arg(long)]
     pub shares: usize,
+    /// When the ramp begins, in Unix seconds
+    #[arg(long)]
+    pub start: u64,
     /// Seconds until the first period
     #[arg(long, value_parser = clap::value_parser!(u64).range(WARM_UP_S..=200))]
     ramp: u64,
-    /// The length of each of the four periods
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100))]
+    /// The length of each period
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=110))]
     seconds: u64,
 }
 
 impl Run {
-    pub fn record(&self, share: usize) -> &'static Record {
-        let own = self.phones * share / self.shares..self.phones * (share + 1) / self.shares;
+    pub fn record(&self, share: usize) -> Result<&'static Record> {
+        let (first, each) = ((share + 1) * STRIDE, self.phones / self.shares);
+        ensure!(each <= STRIDE, "a machine plays {STRIDE} phones at most");
         let record = Record::new(Plan {
-            phones: self.phones,
-            dial_gap_us: (self.ramp - WARM_UP_S) * 1_000_000 / own.len() as u64,
-            own,
-            has_photos: true,
-            delay_us: 50_000,
+            phones: (self.shares + 1) * STRIDE,
+            dial_gap_us: (self.ramp - WARM_UP_S) * 1_000_000 / each as u64,
+            own: first..first + each,
+            is_depot: true,
+            delay_us: 20_000,
+            spread_us: 60_000,
+            ping_every_us: PING_EVERY_US,
+            is_open_loop: false,
+            members: (self.phones / TOPIC_MEMBERS).max(6),
             // A backend gives up after 5 s, so no retry meets a try that is still being served.
             patience: Duration::from_secs(6),
             periods: &PERIODS,
         });
-        let periods_us = (
-            record.started_us + self.ramp * 1_000_000,
-            self.seconds * 1_000_000,
-        );
-        record.periods_us.get_or_init(|| periods_us);
-        record
+        let periods_us = [self.start + self.ramp, self.seconds].map(|it| it * 1_000_000);
+        record.periods_us.get_or_init(|| periods_us.into());
+        Ok(record)
     }
 }
 
@@ -74,44 +91,58 @@ pub struct Args {
     share: usize,
     /// The address of a balancer, on loopback
     public: SocketAddr,
+    /// That of the service which has its drivers' photos, in the bucket `photos`
+    endpoint: String,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn play(Args { run, share, public }: Args) -> Result<()> {
-    let record = run.record(share);
+pub async fn play(
+    Args {
+        run,
+        share,
+        public,
+        endpoint,
+    }: Args,
+) -> Result<()> {
+    let (record, mut servers) = (run.record(share)?, run.nats.clone());
+    servers.rotate_left(share % run.nats.len());
+    fastrand::shuffle(&mut servers[1..]);
+    let client = dispatcher::connect(servers.clone()).await;
+    let way = Way::Door(dispatcher::settings(&run.fleet)?.into());
+    (Builder::new().name("dispatcher".into()))
+        .spawn(move || dispatcher::run(servers, record, 0, 1, way))?;
     let threads = record.plan.own.len().div_ceil(PHONES_PER_THREAD);
     for first in 0..threads {
-        let (fleet, mut servers) = (run.fleet.clone(), run.nats.clone());
-        servers.rotate_left((share * threads + first) % run.nats.len());
-        fastrand::shuffle(&mut servers[1..]);
-        spawn(move || dispatcher::run(servers, record, first, threads, true));
+        let fleet = run.fleet.clone();
         let crowd = move || phones::Crowd::new((&fleet, public), record, first, threads);
-        spawn(move || crowd().expect("the fleet's files can be read").run());
+        (Builder::new().name("phones".into()))
+            .spawn(move || crowd().expect("the fleet's files can be read").run())?;
     }
+    let bucket = photos::bucket(&run.fleet, &endpoint)?;
+    tokio::spawn(photos::hear(client.clone(), share, record));
+    tokio::spawn(photos::read_back(record, bucket.clone()));
     let end_us = record.measured_us().end;
-    let left_over = || -> u64 {
-        let rows = record.tallies.iter().flat_map(|it| it.rows());
-        rows.map(|(_, times)| times.left_over()).sum()
-    };
-    while record.now_us()
-        < end_us
-            + if left_over() > 0 {
-                SETTLE_US
-            } else {
-                LINGER_US
-            }
-    {
+    loop {
         sleep(Duration::from_secs(2)).await;
+        // The judge hears the pings.
+        let pings = record.tallies.iter().map(|it| it.ping_heard.left_over());
+        let pings: u64 = pings.sum();
+        let waits = record.left_over().saturating_sub(pings);
         println!(
-            "{} s: {} welcomed, {} waits, retries {:?}, faults {:?}",
-            (record.now_us() - record.started_us) / 1_000_000,
+            "{} s: {} welcomed, {waits} waits, retries {:?}, faults {:?}",
+            record.now_us() / 1_000_000 - run.start,
             record.welcomed.load(Relaxed),
-            left_over(),
             record.retries.lock().unwrap(),
             record.faults.lock().unwrap(),
         );
+        if record.now_us() >= end_us + if waits > 0 { SETTLE_US } else { LINGER_US } {
+            break;
+        }
     }
-    send(&dispatcher::connect(run.nats).await, record).await
+    let absent = record.plan.own.len() - record.welcomed.load(Relaxed);
+    record.add_faults("phones that never connected", absent as u64);
+    photos::read_again(record, &bucket).await?;
+    send(&client, record).await
 }
 
 async fn send(client: &Client, record: &Record) -> Result<()> {

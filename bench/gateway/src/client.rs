@@ -3,6 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut, Bytes};
@@ -11,6 +12,7 @@ use http::Request;
 use http_body_util::Full;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use quinn::Runtime;
 use quinn::crypto::rustls::QuicClientConfig;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -18,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::Job;
+use crate::delay::Delayed;
 use crate::front::{Front, Route};
 use crate::service::{self, CONTENTS, STORED};
 
@@ -37,7 +40,8 @@ pub enum Client {
 }
 
 impl Dialer {
-    pub fn new(front: &Front) -> Result<Self> {
+    pub fn new(front: &Front, round_trip: Duration) -> Result<Self> {
+        let endpoint = |front, alpn| endpoint(front, alpn, round_trip);
         let mut token_key = None;
         let endpoint = match front.route {
             Route::Direct | Route::Connect => None,
@@ -87,7 +91,7 @@ impl Dialer {
     }
 }
 
-/// Logs in as a new driver, and opens a stream to the service `api`, as `docs/wire-formats.md` says.
+/// Logs in as a new driver, and opens a stream to the service `api`, as `docs/courier-protocol.md` says.
 async fn open_service(
     connection: &quinn::Connection,
     key: &TokenKey,
@@ -107,7 +111,7 @@ async fn open_service(
     Ok(tokio::io::join(recv, send))
 }
 
-fn endpoint(front: &Front, alpn: &[u8]) -> Result<quinn::Endpoint> {
+fn endpoint(front: &Front, alpn: &[u8], round_trip: Duration) -> Result<quinn::Endpoint> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(front.file("ca.pem"))?)?;
     let mut tls = rustls::ClientConfig::builder_with_provider(Arc::new(
@@ -119,15 +123,19 @@ fn endpoint(front: &Front, alpn: &[u8]) -> Result<quinn::Endpoint> {
     tls.alpn_protocols = vec![alpn.to_vec()];
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20)?;
-    let mut endpoint = quinn::Endpoint::new(
+    let mut endpoint = quinn::Endpoint::new_with_abstract_socket(
         Default::default(),
         None,
-        socket,
+        Delayed::wrap(quinn::TokioRuntime.wrap_udp_socket(socket)?, round_trip),
         Arc::new(quinn::TokioRuntime),
     )?;
-    endpoint.set_default_client_config(quinn::ClientConfig::new(Arc::new(
-        QuicClientConfig::try_from(tls)?,
-    )));
+    // These are Chromium's windows.
+    let mut transport = quinn::TransportConfig::default();
+    transport.stream_receive_window((6_u32 << 20).into());
+    transport.receive_window((15_u32 << 20).into());
+    let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls)?));
+    config.transport_config(transport.into());
+    endpoint.set_default_client_config(config);
     Ok(endpoint)
 }
 
@@ -141,8 +149,8 @@ impl Client {
     pub async fn request(&mut self, job: Job, part: Range<usize>) -> Result<()> {
         let path = format!("/{}/{}", part.start, part.end);
         let (method, body, mut expected) = match job {
-            Job::Upload => ("PUT", &CONTENTS[part], STORED),
-            Job::Small | Job::Download => ("GET", &[][..], &CONTENTS[part]),
+            Job::Upload | Job::LargeUpload => ("PUT", &CONTENTS[part], STORED),
+            Job::Small | Job::Download | Job::LargeDownload => ("GET", &[][..], &CONTENTS[part]),
         };
         let request = Request::builder().method(method);
         match self {

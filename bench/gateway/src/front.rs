@@ -54,13 +54,15 @@ impl Front {
         match route {
             Route::Direct => {}
             Route::Tcp | Route::Connect => {
-                front.start_fleet(&args.homing, "--anonymous --forward=")?
+                front.start_fleet(&args.homing, "--anonymous --forward=SERVICE")?
             }
-            Route::NamedTcp => front.start_fleet(&args.homing, "--service=api=tcp://")?,
+            Route::NamedTcp => front.start_fleet(&args.homing, "--service=api=tcp://SERVICE")?,
             Route::NamedHttp | Route::NamedHttp2 => {
-                front.start_fleet(&args.homing, "--service=api=http://")?
+                front.start_fleet(&args.homing, "--service=api=http://SERVICE?identity=plain")?
             }
-            Route::Http3 => front.start_fleet(&args.homing, "--http3=")?,
+            Route::Http3 => {
+                front.start_fleet(&args.homing, "--set=http3.identity=plain --http3=SERVICE")?
+            }
             Route::Caddy => front.start_caddy(args)?,
         }
         if route == Route::Connect {
@@ -100,10 +102,8 @@ impl Front {
 
     fn start_fleet(&mut self, homing: &Path, mode: &str) -> Result<()> {
         let options = "--balancers 1 --backends 1 --threads 1";
-        self.spawn(
-            homing,
-            &format!("up --dir . {options} {mode}{}", self.address),
-        )?;
+        let mode = mode.replace("SERVICE", &self.address.to_string());
+        self.spawn(homing, &format!("up --dir . {options} {mode}"))?;
         wait_until(|| self.file("fleet.json").exists())?;
         let fleet: serde_json::Value = serde_json::from_slice(&fs::read(self.file("fleet.json"))?)?;
         self.address = fleet["public"]

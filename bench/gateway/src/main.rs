@@ -1,6 +1,7 @@
 //! Times one HTTP service through each gateway and directly, with every byte checked.
 
 mod client;
+mod delay;
 mod front;
 mod service;
 
@@ -16,8 +17,6 @@ use tokio::task::JoinSet;
 use self::client::{Client, Dialer};
 use self::front::{Front, Route};
 
-/// Requests in flight, when there are at least as many sessions.
-const IN_FLIGHT: usize = 128;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Parser)]
@@ -38,6 +37,12 @@ struct Args {
     sessions: Vec<usize>,
     #[arg(long, value_delimiter = ',', default_value = "small,download,upload")]
     jobs: Vec<Job>,
+    /// Requests at once, when there are at least as many sessions
+    #[arg(long, default_value_t = 128)]
+    in_flight: usize,
+    /// Is added on the routes whose client speaks QUIC: all but direct and connect
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
     /// For each row
     #[arg(long, default_value_t = 3)]
     seconds: u64,
@@ -51,6 +56,20 @@ enum Job {
     Download,
     /// PUT 0.2 to 2 MB
     Upload,
+    /// GET 10 to 20 MB
+    LargeDownload,
+    /// PUT 10 to 20 MB
+    LargeUpload,
+}
+
+impl Job {
+    fn sizes(self) -> std::ops::Range<usize> {
+        match self {
+            Self::Small => 100..2_000,
+            Self::Download | Self::Upload => 200_000..2_000_000,
+            Self::LargeDownload | Self::LargeUpload => 10_000_000..20_000_000,
+        }
+    }
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -74,7 +93,7 @@ async fn main() -> Result<()> {
             {
                 let front = Front::start(route, service, &args)?;
                 let row = format!("| {job:?} | {sessions} | {route:?} |");
-                let figures = measure(&front, job, sessions, args.seconds).await;
+                let figures = measure(&front, job, sessions, &args).await;
                 println!("{row} {} |", figures.context(row.clone())?);
             }
         }
@@ -82,11 +101,12 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn measure(front: &Front, job: Job, sessions: usize, seconds: u64) -> Result<String> {
-    let idle = Arc::new(Mutex::new(open(front, sessions).await?));
+async fn measure(front: &Front, job: Job, sessions: usize, args: &Args) -> Result<String> {
+    let round_trip = Duration::from_millis(args.round_trip_ms);
+    let idle = Arc::new(Mutex::new(open(front, sessions, round_trip).await?));
     let (began, cpu_before) = (Instant::now(), front.cpu()?);
-    let until = began + Duration::from_secs(seconds);
-    let workers: JoinSet<_> = (0..sessions.min(IN_FLIGHT))
+    let until = began + Duration::from_secs(args.seconds);
+    let workers: JoinSet<_> = (0..sessions.min(args.in_flight))
         .map(|seed| work(idle.clone(), job, seed as u64, until))
         .collect();
     let mut samples = workers
@@ -102,7 +122,7 @@ async fn measure(front: &Front, job: Job, sessions: usize, seconds: u64) -> Resu
     let bytes: usize = samples.iter().map(|(_, bytes)| bytes).sum();
     let percentile_ms = |share: f64| samples[(count * share) as usize].0.as_secs_f64() * 1e3;
     Ok(format!(
-        "{:.0} | {:.0} | {:.2} | {:.2} | {:.0} | {}",
+        "{:.1} | {:.1} | {:.2} | {:.2} | {:.0} | {}",
         count / elapsed,
         bytes as f64 / elapsed / 1e6,
         percentile_ms(0.5),
@@ -113,10 +133,10 @@ async fn measure(front: &Front, job: Job, sessions: usize, seconds: u64) -> Resu
 }
 
 /// Each session has made one request when this returns.
-async fn open(front: &Front, sessions: usize) -> Result<Vec<Client>> {
+async fn open(front: &Front, sessions: usize, round_trip: Duration) -> Result<Vec<Client>> {
     let mut clients = Vec::new();
     while clients.len() < sessions {
-        let dialer = Dialer::new(front)?;
+        let dialer = Dialer::new(front, round_trip)?;
         let open_one = |dialer: Dialer| async move {
             let mut client = dialer.dial().await?;
             client.request(Job::Small, 0..100).await?;
@@ -145,12 +165,8 @@ async fn work(
             let index = random.usize(..idle.len());
             idle.swap_remove(index)
         };
-        let size = random.usize(if job == Job::Small {
-            100..2_000
-        } else {
-            200_000..2_000_000
-        });
-        let start = random.usize(..service::CONTENTS.len() - size);
+        let size = random.usize(job.sizes());
+        let start = random.usize(..(2 * job.sizes().end).max(4_000_000) - size);
         let began = Instant::now();
         tokio::time::timeout(PATIENCE, client.request(job, start..start + size)).await??;
         samples.push((began.elapsed(), size));

@@ -14,7 +14,7 @@ use hyper_util::server::conn::auto;
 use tokio::net::TcpSocket;
 
 pub static CONTENTS: LazyLock<Vec<u8>> =
-    LazyLock::new(|| (0..4_000_000).map(|_| fastrand::u8(..)).collect());
+    LazyLock::new(|| (0..40_000_000).map(|_| fastrand::u8(..)).collect());
 
 pub const STORED: &[u8] = b"stored";
 

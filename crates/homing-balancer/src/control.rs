@@ -8,7 +8,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use homing_fleet::{Event, Secrets, Shed, Sightings, Time};
-use homing_udp::{Class, Envelope, SendBatch, Socket};
+use homing_udp::{Envelope, SendBatch, Socket};
 
 use crate::Grading;
 use crate::pinning::{self, Pinning};
@@ -81,12 +81,8 @@ impl Control {
             let next_look = self.pinning.iter().map(Pinning::next_look);
             let due = next_look.fold(self.core.next_timeout(), Ord::min);
             let first = queue.recv_timeout(due - self.shared.now());
-            let lanes = || self.shared.lanes.iter();
-            let let_in =
-                |class| lanes().fold(1.0, |least, it| (1.0 - it.tally.shed(class)).min(least));
-            let [small, handshake, bulk] = Class::ALL.map(let_in);
-            let is_out_of_quota = lanes().any(|it| it.tally.is_out_of_quota.load(Relaxed));
-            (self.core).set_shedding(Shed::of_shares(small, handshake.min(bulk), is_out_of_quota));
+            let sheds = (self.shared.lanes.iter()).map(|it| it.counts.told.load(Relaxed));
+            (self.core).set_shedding(sheds.map(Shed::from_code).max().unwrap_or_default());
             let mut taken = 0;
             for input in first
                 .into_iter()
@@ -119,8 +115,6 @@ impl Control {
                 }
             }
             self.core.set_lacks_route(self.uplink.is_lost(&self.shared));
-            let unix = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-            (self.core).set_wall_clock(self.shared.now(), unix.as_secs() as u32);
             self.core.handle_timeout(self.shared.now());
             // Nobody is told that this balancer is ready before it routes by the latest view.
             self.publish()?;
@@ -137,7 +131,7 @@ impl Control {
         if let Some(pinning) = &mut self.pinning
             && now >= pinning.next_look()
         {
-            let forwarded = shared.lanes.iter().map(|lane| lane.tally.forwarded());
+            let forwarded = shared.lanes.iter().map(|lane| lane.counts.forwarded());
             let received = || pinning::received_by(shared.cores.numbers());
             let pinned = pinning.look(now, forwarded.collect(), received);
             match (shared.is_pinned(), pinned) {

@@ -1,7 +1,7 @@
 //! What became of the packets.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use homing_fleet::balancer::Discard;
 use homing_udp::{Class, Sent, Shedding};
@@ -21,11 +21,11 @@ pub struct Counters {
 
 impl Counters {
     pub(crate) fn collect(shared: &Shared) -> Self {
-        let sum = |pick: &dyn Fn(&Tally) -> &Counter| -> u64 {
+        let sum = |pick: &dyn Fn(&ThreadCounts) -> &Counter| -> u64 {
             shared
                 .lanes
                 .iter()
-                .map(|lane| pick(&lane.tally).0.load(Relaxed))
+                .map(|lane| pick(&lane.counts).0.load(Relaxed))
                 .sum()
         };
         let xdp = shared.xdp.as_ref().map(|xdp| xdp.lock().counters());
@@ -33,27 +33,39 @@ impl Counters {
         let mut forwarded = vec![
             (
                 "to_backend_packets",
-                sum(&|tally| &tally.to_fleet.packets) + kernel.to_backend_packets,
+                sum(&|counts| &counts.to_fleet.packets) + kernel.to_backend_packets,
             ),
             (
                 "to_backend_bytes",
-                sum(&|tally| &tally.to_fleet.bytes) + kernel.to_backend_bytes,
+                sum(&|counts| &counts.to_fleet.bytes) + kernel.to_backend_bytes,
             ),
             (
                 "to_phone_packets",
-                sum(&|tally| &tally.to_phone.packets) + kernel.to_phone_packets,
+                sum(&|counts| &counts.to_phone.packets) + kernel.to_phone_packets,
             ),
             (
                 "to_phone_bytes",
-                sum(&|tally| &tally.to_phone.bytes) + kernel.to_phone_bytes,
+                sum(&|counts| &counts.to_phone.bytes) + kernel.to_phone_bytes,
             ),
-            ("doubts", sum(&|tally| &tally.doubts)),
-            ("stand_in_resets", sum(&|tally| &tally.resets)),
+            ("doubts", sum(&|counts| &counts.doubts)),
+            ("stand_in_resets", sum(&|counts| &counts.resets)),
+            (
+                "watches_absorbed",
+                sum(&|counts| &counts.watches_absorbed) + kernel.watches_absorbed,
+            ),
+            (
+                "watches_answered",
+                sum(&|counts| &counts.watches_answered) + kernel.watches_answered,
+            ),
         ];
         if xdp.is_some() {
             forwarded.extend([
                 ("xdp_to_backend_packets", kernel.to_backend_packets),
                 ("xdp_to_phone_packets", kernel.to_phone_packets),
+                (
+                    "xdp_watch_packets",
+                    kernel.watches_absorbed + kernel.watches_answered,
+                ),
                 ("xdp_passed_packets", kernel.passed),
                 ("xdp_no_next_hop_packets", kernel.no_next_hop),
             ]);
@@ -66,29 +78,34 @@ impl Counters {
             };
             (
                 reason.name(),
-                sum(&|tally| tally.dropped(reason)) + in_kernel,
+                sum(&|counts| counts.dropped(reason)) + in_kernel,
             )
         };
         let mut dropped = Discard::ALL.map(by_reason).to_vec();
         let mut sockets = shared.sockets.lock();
         dropped.extend([
             ("public_queue_full", sockets.public.kernel_drops()),
-            ("stale", sum(&|tally| &tally.stale)),
+            ("worker_full", sum(&|counts| &counts.for_workers)),
+            ("stale", sum(&|counts| &counts.stale)),
+            ("told_to_wait", sum(&|counts| &counts.told_to_wait)),
             ("tunnel_queue_full", sockets.tunnel.kernel_drops()),
             (
                 "control_queue_full",
-                sum(&|tally| &tally.control_queue_full),
+                sum(&|counts| &counts.control_queue_full),
             ),
             (
                 "send_to_backend_failed",
-                sum(&|tally| &tally.to_fleet.failed),
+                sum(&|counts| &counts.to_fleet.failed),
             ),
-            ("send_to_phone_failed", sum(&|tally| &tally.to_phone.failed)),
+            (
+                "send_to_phone_failed",
+                sum(&|counts| &counts.to_phone.failed),
+            ),
         ]);
         Self {
             forwarded,
             dropped,
-            shed: most_shed(shared.lanes.iter().map(|lane| &lane.tally)),
+            shed: most_shed(shared.lanes.iter().map(|lane| &lane.counts)),
         }
     }
 
@@ -100,42 +117,51 @@ impl Counters {
     }
 }
 
-fn most_shed<'a>(tallies: impl Iterator<Item = &'a Tally> + Clone) -> [(&'static str, f64); 4] {
-    let most = |pick: &dyn Fn(&Tally) -> f32| tallies.clone().map(pick).fold(0.0, f32::max).into();
+fn most_shed<'a>(
+    threads: impl Iterator<Item = &'a ThreadCounts> + Clone,
+) -> [(&'static str, f64); 4] {
+    let most =
+        |pick: &dyn Fn(&ThreadCounts) -> f32| threads.clone().map(pick).fold(0.0, f32::max).into();
     let [small, handshakes, uploads] = Class::ALL.map(|class| {
         let name = match class {
             Class::Small => "small_messages",
             Class::Handshake => "handshakes",
             Class::Bulk => "uploads",
         };
-        (name, most(&|tally| tally.shed(class)))
+        (name, most(&|counts| counts.shed(class)))
     });
     [
         small,
         handshakes,
         uploads,
-        ("floods", most(&Tally::floods_shed)),
+        ("floods", most(&ThreadCounts::floods_shed)),
     ]
 }
 
 /// One packet thread's counts, on cache lines of their own.
 #[derive(Default)]
 #[repr(align(128))]
-pub(crate) struct Tally {
+pub(crate) struct ThreadCounts {
     pub to_fleet: Direction,
     pub to_phone: Direction,
     pub doubts: Counter,
     pub resets: Counter,
+    pub watches_absorbed: Counter,
+    pub watches_answered: Counter,
     pub stale: Counter,
+    pub told_to_wait: Counter,
+    /// Refused for a worker that admits only a share.
+    pub for_workers: Counter,
     pub control_queue_full: Counter,
     dropped: [Counter; Discard::ALL.len()],
     /// By class, the bits of the share that is turned away.
     shed: [AtomicU32; 3],
     floods_shed: AtomicU32,
-    pub is_out_of_quota: AtomicBool,
+    /// The code of what workers are to be told.
+    pub told: AtomicU8,
 }
 
-impl Tally {
+impl ThreadCounts {
     pub fn forwarded(&self) -> u64 {
         self.to_fleet.packets.0.load(Relaxed) + self.to_phone.packets.0.load(Relaxed)
     }
@@ -199,43 +225,21 @@ impl Counter {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
-    use std::net::SocketAddr;
-    use std::time::Duration;
-
     use super::*;
+    use crate::governor::tests::Model;
 
     #[test]
     fn the_share_of_floods_that_is_shed_shows_while_one_thread_is_flooded() {
-        const CAPACITY: usize = 100;
-        let (mut shedding, tallies) = (Shedding::of_balancer(), [(); 2].map(|()| Tally::default()));
-        let (mut queue, mut rng) = (VecDeque::new(), fastrand::Rng::with_seed(1));
-        let flooder = SocketAddr::from(([192, 0, 2, 1], 9));
-        let datagram = [0x50; 1200];
-        let mut now = Duration::ZERO;
-        // Each second gives the shares at its end. The thread takes `CAPACITY` in a millisecond.
-        let mut second = |flood: usize| {
-            for _ in 0..1000 {
-                now += Duration::from_millis(1);
-                let phones = (0..20).map(|host| SocketAddr::from(([10, 0, 0, host], 9)));
-                for sender in phones.chain(std::iter::repeat_n(flooder, flood)) {
-                    if shedding.lets_in(sender, &datagram, rng.u16(..)) {
-                        queue.push_back((now, sender));
-                    }
-                }
-                let mut wait = Duration::ZERO;
-                for (came, sender) in queue.drain(..queue.len().min(CAPACITY)) {
-                    shedding.took(&datagram, || sender.into());
-                    wait = now - came;
-                }
-                if shedding.review(now, || wait) {
-                    tallies[1].set_shedding(&shedding);
-                }
-            }
-            most_shed(tallies.iter())
+        let (mut model, threads) = (Model::new(1), [(); 2].map(|()| ThreadCounts::default()));
+        // Each second gives the shares at its end.
+        let mut second = |floods: usize| {
+            model.floods = (vec![([192, 0, 2, 1], 9).into(); floods], 2);
+            model.run(1000, [0, 0, 20], 100);
+            threads[1].set_shedding(&model.governor.shedding);
+            most_shed(threads.iter())
         };
         assert_eq!(second(0)[3], ("floods", 0.0));
-        let [small, .., (_, floods)] = [(); 3].map(|()| second(10 * CAPACITY))[2];
+        let [small, .., (_, floods)] = [(); 3].map(|()| second(5))[2];
         // There is room for 8% of it.
         assert!((0.85..=1.0).contains(&floods), "{floods}");
         assert_eq!(small, ("small_messages", 0.0));

@@ -9,6 +9,8 @@
 mod control;
 mod counters;
 mod crowd;
+mod governor;
+mod kernel;
 mod narrowing;
 mod packets;
 mod pinning;
@@ -29,11 +31,13 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use homing_fleet::{AddressError, BackendRange, BalancerConfig, Forwarder, Report, Secrets, Time};
+use homing_fleet::{AddressError, BackendRange, BalancerConfig, Forwarder, Report, Secrets};
 use homing_xdp::Xdp;
 
 use crate::control::{Control, Input};
 pub use crate::counters::Counters;
+pub use crate::governor::Governor;
+pub use crate::kernel::XdpUse;
 use crate::packets::PacketThread;
 use crate::pinning::Pinning;
 use crate::shared::Shared;
@@ -47,6 +51,9 @@ const CONTROL_QUEUE: usize = 32_768;
 pub struct Config {
     /// The public address. `[::]` takes IPv4 too. Port 0 picks one.
     pub listen: SocketAddr,
+    /// The address that phones send to, if a router with no state turns that into `listen` and back. Any
+    /// balancer can then carry any phone's replies. `listen` must be one address, and XDP is not used.
+    pub known_as: Option<SocketAddr>,
     /// This balancer's address inside the fleet. Port 0 picks one.
     pub tunnel: SocketAddr,
     pub threads: NonZeroUsize,
@@ -67,9 +74,9 @@ pub struct Config {
     /// to them while it starts or drains. Otherwise that is the router's job, and it forwards
     /// whatever arrives.
     pub shared_address: bool,
-    /// An interface to forward on in the kernel.
-    pub xdp: Option<String>,
+    pub xdp: XdpUse,
     pub zone: Option<homing_fleet::Zone>,
+    pub region: Option<homing_fleet::Region>,
 }
 
 /// What the operator states, for a balancer to grade itself by.
@@ -96,6 +103,8 @@ pub enum Error {
     Address(#[from] AddressError),
     #[error(transparent)]
     Xdp(#[from] homing_xdp::Error),
+    #[error("a balancer that is known as {0} must listen on one address, and cannot use XDP")]
+    KnownAs(SocketAddr),
     #[error("cannot pin {threads} threads to a core each: this process may use only {cores}")]
     TooFewCores { threads: NonZeroUsize, cores: usize },
     #[error("cannot start the balancer's threads: {0}")]
@@ -103,11 +112,14 @@ pub enum Error {
 }
 
 /// Fails if this machine cannot pin that many threads, or run XDP on that interface. It starts nothing.
-pub fn check_host(pinned: Option<NonZeroUsize>, xdp: Option<&str>) -> Result<(), Error> {
+pub fn check_host(pinned: Option<NonZeroUsize>, xdp: &XdpUse) -> Result<(), Error> {
     if let Some(threads) = pinned {
         Cores::allowed()?.check_enough(threads)?;
     }
-    Ok(xdp.map_or(Ok(()), Xdp::check)?)
+    if let XdpUse::On(interface) = xdp {
+        Xdp::check(interface)?;
+    }
+    Ok(())
 }
 
 /// The handle of a running balancer. Dropping it stops the balancer.
@@ -120,6 +132,14 @@ pub struct Balancer {
 impl Balancer {
     /// Returns once the sockets are bound, which is before the balancer [is ready](Self::is_ready).
     pub fn start(config: Config) -> Result<Self, Error> {
+        if let Some(known_as) = config.known_as
+            && ([known_as, config.listen]
+                .iter()
+                .any(|it| it.ip().is_unspecified())
+                || matches!(config.xdp, XdpUse::On(_)))
+        {
+            return Err(Error::KnownAs(known_as));
+        }
         let (cores, threads) = (Cores::allowed()?, config.threads.get());
         let pinned = config.pin == Some(true);
         if pinned {
@@ -136,28 +156,37 @@ impl Balancer {
         let core_config = BalancerConfig {
             rotate_every: Some(config.rotate_every),
             zone: config.zone,
+            region: config.region,
             new_fleet: new_fleet_file.is_some() && stored.is_none(),
-            takes_bundles: config.xdp.is_none(),
-            publics: public_addresses(sockets.public_addr())?,
+            publics: public_addresses(config.known_as.unwrap_or(sockets.public_addr()))?,
+            known_as: config.known_as,
             ..BalancerConfig::new(sockets.tunnel_addr(), config.range, config.seeds)
         };
-        let core = homing_fleet::Balancer::new(
-            Time::ZERO,
-            core_config,
-            config.secrets,
-            stored.as_deref(),
-            seed()?,
-        )?;
-
-        let attach = |interface| {
-            Xdp::attach(
-                interface,
-                sockets.public_addr(),
-                sockets.tunnel_addr(),
-                core.view(),
-            )
+        let new_core = |takes_bundles| -> Result<_, Error> {
+            let core_config = BalancerConfig {
+                takes_bundles,
+                ..core_config.clone()
+            };
+            let (secrets, stored) = (config.secrets.clone(), stored.as_deref());
+            Ok(homing_fleet::Balancer::new(
+                shared::START,
+                core_config,
+                secrets,
+                stored,
+                seed()?,
+            )?)
         };
-        let xdp = config.xdp.as_deref().map(attach).transpose()?;
+        let (public, tunnel) = (sockets.public_addr(), sockets.tunnel_addr());
+        // One program would take the packets of every balancer on the address.
+        let is_free = !config.shared_address || config.xdp != XdpUse::Auto;
+        let is_free = is_free && config.known_as.is_none();
+        let interface =
+            is_free.then(|| config.xdp.interface(tunnel.ip(), &config.grading.routes_to));
+        let xdp = match interface.flatten() {
+            Some(it) => (config.xdp).attach(&it, public, tunnel, new_core(false)?.view())?,
+            None => None,
+        };
+        let core = new_core(xdp.is_none())?;
 
         let shared = Arc::new(Shared::new(&core, sockets, xdp, cores)?);
         shared.set_pinned(pinned);
@@ -173,6 +202,13 @@ impl Balancer {
             // Each fills its own memory, which one thread would take too long to do for all.
             balancer.spawn(format!("packets-{index}"), move || {
                 PacketThread::new(index, shared, Forwarder::new(view, seed), inputs).run()
+            })?;
+        }
+        if shared.xdp.is_some() && config.xdp == XdpUse::Auto {
+            let shared = shared.clone();
+            balancer.spawn("filters".into(), move || {
+                kernel::yield_to_filters(&shared);
+                Ok(())
             })?;
         }
         let control = Control::new(core, shared, state_file, pinning, config.grading);
@@ -274,6 +310,7 @@ impl Drop for Balancer {
         self.tell(Input::Stop);
         self.shared.stop();
         for thread in self.threads.drain(..) {
+            thread.thread().unpark();
             // A panic has been printed already.
             let _ = thread.join();
         }

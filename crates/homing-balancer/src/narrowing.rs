@@ -31,11 +31,11 @@ pub(crate) struct Narrowing {
 }
 
 impl Narrowing {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(now: Time, threads: usize) -> Self {
         Self {
             threads,
             active: threads,
-            since: Time::ZERO,
+            since: now,
             used: Duration::ZERO,
         }
     }
@@ -97,7 +97,7 @@ mod tests {
 
     /// How many of 8 threads are active after each second, with these loads in cores.
     fn active_under<const N: usize>(loads: [f64; N]) -> [usize; N] {
-        let (mut narrowing, mut now) = (Narrowing::new(8), Time::ZERO);
+        let (mut narrowing, mut now) = (Narrowing::new(Time::ZERO, 8), Time::ZERO);
         loads.map(|cores| {
             for _ in 0..100 {
                 now += REPORT_EVERY;
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn one_pressed_thread_brings_all_back_at_once_and_for_a_second() {
-        let (mut narrowing, idle) = (Narrowing::new(8), Duration::ZERO);
+        let (mut narrowing, idle) = (Narrowing::new(Time::ZERO, 8), Duration::ZERO);
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let reports = [(1000, false), (1010, true), (2000, false), (2010, false)];
         let changes = reports.map(|(ms, is_pressed)| narrowing.report(at(ms), idle, is_pressed));

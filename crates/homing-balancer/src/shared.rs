@@ -12,10 +12,14 @@ use homing_xdp::Xdp;
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 
-use crate::counters::Tally;
+use crate::counters::ThreadCounts;
 use crate::narrowing::Narrowing;
 use crate::sockets::Sockets;
 use crate::steering::Cores;
+
+/// The clock's first reading. Other balancers say how long ago they reached a worker, and no time precedes zero.
+/// From zero, a balancer would date an older sighting at its own start, and so restart the fleet's count of that silence.
+pub(crate) const START: Time = Time::from_micros(60_000_000);
 
 pub(crate) struct Shared {
     pub view: Mutex<Arc<View>>,
@@ -37,9 +41,16 @@ pub(crate) struct Shared {
 }
 
 pub(crate) struct Lane {
-    pub tally: Tally,
+    pub counts: ThreadCounts,
     /// An eventfd that interrupts the thread's sleep.
     pub waker: OwnedFd,
+}
+
+impl crate::Balancer {
+    /// What its packet threads route by.
+    pub fn view(&self) -> Arc<View> {
+        self.shared.view.lock().clone()
+    }
 }
 
 impl Shared {
@@ -53,13 +64,13 @@ impl Shared {
         let lane = |_| {
             let waker = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
             Ok(Lane {
-                tally: Tally::default(),
+                counts: ThreadCounts::default(),
                 waker,
             })
         };
         Ok(Self {
             view: Mutex::new(core.view().clone()),
-            narrowing: (sockets.may_narrow).then(|| Mutex::new(Narrowing::new(threads))),
+            narrowing: (sockets.may_narrow).then(|| Mutex::new(Narrowing::new(START, threads))),
             sockets: Mutex::new(sockets),
             xdp: xdp.map(Mutex::new),
             report: Mutex::new((core.report(), core.announced())),
@@ -75,7 +86,7 @@ impl Shared {
     }
 
     pub fn now(&self) -> Time {
-        Time::ZERO + self.origin.elapsed()
+        START + self.origin.elapsed()
     }
 
     pub fn generation(&self) -> u64 {

@@ -17,6 +17,7 @@ const PUBLIC: Options = Options {
     ecn: true,
     closed_ports: false,
     unbundle: false,
+    fragment: false,
 };
 const TUNNEL: Options = Options {
     reuse_port: true,
@@ -24,6 +25,7 @@ const TUNNEL: Options = Options {
     ecn: false,
     closed_ports: true,
     unbundle: true,
+    fragment: true,
 };
 
 pub(crate) struct Sockets {

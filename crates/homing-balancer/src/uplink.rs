@@ -62,7 +62,7 @@ impl Uplink {
         }
 
         // Only a send shows a firewall. Refused replies alone prove nothing, since anyone can forge their addresses.
-        let replies = shared.lanes.iter().map(|it| it.tally.replies());
+        let replies = shared.lanes.iter().map(|it| it.counts.replies());
         let replies = replies.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         let (sent, refused) = std::mem::replace(&mut self.replies, replies);
         if replies.1 > refused {

@@ -10,9 +10,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use homing_balancer::{Balancer, Counters};
 
-use homing_fleet::{Role, View, WorkerConfig};
+use homing_fleet::{Role, Serves, View, WorkerConfig};
 use homing_route::Owner;
 use homing_route::tunnel::{Header, Kind};
+use homing_route::watch::{self, Place, Watch, Word};
 use homing_udp::{Envelope, Options, RecvBatch, SendBatch, Socket};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use support::echo::EchoBackend;
@@ -48,14 +49,18 @@ enum Arrival {
 
 impl Rig {
     fn new(network: &Network, xdp: Option<&str>) -> Self {
+        Self::with_pools(network, xdp, Default::default())
+    }
+
+    fn with_pools(network: &Network, xdp: Option<&str>, serves: [Serves; 2]) -> Self {
         let balancer = network.start(xdp).unwrap();
         let (workers, phones) = network.outside.enter(|| {
             let worker = |port| {
-                StubWorker::start(
-                    network.address(2, port),
-                    network.range,
-                    &[balancer.tunnel_addr()],
-                )
+                let seeds = vec![balancer.tunnel_addr()];
+                StubWorker::start_with(WorkerConfig {
+                    serves: serves[usize::from(port % 2)].clone(),
+                    ..WorkerConfig::new(network.address(2, port), network.range, seeds)
+                })
             };
             let options = Options {
                 ecn: true,
@@ -160,7 +165,12 @@ impl Rig {
         let sort = rng.u8(..20);
         match sort {
             0 => bytes[rng.usize(1..18)] ^= 1 << rng.u8(..8),
-            1 | 10 => bytes.truncate(rng.usize(21..38)),
+            // One of 30 bytes would be a watch, whose answer depends on the incarnation.
+            1 => bytes.truncate(
+                rng.choice((21..38).filter(|&it| it != watch::LEN).collect::<Vec<_>>())
+                    .unwrap(),
+            ),
+            10 => bytes.truncate(rng.usize(21..38)),
             2 => drop(bytes.splice(..1, [0xe0, 0, 0, 0, 1, 17])),
             _ => {}
         }
@@ -269,6 +279,45 @@ fn both_paths_give_the_same_bytes() {
 
 #[test]
 #[ignore = "needs root and the kernel program"]
+fn a_first_packet_goes_to_its_pool_and_the_kernel_takes_a_session_at_any_address() {
+    let network = Network::new("10.1.0.");
+    let publics = ["203.0.113.7:443", "[2001:db8::7]:443"].map(|it| it.parse().unwrap());
+    let serves = publics.map(|it| Serves::new([it]).unwrap());
+    let (rig, mut rng) = (
+        Rig::with_pools(&network, Some("arm"), serves),
+        Rng::with_seed(3),
+    );
+    // Workers take no session while a balancer holds a secret that they lack.
+    rig.balancer.reload(support::secrets(), Vec::new());
+    soon("both pools", || {
+        let view = rig.balancer.view();
+        publics.iter().all(|it| view.can_place(*it)).then_some(())
+    });
+    let headers = [(); 40].map(|()| random_header(&mut rng));
+    for header in &headers {
+        let mut first = packet(&[], 1200, &mut rng);
+        first[..6].copy_from_slice(&[0xc0, 0, 0, 0, 1, 16]);
+        rig.send_from_phone(header, &first);
+        let pool = &rig.workers[usize::from(header.public.is_ipv6())];
+        assert!(pool.next_packet().ends_with(&first));
+    }
+    let keys = support::keys(support::secrets(), network.range);
+    for (counter, header) in (0..).zip(&headers) {
+        let (id, before) = (
+            mint(&keys, 0, rig.workers[0].owner, counter),
+            rig.counter("xdp_to_backend_packets"),
+        );
+        soon("the kernel path", || {
+            let sent = packet(&id, 100, &mut rng);
+            rig.send_from_phone(header, &sent);
+            assert!(rig.workers[0].next_packet().ends_with(&sent));
+            (rig.counter("xdp_to_backend_packets") > before).then_some(())
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
 fn a_flood_meets_the_guard_and_a_fast_phone_does_not() {
     let network = Network::new("10.1.0.");
     let (rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(2));
@@ -322,6 +371,80 @@ fn a_dead_workers_packets_leave_the_kernel_path() {
     rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
     soon("another reset", || rig.arrival());
     assert_eq!(rig.counter("xdp_to_backend_packets"), before);
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn the_kernel_absorbs_and_answers_only_the_watches_that_hold_for_a_living_owner() {
+    let network = Network::new("10.1.0.");
+    let (mut rig, mut rng) = (Rig::new(&network, Some("arm")), Rng::with_seed(3));
+    let keys = support::keys(support::secrets(), network.range);
+    let owner = rig.workers[0].owner;
+    let send = |rig: &Rig, header: &Header, owner, place, asks| {
+        let id = mint(&keys, 0, owner, 1);
+        let token = keys.reset_keys()[0].token(&id);
+        let known = (place, Default::default());
+        rig.send_from_phone(header, &Watch::new(&id, &token, known, 7, asks).to_bytes());
+        token
+    };
+    let answer = |rig: &Rig, header: &Header| match soon("an answer", || rig.arrival()) {
+        Arrival::Phone {
+            to, from, bytes, ..
+        } if (to, from) == (header.client, header.public) => bytes,
+        other => panic!("{other:?}"),
+    };
+    // Gives the place in the word, and whether the kernel sent that.
+    let ask = |rig: &Rig, header: &Header, owner, place, asks| {
+        let before = rig.counter("xdp_watch_packets");
+        let token = send(rig, header, owner, place, asks);
+        let word = Word::read(&token, &answer(rig, header));
+        (
+            word.map(|it| it.place),
+            rig.counter("xdp_watch_packets") > before,
+        )
+    };
+    // A worker whose heartbeat is late leaves the kernel path for a moment.
+    for header in [(); 8].map(|()| random_header(&mut rng)) {
+        let place = soon("a word", || {
+            ask(&rig, &header, owner, Place::default(), false).0
+        });
+        soon("the kernel's word", || {
+            (ask(&rig, &header, owner, place, true) == (Some(place), true)).then_some(())
+        });
+        let (by_kernel, absorbed) = (
+            rig.counter("xdp_watch_packets"),
+            rig.counter("watches_absorbed"),
+        );
+        soon("the kernel to absorb one", || {
+            send(&rig, &header, owner, place, false);
+            (rig.counter("xdp_watch_packets") > by_kernel).then_some(())
+        });
+        assert!(rig.counter("watches_absorbed") > absorbed);
+        sleep(Duration::from_millis(50));
+        while rig.arrival().is_some() {}
+
+        let earlier = Owner {
+            incarnation: !owner.incarnation,
+            ..owner
+        };
+        assert!(!ask(&rig, &header, earlier, place, false).1);
+        assert!(!ask(&rig, &header, owner, place.shifted(), false).1);
+    }
+    assert_eq!(rig.counter("to_backend_packets"), 0);
+
+    let header = random_header(&mut rng);
+    let place = soon("a word", || {
+        ask(&rig, &header, owner, Place::default(), false).0
+    });
+    drop(rig.workers.remove(0));
+    soon("a reset", || {
+        let token = send(&rig, &header, owner, place, false);
+        sleep(Duration::from_millis(20));
+        let is_reset = |it| matches!(it, Arrival::Phone { bytes, .. } if bytes.ends_with(&token));
+        std::iter::from_fn(|| rig.arrival())
+            .any(is_reset)
+            .then_some(())
+    });
 }
 
 #[test]
@@ -409,6 +532,9 @@ fn where_it_cannot_run_the_error_says_why() {
         error("eth9"),
         "cannot use XDP on eth9: there is no such interface"
     );
+    network
+        .balancer
+        .shell("echo 0 > /proc/sys/net/ipv4/conf/lo/forwarding");
     assert!(error("lo").contains("sysctl -w net/ipv4/conf/lo/forwarding=1"));
     network
         .balancer
@@ -425,7 +551,7 @@ fn where_it_cannot_run_the_error_says_why() {
         network.range,
         network.state.path(),
     );
-    other.xdp = Some("arm".into());
+    other.xdp = "arm".into();
     let other = network.balancer.enter(|| Balancer::start(other)).unwrap();
     assert!(
         error("arm").ends_with("another XDP program is attached there"),
@@ -434,6 +560,86 @@ fn where_it_cannot_run_the_error_says_why() {
     );
     drop(other);
     network.start(Some("arm")).unwrap();
+}
+
+const HOOK: &str =
+    "nft add table ip t; nft 'add chain ip t c { type nat hook prerouting priority 0; }'";
+
+fn tc_filter(way: &str) -> String {
+    format!("tc qdisc add dev arm clsact; tc filter add dev arm {way} u32 match ip dport 9 0xffff")
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn by_default_it_gives_way_to_a_filter_that_comes_later() {
+    for filter in [HOOK, &tc_filter("ingress")] {
+        let network = Network::new("10.1.0.");
+        let (rig, mut rng) = (Rig::new(&network, Some("auto")), Rng::with_seed(9));
+        let keys = support::keys(support::secrets(), network.range);
+        let id = mint(&keys, 0, rig.workers[0].owner, 1);
+        let header = random_header(&mut rng);
+        rig.open_kernel_path(&header, &id, &mut rng);
+        network.balancer.shell(filter);
+        soon("the program's removal", || {
+            (!network.balancer.shell("ip link show arm").contains("xdp")).then_some(())
+        });
+        let by_sockets =
+            || rig.counter("to_backend_packets") - rig.counter("xdp_to_backend_packets");
+        let before = by_sockets();
+        soon("the socket path", || {
+            rig.send_from_phone(&header, &packet(&id, 100, &mut rng));
+            (by_sockets() > before).then_some(())
+        });
+        assert_eq!(rig.balancer.failure(), None);
+    }
+}
+
+#[test]
+#[ignore = "needs root and the kernel program"]
+fn by_default_it_runs_only_where_it_changes_nothing_but_the_cost() {
+    let second =
+        "ip link add other type veth; ip link set other up; ip route add 198.51.100.1 dev other";
+    for (inside, outside, is_used) in [
+        ("true", "true", true),
+        (
+            "nft add table ip t; nft add chain ip t unused",
+            "true",
+            true,
+        ),
+        (
+            "for it in lo:0 arm:1; do echo ${it#*:} > /proc/sys/net/ipv4/conf/${it%:*}/forwarding; done",
+            "true",
+            true,
+        ),
+        (HOOK, "true", false),
+        ("tc qdisc add dev arm clsact", "true", true),
+        (&tc_filter("ingress"), "true", false),
+        (&tc_filter("egress"), "true", false),
+        (second, "true", false),
+        (
+            "ip xfrm policy add dst 203.0.113.0/24 dir out action block",
+            "true",
+            false,
+        ),
+        (
+            "echo 0 > /proc/sys/net/ipv4/conf/lo/forwarding",
+            "true",
+            false,
+        ),
+        ("true", "ethtool -K wire gro off", false),
+    ] {
+        let network = Network::new("10.1.0.");
+        network.balancer.shell(inside);
+        network.outside.shell(outside);
+        let (rig, mut rng) = (Rig::new(&network, Some("auto")), Rng::with_seed(9));
+        let has_program = rig.balancer.counters().get("xdp_passed_packets").is_some();
+        assert_eq!(has_program, is_used, "after `{inside}` and `{outside}`");
+        if is_used {
+            let keys = support::keys(support::secrets(), network.range);
+            let id = mint(&keys, 0, rig.workers[0].owner, 1);
+            rig.open_kernel_path(&random_header(&mut rng), &id, &mut rng);
+        }
+    }
 }
 
 /// A receiver merges only datagrams that have a checksum, and drops those whose checksum is wrong.

@@ -7,40 +7,51 @@ use homing_fleet::bridge::{Due, OPENING, Phone, View};
 use ipnet::IpNet;
 use socket2::Socket;
 
-use crate::shared::{Place, Shared};
-use crate::stream::{Incoming, Outgoing, Stream};
+use crate::places::Place;
+use crate::shared::Shared;
+use crate::stream::{Incoming, Outgoing, READ_LEN, Stream};
 use crate::tunnel::Tunnel;
+use crate::web::Visitor;
 use crate::wire::{self, Ending, MAX_DATAGRAM, Message, Reader};
 
-pub(crate) struct Connection<'a> {
+pub(crate) struct Connection {
     pub stream: Stream,
     reader: Reader,
-    client: Client<'a>,
+    client: Client,
     accepted: Time,
+    /// Until it is a WebSocket, where web clients are served.
+    opening: Option<Box<Opening>>,
     /// Once it is a WebSocket.
     pub phone: Option<Phone>,
 }
 
+/// What a client has said so far, which a web thread reads again unless it asks for a bridge.
+#[derive(Default)]
+struct Opening {
+    text: Vec<u8>,
+    is_for_web: bool,
+}
+
 /// Who is at the other end, as far as is known yet.
-struct Client<'a> {
+struct Client {
     address: SocketAddr,
-    place: Place<'a>,
+    place: Place,
     owes_proxy_header: bool,
 }
 
 /// What a thread lends to the connection in hand.
 #[derive(Default)]
 pub(crate) struct Buffers {
-    incoming: Incoming,
-    outgoing: Outgoing,
+    pub incoming: Incoming,
+    pub outgoing: Outgoing,
     /// For [`Connection::send`].
     pub text: Vec<u8>,
 }
 
-impl<'a> Connection<'a> {
+impl Connection {
     pub fn new(
         now: Time,
-        shared: &'a Shared,
+        shared: &Shared,
         socket: Socket,
         peer: SocketAddr,
     ) -> Result<Self, Ending> {
@@ -54,6 +65,7 @@ impl<'a> Connection<'a> {
             stream: Stream::new(socket, admission.tls.clone())?,
             reader: Reader::default(),
             accepted: now,
+            opening: admission.web.map(|_| Box::default()),
             phone: None,
         })
     }
@@ -66,12 +78,14 @@ impl<'a> Connection<'a> {
         (tunnel, key): (&mut Tunnel, usize),
         buffers: &mut Buffers,
     ) -> Result<(), Ending> {
-        let mut bytes = self.stream.read(&mut buffers.incoming)?;
+        let mut bytes = self.stream.read(&mut buffers.incoming, READ_LEN)?;
         if self.client.owes_proxy_header {
             let Some((header, len)) = wire::proxy_header(bytes)? else {
                 return self.stream.keep(bytes);
             };
-            header.client.map_or(Ok(()), |it| self.client.rename(it))?;
+            header
+                .client
+                .map_or(Ok(()), |it| self.client.rename(shared, it))?;
             (self.client.owes_proxy_header, bytes) = (false, &mut bytes[len..]);
         }
         let has_room = self.stream.unsent_len() == 0;
@@ -80,7 +94,9 @@ impl<'a> Connection<'a> {
                 phone.on_message().or(Err(Ending::Flooding))?;
             }
             match (message, &mut self.phone) {
-                (Message::Datagram(datagram), Some(phone)) => tunnel.push(now, phone, &datagram),
+                (Message::Datagram(datagram), Some(phone)) => {
+                    _ = tunnel.push(now, phone, |room| Some(datagram.unmask(room).len()))
+                }
                 (Message::Request(request), _) => {
                     let client = &mut self.client;
                     if holds(
@@ -88,9 +104,10 @@ impl<'a> Connection<'a> {
                         client.address.ip(),
                     ) {
                         let ip = request.forwarded_for.ok_or(Ending::Proxy)?;
-                        client.rename((ip, client.address.port()).into())?;
+                        client.rename(shared, (ip, client.address.port()).into())?;
                     }
                     self.phone = Some(tunnel.enrol(self.accepted, client.address, key)?);
+                    tunnel.counts.opened += 1;
                     request.write_acceptance(&mut buffers.text);
                 }
                 // Not every ping need be answered (RFC 6455 §5.5.3).
@@ -101,7 +118,21 @@ impl<'a> Connection<'a> {
             }
             Ok(())
         };
-        let read = |text: &[u8]| self.reader.read(text, &mut take);
+        let read = |text: &[u8]| {
+            let Some(opening) = &mut self.opening else {
+                return self.reader.read(text, &mut take);
+            };
+            opening.text.extend_from_slice(text);
+            opening.is_for_web = opening.is_for_web
+                || match self.reader.read(text, &mut take) {
+                    read if self.reader.is_asked() => {
+                        self.opening = None;
+                        return read;
+                    }
+                    read => read.is_err(),
+                };
+            Ok(())
+        };
         self.stream.open(bytes, &mut buffers.outgoing, read)?;
         self.send(buffers)
     }
@@ -111,6 +142,20 @@ impl<'a> Connection<'a> {
         let sent = self.stream.send(&buffers.text, &mut buffers.outgoing);
         buffers.text.clear();
         sent
+    }
+
+    /// Its first request is not a phone's.
+    pub fn is_for_web(&self) -> bool {
+        self.opening.as_ref().is_some_and(|it| it.is_for_web)
+    }
+
+    pub fn into_visitor(self) -> Visitor {
+        Visitor {
+            stream: self.stream,
+            text: self.opening.unwrap_or_default().text,
+            address: self.client.address,
+            place: self.client.place,
+        }
     }
 
     /// Call about once a second.
@@ -136,17 +181,19 @@ impl<'a> Connection<'a> {
     }
 }
 
-impl Client<'_> {
-    fn rename(&mut self, address: SocketAddr) -> Result<(), Ending> {
+impl Client {
+    /// A proxy has named the client, whose share the place now comes from.
+    fn rename(&mut self, shared: &Shared, address: SocketAddr) -> Result<(), Ending> {
         self.address = canonical(address);
-        self.place.pass_to(self.address)
+        self.place = shared.take_place(self.address)?;
+        Ok(())
     }
 }
 
-fn canonical(address: SocketAddr) -> SocketAddr {
+pub(crate) fn canonical(address: SocketAddr) -> SocketAddr {
     (address.ip().to_canonical(), address.port()).into()
 }
 
-fn holds(networks: &[IpNet], ip: IpAddr) -> bool {
+pub(crate) fn holds(networks: &[IpNet], ip: IpAddr) -> bool {
     networks.iter().any(|it| it.contains(&ip))
 }

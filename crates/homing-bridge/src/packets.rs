@@ -7,6 +7,7 @@
 use std::io;
 use std::io::ErrorKind::{ConnectionAborted, WouldBlock};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use homing_fleet::Time;
@@ -17,11 +18,13 @@ use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use rustix::io::Errno;
 use slab::Slab;
 use socket2::Socket;
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::connection::{Buffers, Connection};
 use crate::shared::Shared;
 use crate::stream::WRITE_LEN;
 use crate::tunnel::Tunnel;
+use crate::web::Visitor;
 use crate::wire::{self, Ending, MAX_DATAGRAM};
 
 const PHONES_A_TURN: usize = 64;
@@ -51,10 +54,12 @@ pub(crate) struct PacketThread<'a> {
     /// The epoll sets of the WebSockets, and of the connections that are not yet.
     phones: OwnedFd,
     newcomers: OwnedFd,
-    connections: Slab<Connection<'a>>,
+    connections: Slab<Connection>,
     unsent: usize,
     tunnel: Tunnel,
     buffers: Buffers,
+    /// Each that waits there holds a place, so the queue has a bound.
+    web: UnboundedSender<Visitor>,
 }
 
 impl<'a> PacketThread<'a> {
@@ -62,6 +67,7 @@ impl<'a> PacketThread<'a> {
         shared: &'a Shared,
         listener: Socket,
         tunnel: homing_udp::Socket,
+        web: UnboundedSender<Visitor>,
     ) -> io::Result<Self> {
         let phones = epoll::create(CreateFlags::CLOEXEC)?;
         let newcomers = epoll::create(CreateFlags::CLOEXEC)?;
@@ -78,6 +84,7 @@ impl<'a> PacketThread<'a> {
             unsent: 0,
             tunnel: Tunnel::new(tunnel, shared.view.load_full()),
             buffers: Buffers::default(),
+            web,
         })
     }
 
@@ -86,11 +93,7 @@ impl<'a> PacketThread<'a> {
         let mut newcomers = Vec::with_capacity(NEWCOMERS_A_TURN);
         let mut received = RecvBatch::new(RECV_SLOTS);
         let (mut ticks, mut next_tick) = (0, Time::ZERO);
-        while !self
-            .shared
-            .is_stopped
-            .load(std::sync::atomic::Ordering::Relaxed)
-        {
+        while !self.shared.is_stopped.load(Relaxed) {
             wait(&self.phones, &mut phones, TICK)?;
             let now = self.shared.now();
             self.tunnel.view = self.shared.view.load_full();
@@ -204,6 +207,7 @@ impl<'a> PacketThread<'a> {
         }
         if let Some(listener) = self.listener.take_if(|_| !self.tunnel.view.accepts(now)) {
             epoll::delete(&self.newcomers, listener)?;
+            self.shared.listeners.fetch_sub(1, Relaxed);
         }
         let counts = std::mem::take(&mut self.tunnel.counts);
         self.shared.counts.lock().add(counts);
@@ -215,12 +219,12 @@ impl<'a> PacketThread<'a> {
     fn serve(
         &mut self,
         key: usize,
-        step: impl FnOnce(&mut Connection<'a>, &mut Tunnel, &mut Buffers) -> Result<(), Ending>,
+        step: impl FnOnce(&mut Connection, &mut Tunnel, &mut Buffers) -> Result<(), Ending>,
     ) {
         let Some(connection) = self.connections.get_mut(key) else {
             return;
         };
-        let needs = |it: &Connection<'_>| (it.phone.is_some(), it.stream.unsent_len() > 0);
+        let needs = |it: &Connection| (it.phone.is_some(), it.stream.unsent_len() > 0);
         let before = needs(connection);
         self.unsent -= connection.stream.unsent_len();
         let outcome = step(connection, &mut self.tunnel, &mut self.buffers).and_then(|()| {
@@ -241,6 +245,10 @@ impl<'a> PacketThread<'a> {
                 .and_then(|()| epoll::add(set(is_phone), &connection.stream, data, flags))
                 .or(Err(Ending::Full))
         });
+        if outcome.is_ok() && connection.is_for_web() {
+            _ = epoll::delete(&self.newcomers, &connection.stream);
+            return drop(self.web.send(self.connections.remove(key).into_visitor()));
+        }
         let Err(ending) = outcome else {
             return self.unsent += connection.stream.unsent_len();
         };

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use arc_swap::ArcSwap;
-use homing_fleet::Time;
 use homing_fleet::bridge::{Bridge, View};
-use homing_quic::shares::{Origin, Shares, is_spent};
+use homing_fleet::{State, Time};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Admission;
+use crate::places::{Place, Places};
 use crate::wire::Ending;
 
 pub(crate) struct Shared {
@@ -19,11 +19,16 @@ pub(crate) struct Shared {
     core: Mutex<Bridge>,
     pub view: ArcSwap<View>,
     pub admission: ArcSwap<Admission>,
-    /// The connections from each origin, and from all.
-    places: Mutex<(Shares, usize)>,
+    /// Of all connections, and of those that are web clients'.
+    places: Places,
+    pub web_places: Places,
+    /// The packet threads that still accept connections.
+    pub listeners: AtomicUsize,
     pub counts: Mutex<Counts>,
-    /// For each packet thread.
+    /// For each packet thread, and then for each web thread.
     pub ran_at: Mutex<Vec<Time>>,
+    /// When a drain enters its last third.
+    pub last_call: Mutex<Time>,
     pub drain_requested: AtomicBool,
     pub has_drained: AtomicBool,
     pub is_stopped: AtomicBool,
@@ -43,18 +48,14 @@ pub struct Counts {
     /// Connections that became WebSockets.
     pub opened: u64,
     pub closed: BTreeMap<Ending, u64>,
+    /// Web clients' answers, by the first digit of their status, from 1.
+    pub answers: [u64; 5],
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     pub packets: u64,
     pub bytes: u64,
-}
-
-/// One connection's share of `max_phones`, until it is dropped.
-pub(crate) struct Place<'a> {
-    shared: &'a Shared,
-    origin: Origin,
 }
 
 impl Shared {
@@ -64,9 +65,12 @@ impl Shared {
             view: core.view().clone().into(),
             core: core.into(),
             admission: ArcSwap::default(),
-            places: Mutex::default(),
+            places: Places::default(),
+            web_places: Places::default(),
+            listeners: threads.into(),
             counts: Mutex::default(),
-            ran_at: vec![Time::ZERO; threads].into(),
+            ran_at: vec![Time::ZERO; 2 * threads].into(),
+            last_call: Time::NEVER.into(),
             drain_requested: false.into(),
             has_drained: false.into(),
             is_stopped: false.into(),
@@ -79,41 +83,16 @@ impl Shared {
 
     pub fn core(&self) -> MutexGuard<'_, Bridge> {
         let mut core = self.core.lock();
-        core.set_phones(self.places.lock().1 as u32);
+        // A drain ends with its last connection. A phone that came just then would dial again, but a request would fail.
+        let expects_requests = core.state() == State::Draining
+            && self.listeners.load(Relaxed) > 0
+            && self.admission.load().web.is_some();
+        core.set_phones(self.places.taken().max(expects_requests.into()) as u32);
         core
     }
 
-    pub fn take_place(&self, client: SocketAddr) -> Result<Place<'_>, Ending> {
-        let (origin, (shares, taken)) = (client.into(), &mut *self.places.lock());
-        if is_spent(
-            shares.held(origin),
-            *taken,
-            self.admission.load().max_phones,
-        ) {
-            return Err(Ending::Full);
-        }
-        shares.add(origin, 1);
-        *taken += 1;
-        Ok(Place {
-            shared: self,
-            origin,
-        })
-    }
-}
-
-impl Place<'_> {
-    /// A proxy has named the client, whose share the place now comes from.
-    pub fn pass_to(&mut self, client: SocketAddr) -> Result<(), Ending> {
-        *self = self.shared.take_place(client)?;
-        Ok(())
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        let (shares, taken) = &mut *self.shared.places.lock();
-        shares.remove(self.origin, 1);
-        *taken -= 1;
+    pub fn take_place(&self, client: SocketAddr) -> Result<Place, Ending> {
+        self.places.take(client, self.admission.load().max_phones)
     }
 }
 
@@ -127,6 +106,7 @@ impl Counts {
         self.no_phone += more.no_phone;
         self.unsent += more.unsent;
         self.opened += more.opened;
+        (self.answers.iter_mut().zip(more.answers)).for_each(|(sum, more)| *sum += more);
         for (ending, count) in more.closed {
             *self.closed.entry(ending).or_default() += count;
         }

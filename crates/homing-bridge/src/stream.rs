@@ -2,7 +2,7 @@
 //! record is half read or half sent, so that an idle phone costs little more than its keys.
 
 use std::io::{ErrorKind, Read};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 
 use rustls::server::UnbufferedServerConnection;
@@ -12,7 +12,7 @@ use socket2::Socket;
 use crate::wire::Ending;
 
 /// The most that one connection is read in a turn, and that is sealed for one write.
-const READ_LEN: usize = 128 << 10;
+pub(crate) const READ_LEN: usize = 128 << 10;
 pub(crate) const WRITE_LEN: usize = 64 << 10;
 /// The longest TLS record. A handshake message may be no longer.
 const MAX_UNREAD: usize = 5 + (16 << 10) + 256;
@@ -47,17 +47,29 @@ impl Stream {
         })
     }
 
-    /// Gives what was kept unread, and what has come since. Pass it to `open` or `keep`.
-    pub fn read<'a>(&mut self, buffer: &'a mut Incoming) -> Result<&'a mut [u8], Ending> {
+    /// Gives what was kept unread, and at `most` so much that has come since. Pass it to `open` or `keep`.
+    pub fn read<'a>(
+        &mut self,
+        buffer: &'a mut Incoming,
+        most: usize,
+    ) -> Result<&'a mut [u8], Ending> {
         let (kept, rest) = buffer.0.split_at_mut(self.unread.len());
         kept.copy_from_slice(&self.unread);
         let len = kept.len()
-            + match self.socket.read(&mut rest[..READ_LEN]) {
+            + match self.socket.read(&mut rest[..most]) {
                 Ok(len @ 1..) => len,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 _ => return Err(Ending::Left),
             };
         Ok(&mut buffer.0[..len])
+    }
+
+    pub fn unread_len(&self) -> usize {
+        self.unread.len()
+    }
+
+    pub fn socket(&self) -> &Socket {
+        &self.socket
     }
 
     pub fn keep(&mut self, unread: &[u8]) -> Result<(), Ending> {
@@ -96,6 +108,18 @@ impl Stream {
         };
         let len = std::mem::take(&mut out.len);
         self.write(&out.bytes[..len]).and(sealed)
+    }
+
+    /// Tells the client that nothing was cut off.
+    pub fn send_end(&mut self, out: &mut Outgoing) -> Result<(), Ending> {
+        if let Some(tls) = self.tls.as_mut().filter(|_| !self.has_failed)
+            && let Ok(ConnectionState::WriteTraffic(mut traffic)) =
+                tls.process_tls_records(&mut self.unread).state
+        {
+            out.len +=
+                (traffic.queue_close_notify(&mut out.bytes[out.len..])).or(Err(Ending::Tls))?;
+        }
+        self.send(&[], out)
     }
 
     pub fn unsent_len(&self) -> usize {
@@ -165,6 +189,12 @@ fn advance(
 impl AsFd for Stream {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+impl AsRawFd for Stream {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
     }
 }
 

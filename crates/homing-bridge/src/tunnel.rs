@@ -1,4 +1,4 @@
-//! A packet thread's side towards the fleet.
+//! A thread's side towards the fleet.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -10,7 +10,7 @@ use homing_route::tunnel::HEADER_LEN;
 use homing_udp::{Envelope, RecvBatch, Room, SendBatch, Socket};
 
 use crate::Counts;
-use crate::wire::{Ending, MAX_DATAGRAM, Masked};
+use crate::wire::{Ending, MAX_DATAGRAM};
 
 /// Small enough to stay in a core's cache.
 const BATCH: Room = Room {
@@ -55,7 +55,6 @@ impl Tunnel {
             .find(|it| !self.keys.contains_key(it))
             .ok_or(Ending::Full)?;
         self.keys.insert(client, key);
-        self.counts.opened += 1;
         Ok(Phone::new(accepted, client, self.socket.local_addr()))
     }
 
@@ -63,19 +62,33 @@ impl Tunnel {
         self.keys.remove(&phone.client());
     }
 
+    pub fn key_of(&self, client: SocketAddr) -> Option<usize> {
+        self.keys.get(&client).copied()
+    }
+
+    /// `write` is given room for a datagram, and gives its length. False if it has none.
     #[inline]
-    pub fn push(&mut self, now: Time, phone: &mut Phone, datagram: &Masked<'_>) {
+    pub fn push(
+        &mut self,
+        now: Time,
+        phone: &mut Phone,
+        write: impl FnOnce(&mut [u8]) -> Option<usize>,
+    ) -> bool {
         if self.batch.is_full() {
             self.flush();
         }
         let (front, rest) = (self.batch.space(HEADER_LEN + MAX_DATAGRAM)).split_at_mut(HEADER_LEN);
-        let datagram = datagram.unmask(rest);
-        let Some((balancer, header)) = phone.forward(now, &self.view, datagram) else {
-            return self.counts.unsent += 1;
+        let Some(len) = write(rest) else {
+            return false;
         };
-        front.copy_from_slice(&header);
-        let len = HEADER_LEN + datagram.len();
-        self.batch.commit(Envelope::to(balancer), len);
+        match phone.forward(now, &self.view, &rest[..len]) {
+            Some((balancer, header)) => {
+                front.copy_from_slice(&header);
+                self.batch.commit(Envelope::to(balancer), HEADER_LEN + len);
+            }
+            None => self.counts.unsent += 1,
+        }
+        true
     }
 
     pub fn flush(&mut self) {

@@ -8,10 +8,9 @@ use homing_fleet::AddressError;
 use nix::errno::Errno;
 use nix::unistd::{AccessFlags, access};
 
-use crate::config::{self, Config, ConfigArgs};
+use crate::config::{Config, ConfigArgs};
 use crate::node::{self, Identity, Role, Tls};
 use crate::operator::NotYet;
-use crate::photos;
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
@@ -62,9 +61,10 @@ pub async fn run(args: CheckArgs) -> Result<String> {
     )?;
     match args.role {
         Some(Role::Balancer) => {
+            config.routes_to()?;
             let table = &config.balancer;
             let pinned = table.threads.filter(|_| table.pin == Some(true));
-            homing_balancer::check_host(pinned.map(Into::into), table.xdp.as_deref())?;
+            homing_balancer::check_host(pinned.map(Into::into), &table.xdp.as_str().into())?;
             lack = lack.or(absent_address(&config, Role::Balancer));
         }
         Some(Role::Bridge) => {
@@ -74,27 +74,21 @@ pub async fn run(args: CheckArgs) -> Result<String> {
             }
             lack = lack.or(absent_address(&config, Role::Bridge));
         }
+        Some(Role::Sidecar) => {
+            // They may be given on its command line instead.
+            if !config.backend.serves.is_all() {
+                config.check_sidecar()?;
+            }
+            lack = lack.or(absent_address(&config, Role::Sidecar));
+        }
         None if !holds_tls_files(&config) => lines.push(
             "applications  not checked: as on a balancer, no TLS file is here (see --role)".into(),
         ),
         _ => {
             let (report, doubt) = backend(&config)?;
-            node::check_gateway_ledger(&config).await?;
-            lines.extend(report);
-            lack = doubt.or(lack).or(absent_address(&config, Role::Backend));
-            if config.served_courier().is_some_and(|it| !it.discard) {
-                let (report, doubt) = photos::check(&config).await?;
-                lines.extend(report);
-                lack = lack.or(doubt);
-            }
-            if let Some(table) = config.served_courier().and_then(|it| it.jwt) {
-                table.check(&config).await?;
-                lines.push("JWTs          their keys can be fetched".into());
-            }
-            if let Some(table) = &config.dispatch {
-                lines.push(log_in(&config, table).await?);
-                lines.extend(streams(&config, table).await?);
-            }
+            let (servers, fault) = node::courier::check_servers(&config).await?;
+            lines.extend(report.into_iter().chain(servers));
+            lack = (doubt.or(lack).or(absent_address(&config, Role::Backend))).or(fault);
         }
     }
     lack.map_or(Ok(lines.join("\n")), |fault| Err(fault.into()))
@@ -109,8 +103,10 @@ fn absent_address(config: &Config, role: Role) -> Option<NotYet> {
             config.backend.direct_return.clone(),
         ),
         Role::Bridge => ("bridge.listen", vec![config.bridge.listen]),
+        // It gives this machine its public addresses.
+        Role::Sidecar => ("backend.serves", Vec::new()),
     };
-    let tunnel = format!("{}.tunnel", role.name());
+    let tunnel = format!("{}.tunnel", role.table());
     let mut addresses = Vec::from_iter(public.into_iter().map(|it| (key, it)));
     addresses.extend(config.tunnel(role).map(|it| (tunnel.as_str(), it)));
     addresses.push(("node.admin", config.node.admin));
@@ -124,30 +120,6 @@ fn absent_address(config: &Config, role: Role) -> Option<NotYet> {
             address.ip()
         )))
     })
-}
-
-/// A backend can work with some of its servers, so that is not an error.
-async fn log_in(config: &Config, table: &config::Dispatch) -> Result<String> {
-    let faults = node::dispatch::try_servers(config, table).await?;
-    let fault = format!(
-        "{}: {}",
-        config.origin.at("dispatch.nats"),
-        faults.join("; ")
-    );
-    ensure!(faults.len() < table.nats.0.len(), fault);
-    ensure!(faults.is_empty(), NotYet(fault));
-    Ok("dispatch      every server of NATS takes the login".into())
-}
-
-async fn streams(config: &Config, table: &config::Dispatch) -> Result<Vec<String>> {
-    let nats = node::dispatch::settings(config, table)?;
-    let report = (nats.streams.check(nats.servers, nats.access, &nats.prefix)).await;
-    let at = config.origin.at("dispatch.streams");
-    let fault = |causes: &[String]| format!("{at}: {}", causes.join("; "));
-    ensure!(report.faults.is_empty(), fault(&report.faults));
-    ensure!(report.doubts.is_empty(), NotYet(fault(&report.doubts)));
-    let lines = report.lines.iter().map(|it| format!("streams       {it}"));
-    Ok(lines.collect())
 }
 
 #[derive(Clone, Copy)]
@@ -203,14 +175,8 @@ fn backend(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
             named.with_context(|| config.origin.at("backend.tunnel"))?;
         }
     }
-    if let Some(courier) = config.served_courier() {
-        node::courier_settings(config, &courier)?;
-    }
-    config.services.open(config)?;
+    node::courier::check_settings(config)?;
     config.http3_gateway()?;
-    if let Some(table) = &config.dispatch {
-        node::dispatch::settings(config, table)?;
-    }
     expect_writable(config, "log.qlog", config.log.qlog.as_ref(), Kind::Folder)?;
     expect_writable(
         config,

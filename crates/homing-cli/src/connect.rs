@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use homing::{Client, Destination};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use homing::{Client, Destination, Watching};
 use homing_courier::{CourierClient, Name, TokenSource};
 use homing_gateway::{Standby, connect_with, open_forwarded};
 use rustls::RootCertStore;
@@ -52,6 +53,17 @@ pub struct ConnectArgs {
     /// Never use the system's second default route, as when that link is costly
     #[arg(long)]
     no_standby: bool,
+    /// When an idle client checks that the fleet can still reach it. The default does so for at most 10 s
+    /// after any traffic.
+    #[arg(long, value_name = "WHEN", default_value = "when-cheap", value_parser = watching())]
+    watch: Watching,
+}
+
+fn watching() -> impl TypedValueParser<Value = Watching> {
+    PossibleValuesParser::new(Watching::NAMES.map(|it| it.0)).map(|name| {
+        let named = Watching::NAMES.into_iter().find(|it| it.0 == name);
+        named.expect("the parser allows no other name").1
+    })
 }
 
 pub async fn run(args: ConnectArgs) -> Result<()> {
@@ -64,6 +76,7 @@ pub async fn run(args: ConnectArgs) -> Result<()> {
     let destination = args.destination().await?;
     let patience = destination.transport.handshake_timeout;
     let client = Client::without_path(destination)?;
+    client.set_watching(args.watch);
     if let Some(folder) = cache_folder() {
         client.remember_networks_in(folder.join("networks"));
     }

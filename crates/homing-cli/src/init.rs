@@ -1,9 +1,10 @@
 //! `homing init`: the files of a new fleet.
 
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use homing_fleet::Secrets;
 use ipnet::IpNet;
 use rcgen::{
@@ -24,8 +25,41 @@ const ROOT_DAYS: i64 = 3650;
 /// The file that tells the first balancers that no phone holds an ID yet.
 pub const NEW_FLEET: &str = "new-fleet";
 
+/// A dispatcher's certificate and key. It has signed itself, so a door that trusts it trusts no driver.
+pub const DISPATCHER: [&str; 2] = ["dispatcher.pem", "dispatcher.key"];
+
+type NewFile = (&'static str, String, Readers);
+
+/// What a fleet's backends serve.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Purpose {
+    /// Forward each stream to the TCP service that --to names, for clients that have a certificate
+    Tcp,
+    /// Pass HTTP/3 requests to the HTTP service that --to names
+    Http3,
+    /// A program or a QUIC server of your own
+    Own,
+    /// Durable uploads and route updates. On several machines it needs PostgreSQL.
+    #[cfg_attr(not(feature = "courier"), value(skip))]
+    Courier,
+}
+
+impl Purpose {
+    pub const DEFAULT: Option<Self> = match cfg!(feature = "courier") {
+        true => Some(Self::Courier),
+        false => None,
+    };
+}
+
 #[derive(clap::Args)]
 pub struct InitArgs {
+    /// What the fleet is for
+    #[arg(long = "for", value_name = "WHAT", required = Purpose::DEFAULT.is_none())]
+    #[cfg_attr(feature = "courier", arg(default_value = "courier"))]
+    pub purpose: Option<Purpose>,
+    /// The service behind a gateway, as each backend reaches it
+    #[arg(long, value_name = "HOST:PORT", required_if_eq_any = [("purpose", "tcp"), ("purpose", "http3")])]
+    pub to: Option<HostPort>,
     /// Where to write the files
     #[arg(long, default_value = ".")]
     pub dir: PathBuf,
@@ -35,7 +69,7 @@ pub struct InitArgs {
     /// How many balancers may run at once. Over half of them become `fleet.quorum`.
     #[arg(long, value_name = "N")]
     pub balancers: Option<NonZeroU16>,
-    /// The network that holds every backend. The narrower, the rarer a forged ID.
+    /// The network that holds every backend. Leave room to grow. A narrower one lets fewer forged IDs pass.
     #[arg(long, value_name = "CIDR", default_value = "127.0.0.1/32")]
     pub backend_network: IpNet,
     /// A name or address for the server's certificate (repeatable)
@@ -59,8 +93,13 @@ pub fn run(args: &InitArgs) -> Result<String> {
     args.write()?;
     let settings = args.dir.join("homing.toml");
     Ok(format!(
-        "Wrote {}, with the fleet's secret and certificates beside it.{}",
+        "Wrote {}, with the fleet's secret and certificates beside it.{}{}",
         settings.display(),
+        match args.purpose {
+            Some(Purpose::Courier) =>
+                "\nThis fleet is for the courier. `homing init --for` makes one for a TCP or HTTP service, which needs no store.",
+            _ => "",
+        },
         match args.balancers {
             Some(_) => "",
             None =>
@@ -74,6 +113,10 @@ impl InitArgs {
         PortRange::default()
             .within(self.backend_network)
             .context("--backend-network")?;
+        ensure!(
+            self.to.is_none() || matches!(self.purpose, Some(Purpose::Tcp | Purpose::Http3)),
+            "--to needs --for tcp or --for http3"
+        );
         let files = self.files()?;
         if let Some((name, ..)) = files.iter().find(|(name, ..)| self.dir.join(name).exists()) {
             bail!(
@@ -86,6 +129,15 @@ impl InitArgs {
         for (name, contents, readers) in files {
             files::write(&self.dir.join(name), contents, readers)?;
         }
+        #[cfg(feature = "courier")]
+        if self.purpose == Some(Purpose::Courier) {
+            self.make_store()?;
+        }
+        Ok(())
+    }
+
+    #[cfg(feature = "courier")]
+    fn make_store(&self) -> Result<()> {
         let photos = self.dir.join("photos");
         let settings = homing_store::Settings {
             id_file: Some(self.dir.join(crate::photos::ID_FILE)),
@@ -96,7 +148,7 @@ impl InitArgs {
         Ok(())
     }
 
-    fn files(&self) -> Result<Vec<(&'static str, String, Readers)>> {
+    fn files(&self) -> Result<Vec<NewFile>> {
         let mut params = certificate("Homing fleet root", &[], ROOT_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -116,15 +168,10 @@ impl InitArgs {
         )
         .context("--name")?;
         let client = leaf("client", &[], ExtendedKeyUsagePurpose::ClientAuth)?;
-        Ok(vec![
+        let mut files = vec![
             (
                 "fleet.secret",
                 Secrets::new(random()).to_file(),
-                Readers::Owner,
-            ),
-            (
-                "token.key",
-                hex::encode(random::<32>()) + "\n",
                 Readers::Owner,
             ),
             ("ca.pem", root.pem(), Readers::Anyone),
@@ -139,22 +186,63 @@ impl InitArgs {
                     .into(),
                 Readers::Anyone,
             ),
-            ("homing.toml", self.settings(), Readers::Anyone),
-        ])
+        ];
+        if self.purpose == Some(Purpose::Courier) {
+            let token_key = hex::encode(random::<32>()) + "\n";
+            files.push(("token.key", token_key, Readers::Owner));
+            files.extend(dispatcher()?);
+        }
+        files.push(("homing.toml", self.settings(), Readers::Anyone));
+        Ok(files)
+    }
+
+    /// A fleet on several machines tests its default route, by an address that is reserved for examples.
+    fn stand_in_for_phones(&self) -> IpAddr {
+        match self.backend_network.addr() {
+            IpAddr::V4(it) if it.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(it) if it.is_loopback() => Ipv6Addr::LOCALHOST.into(),
+            IpAddr::V4(_) => Ipv4Addr::new(198, 51, 100, 1).into(),
+            IpAddr::V6(_) => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1).into(),
+        }
+    }
+
+    fn applications(&self) -> String {
+        let to = toml::Value::from(self.to.as_ref().map_or(String::new(), HostPort::to_string));
+        match self.purpose {
+            Some(Purpose::Tcp) => format!(include_str!("init/tcp.toml.in"), to = to),
+            Some(Purpose::Http3) => format!(include_str!("init/http3.toml.in"), to = to),
+            Some(Purpose::Courier) => include_str!("init/courier.toml.in").into(),
+            Some(Purpose::Own) | None => String::new(),
+        }
     }
 
     fn settings(&self) -> String {
         let balancers: Vec<_> = self.balancer.iter().map(HostPort::to_string).collect();
         format!(
-            include_str!("homing.toml.in"),
+            include_str!("init/homing.toml.in"),
             balancers = toml::Value::from(balancers),
+            routes_to = toml::Value::from(vec![self.stand_in_for_phones().to_string()]),
             backend_network = self.backend_network,
+            applications = self.applications(),
             quorum = self.balancers.map_or("# quorum = 1".into(), |it| format!(
                 "quorum = {}",
                 homing_fleet::quorum_of(it.get().into())
             )),
         )
     }
+}
+
+pub fn dispatcher() -> Result<[NewFile; 2]> {
+    let (mut params, key) = (certificate("dispatcher", &[], ROOT_DAYS)?, key_pair()?);
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    Ok([
+        (
+            DISPATCHER[0],
+            params.self_signed(&key)?.pem(),
+            Readers::Anyone,
+        ),
+        (DISPATCHER[1], key.serialize_pem(), Readers::Owner),
+    ])
 }
 
 /// P-256, which every client takes and which is the cheapest curve to sign handshakes with.

@@ -3,6 +3,9 @@
 //!
 //! Each command has a module, and this file only chooses among them.
 
+// Some shared helpers serve only the courier. The full build finds those that serve nothing.
+#![cfg_attr(not(feature = "courier"), allow(dead_code, unused_imports))]
+
 mod check;
 mod config;
 mod connect;
@@ -13,10 +16,14 @@ mod logging;
 mod node;
 mod operator;
 mod pem;
+#[cfg(feature = "courier")]
 mod photos;
 mod program;
 mod shell;
 mod signals;
+#[cfg(feature = "courier")]
+mod streams;
+#[cfg(feature = "courier")]
 mod token;
 mod up;
 
@@ -29,8 +36,10 @@ use clap::Parser;
 #[cfg(feature = "simulator")]
 use homing_sim::command::{self as simulator, DemoArgs, SimArgs};
 
+pub use node::{Application, Drain, Pass, Wait};
 use operator::NotYet;
 pub use program::Program;
+pub use prometheus_client;
 
 const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("HOMING_COMMIT"), ")");
 
@@ -41,40 +50,50 @@ enum Command {
     /// Watch a local fleet carry phones through a storm, an attack and a crash
     #[cfg(feature = "simulator")]
     Demo(DemoArgs),
-    /// Run a scenario file against a fleet
-    #[cfg(feature = "simulator")]
-    Sim(SimArgs),
-    /// Run a local fleet in the foreground
+    /// Run a whole fleet on this machine, in the foreground
     Up(up::UpArgs),
+    /// Carry connections to a local TCP port over one session, which survives a change of network
+    Connect(connect::ConnectArgs),
     /// Write the settings, secret and certificates of a new fleet
     Init(init::InitArgs),
     /// Check the settings and every file that they name
     Check(check::CheckArgs),
-    /// Run a balancer
+    /// Run a balancer, which passes each packet to the backend that holds its session
     Balancer(node::PublicArgs),
-    /// Run a backend
+    /// Run a backend, which holds sessions and serves the application that the settings name
     Backend(node::backend::BackendArgs),
-    /// Run a bridge, for phones whose network blocks UDP
+    /// Run a bridge, which serves browsers, and phones whose network blocks UDP, on TCP
     Bridge(node::PublicArgs),
-    /// Carry a local TCP port over one roaming session
-    Connect(connect::ConnectArgs),
-    /// Show each node's state, load, key epoch and version. Exits with 1 if a balancer is missing.
+    /// Make another QUIC server on this machine a backend
+    Sidecar(node::sidecar::SidecarArgs),
+    /// Show each node's state, load, key epoch and version. Exits with 1 if something is missing.
     Status(operator::status::StatusArgs),
-    /// Show a driver's sessions on every backend. Exits with 1 if one does not answer.
-    Sessions(operator::driver::DriverArgs),
-    /// Have every backend write qlogs of a driver's sessions, for a while
-    Trace(operator::driver::TraceArgs),
-    /// Rotate the ID key, or replace the fleet secret
-    Keys(operator::keys::KeysArgs),
     /// Ask a node to hand over its traffic and exit
     Drain(operator::drain::DrainArgs),
+    /// Show, rotate or replace the fleet's keys
+    Keys(operator::keys::KeysArgs),
     /// Look inside a connection ID
     #[command(subcommand)]
     Id(operator::id::IdCommand),
-    /// Sign a driver's token for the courier application
+    /// Courier: sign a token for a driver
+    #[cfg(feature = "courier")]
     Token(token::TokenArgs),
-    /// Create the photo store, or list, read or import photos
+    /// Courier: show a driver's sessions, and why the last ones dropped. Exits with 1 if a backend does not answer.
+    #[cfg(feature = "courier")]
+    Sessions(operator::driver::DriverArgs),
+    /// Courier: have every backend trace a driver's packets for a while, as qlog files
+    #[cfg(feature = "courier")]
+    Trace(operator::driver::TraceArgs),
+    /// Courier: create, read, check or mend the photo store and its ledger
+    #[cfg(feature = "courier")]
     Photos(photos::PhotosArgs),
+    /// Courier: create the NATS streams that keep events
+    #[command(subcommand)]
+    #[cfg(feature = "courier")]
+    Streams(streams::StreamsCommand),
+    /// Play a scenario file of phones, networks and faults against a fleet
+    #[cfg(feature = "simulator")]
+    Sim(SimArgs),
     /// Print the script that completes commands in a shell
     Completions { shell: clap_complete::Shell },
     /// Write the man pages into a folder
@@ -93,16 +112,23 @@ fn run_command() -> ExitCode {
         Command::Check(args) => block_on(check::run(args)).and_then(print),
         Command::Balancer(args) => block_on(args.run::<homing_balancer::Balancer>()),
         Command::Backend(args) => block_on(node::backend::run(args)),
+        Command::Sidecar(args) => block_on(node::sidecar::run(args)),
         Command::Bridge(args) => block_on(args.run::<node::bridge::Bridge>()),
         Command::Connect(args) => block_on(connect::run(args)),
         Command::Status(args) => block_on(operator::status::run(args)),
+        #[cfg(feature = "courier")]
         Command::Sessions(args) => block_on(operator::driver::run(args, None)),
+        #[cfg(feature = "courier")]
         Command::Trace(args) => block_on(operator::driver::run(args.driver, Some(args.time))),
         Command::Keys(args) => block_on(operator::keys::run(args)).and_then(print),
         Command::Drain(args) => block_on(operator::drain::run(args)).and_then(print),
         Command::Id(args) => block_on(operator::id::run(args)).and_then(print),
+        #[cfg(feature = "courier")]
         Command::Token(args) => token::run(&args).and_then(print),
+        #[cfg(feature = "courier")]
         Command::Photos(args) => block_on(photos::run(args)),
+        #[cfg(feature = "courier")]
+        Command::Streams(args) => block_on(streams::run(args)).and_then(print),
         Command::Completions { shell } => shell::completions(shell).and_then(print),
         Command::Man { dir } => shell::write_man_pages(&dir),
     };

@@ -10,8 +10,7 @@ use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::ParsedCertificate;
-use x509_parser::oid_registry::OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER;
-use x509_parser::prelude::{ASN1Time, GeneralName, X509Certificate};
+use x509_parser::prelude::{ASN1Time, GeneralName, ParsedExtension, X509Certificate};
 
 use crate::files::{self, unmarked};
 
@@ -143,26 +142,33 @@ pub fn names(chain: &[CertificateDer<'_>]) -> Result<Vec<String>> {
     Ok(all.filter_map(name).collect())
 }
 
-/// The name and the key's identifier of the first certificate's issuer.
-fn issuer<'a>(chain: &'a [CertificateDer<'_>]) -> Result<(Vec<u8>, Option<&'a [u8]>)> {
-    let leaf = parse(&chain[0])?;
-    let key = leaf.get_extension_unique(&OID_X509_EXT_AUTHORITY_KEY_IDENTIFIER)?;
-    Ok((leaf.issuer().as_raw().to_vec(), key.map(|it| it.value)))
+/// Whether two chains' first certificates name one issuer, and one key of its if both name any.
+fn share_an_issuer(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<bool> {
+    let leaves = [parse(&old[0])?, parse(&new[0])?];
+    let [old_key, new_key] = leaves.each_ref().map(|leaf| {
+        leaf.iter_extensions()
+            .find_map(|it| match it.parsed_extension() {
+                ParsedExtension::AuthorityKeyIdentifier(it) => it.key_identifier.as_ref(),
+                _ => None,
+            })
+    });
+    Ok(leaves[0].issuer().as_raw() == leaves[1].issuer().as_raw()
+        && old_key.zip(new_key).is_none_or(|(old, new)| old == new))
 }
 
 /// Fails if the `new` chain lacks an issuer that phones are not known to trust, or every name that they can dial.
 pub fn ensure_successor(old: &[CertificateDer<'_>], new: &[CertificateDer<'_>]) -> Result<()> {
     const UNTRUSTED: &str =
         "nothing shows that phones trust its issuer: if they do, restart the node";
-    let had_its_issuer = ensure_issued(old).is_ok();
-    if had_its_issuer || issuer(old)? != issuer(new)? {
+    // A certificate does not say whether its issuer is a root, so a new one must be shown.
+    if ensure_issued(old).is_ok() || !share_an_issuer(old, new)? {
         ensure_linked(new).context(UNTRUSTED)?;
+        ensure!(
+            ensure_issued(new).is_ok(),
+            "the certificate of {} must follow the first, since {UNTRUSTED}",
+            parse(&new[0])?.issuer()
+        );
     }
-    ensure!(
-        !had_its_issuer || ensure_issued(new).is_ok(),
-        "the certificate of {} must follow the first, since {UNTRUSTED}",
-        parse(&new[0])?.issuer()
-    );
     let (old, new) = (names(old).unwrap_or_default(), names(new)?);
     let covers = |pattern: &str, name: &str| {
         let parent = name.split_once('.').map(|it| it.1);
@@ -280,9 +286,13 @@ mod tests {
         let [issuer, other, namesake] = ["r11", "r10", "r11"].map(authority);
         let mut leaf = named("a.example");
         leaf.use_authority_key_identifier_extension = true;
-        let new = chain(leaf.clone(), &issuer, &[&other]);
         for trusted in [&other, &namesake] {
-            ensure_successor(&chain(leaf.clone(), trusted, &[]), &new).unwrap_err();
+            let old = chain(leaf.clone(), trusted, &[]);
+            let judge = |rest: &[_]| ensure_successor(&old, &chain(leaf.clone(), &issuer, rest));
+            judge(&[&other]).unwrap_err();
+            judge(&[]).unwrap_err();
+            judge(&[&issuer]).unwrap();
+            ensure_successor(&old, &chain(leaf.clone(), trusted, &[])).unwrap();
         }
     }
 

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::config::{ConfigArgs, HostPort, Override, Services};
 use crate::files::{self, Readers};
 use crate::host;
-use crate::init::{InitArgs, NEW_FLEET};
+use crate::init::{InitArgs, Purpose};
 use crate::node::{self, Role};
 use crate::report;
 use crate::signals::{Request, Signals};
@@ -33,11 +33,13 @@ const POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub struct UpArgs {
-    /// Holds the fleet's files. Those already there are kept.
+    /// The folder for the fleet's files. Any that are already there are kept.
     #[arg(long)]
     dir: PathBuf,
+    /// How many balancers to run
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=64))]
     balancers: u16,
+    /// How many backends to run
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=256))]
     backends: u16,
     /// The public address that the balancers share on UDP, and that a bridge has on TCP. Port 0 picks one.
@@ -46,13 +48,14 @@ pub struct UpArgs {
     /// Run no bridge, and leave that TCP port to another program
     #[arg(long)]
     no_bridge: bool,
-    /// Let drivers open streams to this service, as in api=http://127.0.0.1:8080 (repeatable)
+    /// Let drivers open streams to this service, as in api=http://127.0.0.1:8080 (repeatable). It is told
+    /// who calls only if its URL ends in ?key_file=PATH or ?identity=plain
     #[arg(long, value_name = "NAME=URL", value_parser = Services::parse_one)]
     service: Vec<Override>,
     /// Forward each stream to this TCP service, in place of serving the courier application
     #[arg(long, value_name = "HOST:PORT")]
     forward: Option<HostPort>,
-    /// Forward for clients that have no certificate
+    /// With --forward, also let in clients that have no certificate
     #[arg(long, requires = "forward")]
     anonymous: bool,
     /// Pass HTTP/3 requests to this HTTP service
@@ -111,6 +114,7 @@ pub async fn run(args: UpArgs) -> Result<()> {
             .flat_map(|node| &node.argv)
             .any(|it| match it.split_once('=') {
                 Some(("dispatch.nats", urls)) => urls.contains('@'),
+                #[cfg(feature = "courier")]
                 Some(("courier.ledger", urls)) => crate::photos::has_password(urls),
                 _ => false,
             });
@@ -208,6 +212,8 @@ impl UpArgs {
         let mut overrides = vec![
             Override::new("log", "format", "text"),
             Override::new("balancer", "shared", true),
+            // No other machine could take over from one that has lost its route.
+            Override::new("balancer", "routes_to", vec!["127.0.0.1"]),
             // A folder may have been made for another number of balancers.
             Override::new(
                 "fleet",
@@ -218,6 +224,8 @@ impl UpArgs {
         if let Some(service) = &self.forward {
             overrides.push(Override::new("forward", "to", service.to_string()));
             overrides.push(Override::new("forward", "anonymous", self.anonymous));
+            #[cfg(not(feature = "courier"))]
+            overrides.push(Override::new("forward", "revocable", false));
         }
         if let Some(service) = &self.http3 {
             overrides.push(Override::new("http3", "to", service.to_string()));
@@ -236,6 +244,9 @@ impl UpArgs {
         let ip = IpAddr::from(Ipv4Addr::from_bits(0x7f80_0000 | std::process::id()));
         let ports = FIRST_BALANCER_PORT..FIRST_BALANCER_PORT + self.balancers;
         InitArgs {
+            // With the courier's files, the folder can serve any application later.
+            purpose: Purpose::DEFAULT.or(Some(Purpose::Own)),
+            to: None,
             dir: dir.to_owned(),
             balancers: NonZeroU16::new(self.balancers),
             balancer: ports.map(|port| SocketAddr::new(ip, port).into()).collect(),
@@ -248,7 +259,7 @@ impl UpArgs {
 
 impl Manifest {
     async fn start(args: &UpArgs, dir: &Path) -> Result<Self> {
-        let settings = ConfigArgs {
+        let mut settings = ConfigArgs {
             config: dir.join("homing.toml"),
             set: args.overrides(),
         };
@@ -256,12 +267,14 @@ impl Manifest {
             args.init(dir)?;
         }
         let config = settings.load()?;
-        if config.served_courier().is_some() || node::gateway_ledger(&config)?.is_some() {
-            // Lost state is no sign of a new fleet.
-            let has_run = dir.join("state").try_exists()? || !dir.join(NEW_FLEET).try_exists()?;
-            crate::photos::prepare(&config, has_run).await?;
-        }
+        settings.set.extend(config.no_identity_unless_chosen());
+        #[cfg(feature = "courier")]
+        node::courier::up::prepare(&config, dir).await?;
         let seed = config.seeds().await?[0];
+        #[cfg(feature = "courier")]
+        if args.nats.is_some() {
+            (settings.set).extend(node::courier::up::door(&config, dir, seed.ip())?);
+        }
         let ports = config.fleet.backend_ports;
         let threads = args.threads();
         ensure!(

@@ -86,6 +86,14 @@ impl Run {
             );
         }
         assert_eq!(report["checks"]["P10"], report["photos"]["confirmed"]);
+        let traffic = |name: &str| report["traffic"][name].as_u64().unwrap();
+        let forwardable = traffic("datagrams_in") - traffic("watches");
+        let most = traffic("datagrams_in") + report["attack"]["sent"].as_u64().unwrap();
+        let reached = traffic("datagrams_to_backends");
+        assert!(
+            (forwardable / 2..=most).contains(&reached),
+            "{reached} of {most}"
+        );
         assert!(!text.contains("crashed"), "{text}");
     }
 }

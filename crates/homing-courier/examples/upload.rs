@@ -1,4 +1,4 @@
-//! Uploads one file to a fleet, and waits for its receipt. `docs/courier.md` shows how to run it.
+//! Uploads one file to a fleet, and waits for its receipt. `docs/guide-fleet.md` shows how to run it.
 
 use std::error::Error;
 

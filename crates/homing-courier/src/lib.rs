@@ -26,13 +26,15 @@ pub use item::{Headers, HeadersTooLarge, Item, ItemId, Priority, SMALL_ITEM_BYTE
 pub use jwt::JwtVerifier;
 pub use name::{InvalidName, Name};
 pub use protocol::{
-    ALPN, Config, Fault, Load, Mark, Origin, PingBacklog, PingOutcome, Progress, Refusal,
-    UpdateError, UpdateId, UpdateLabel, UpdateOutcome,
+    ALPN, Config, Fault, Latest, LatestError, Load, MAX_LATEST_BYTES, MAX_LATEST_KEYS, Mark,
+    Origin, PingBacklog, PingOutcome, Progress, Refusal, UpdateError, UpdateId, UpdateLabel,
+    UpdateOutcome,
 };
 #[cfg(feature = "server")]
 pub use server::{
-    Activity, ActivityKind, Courier, Departure, Guard, Notice, PendingUpdate, Ping, PingOwner,
-    PingTicket, Presence, Tunnel, Visit, inquiry,
+    Activity, ActivityKind, Bearer, Courier, Departure, Fate, Guard, LedgerTime, Notice,
+    PendingUpdate, Permit, Ping, PingOwner, PingTicket, Poster, Presence, Recipient, Tunnel, Visit,
+    inquiry,
 };
 pub use service::{ServiceCode, ServiceStream};
 #[cfg(feature = "server")]

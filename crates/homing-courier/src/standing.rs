@@ -40,8 +40,8 @@ impl Standing {
         self.lacks_dispatch.get_or_init(|| Box::new(is_left_out));
     }
 
-    /// Has the server also be impaired while it cannot read the revocations, or lacks the keys of JWTs.
-    /// Not knowing who is revoked counts as a store that fails. The courier also learns the fleet's time.
+    /// Has the server also be impaired while it cannot read the revocations, or lacks keys for tokens.
+    /// A lease whose term has ended counts as a store that fails.
     pub fn follow_revocations(&self, courier: Courier) {
         self.courier.get_or_init(|| courier);
     }
@@ -57,16 +57,16 @@ impl Standing {
         move |store| {
             let server = self.server.upgrade()?;
             let (others, courier) = (server.others(), self.courier.get());
-            courier.inspect(|it| it.compare_clocks(&server));
-            let is_holding = !courier.is_none_or(Courier::is_serving);
-            let store = if is_holding {
+            let is_holding = courier.is_some_and(|it| !it.admits() || it.is_closed());
+            let is_unleased = !courier.is_none_or(Courier::passes_traffic);
+            let store = if is_unleased {
                 Condition::Failing
             } else {
                 store
             };
-            // Phones that are not served at all are better off even on the last few that work.
+            // Phones that reach no service are better off even on the last few that work.
             let rivals = others.map(|it| Takers {
-                impaired: it.impaired * u32::from(!is_holding),
+                impaired: it.impaired * u32::from(!is_unleased),
                 ..it
             });
             let left_out_of = match comparison.look(store, rivals) {
@@ -74,12 +74,10 @@ impl Standing {
                 false => (self.lacks_dispatch.get().is_some_and(|it| it())).then_some("dispatch"),
             };
             let is_emptying = left_out_of.is_some();
-            // Its clock may be the sound one, so that is no reason to fill a cordoned backend.
-            let is_ahead = courier.is_some_and(Courier::is_too_far_ahead);
             let is_impaired = is_emptying
+                || is_holding
                 || comparison.is_impaired(store)
-                || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys())
-                || is_ahead && server.has_stand_in();
+                || !courier.is_none_or(|it| it.is_in_touch() && it.has_keys());
             if let (Some(service), false) = (left_out_of, switches.1) {
                 tracing::warn!("other backends can use {service}; sending phones to them");
             }

@@ -1,12 +1,15 @@
 //! Signed driver tokens: `v1.DRIVER.EXPIRY.MAC`.
 //!
-//! A company's JWT travels as `jwt.DRIVER.JWT`. Only the backend knows which claim names the driver,
-//! so it checks that the phone has taken the token for the same one.
+//! One with topics is `v1.DRIVER.EXPIRY.TOPIC~TOPIC~MAC`. No app reads the last part, so every release carries it.
+//!
+//! A company's JWT travels as `jwt.DRIVER.JWT`. The app and the backend are each told which claim names
+//! the driver, and the backend checks that both have found the same one.
 
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde_json::Value;
+use thin_vec::ThinVec;
 use zeroize::Zeroizing;
 
 use crate::Name;
@@ -14,6 +17,10 @@ use crate::Name;
 /// A token with the longest name has 154 bytes. A much longer one would not fit in a hello.
 const MAX_TOKEN_BYTES: usize = 500;
 pub(crate) const MAX_JWT_BYTES: usize = 8192;
+/// The claim of a JWT that names its driver, unless another is chosen.
+pub(crate) const SUBJECT: &str = "sub";
+/// A token's further topics are ignored.
+pub const MAX_TOPICS: usize = 16;
 
 /// Signs and verifies driver tokens. The company's login service and the backends share it.
 #[derive(Clone, Debug)]
@@ -26,6 +33,15 @@ pub(crate) struct KeyId([u8; 7]);
 impl KeyId {
     pub fn from_digest(digest: impl AsRef<[u8]>) -> Self {
         Self(*digest.as_ref().first_chunk().expect("a digest is longer"))
+    }
+
+    pub fn fingerprint(self) -> u64 {
+        self.0.iter().fold(0, |all, &it| all << 8 | u64::from(it))
+    }
+
+    #[cfg(feature = "server")]
+    pub fn from_fingerprint(fingerprint: u64) -> Self {
+        Self::from_digest(&fingerprint.to_be_bytes()[1..])
     }
 
     /// The same key under these terms, which [`Self::has_terms`] can tell without the key.
@@ -60,8 +76,7 @@ impl TokenKey {
 
     /// Names the key, and does not reveal it.
     pub fn fingerprint(&self) -> u64 {
-        let digest = hmac::sign(&self.0, b"fingerprint");
-        u64::from_le_bytes(*digest.as_ref().first_chunk().expect("a digest is longer"))
+        self.1.fingerprint()
     }
 
     pub(crate) fn id(&self) -> KeyId {
@@ -82,15 +97,31 @@ impl TokenKey {
 
     /// A token that opens sessions for `driver` until `expiry_s`, in Unix time.
     pub fn sign(&self, driver: &Name, expiry_s: u64) -> String {
-        let claim = format!("v1.{}.{expiry_s}", BASE64.encode(driver.as_bytes()));
-        let mac = BASE64.encode(hmac::sign(&self.0, claim.as_bytes()));
-        format!("{claim}.{mac}")
+        (self.sign_with_topics(driver, expiry_s, &[])).expect("any name fits")
+    }
+
+    /// The same, for a driver whom updates to these topics are to reach. `None` if they are too many or too long.
+    pub fn sign_with_topics(
+        &self,
+        driver: &Name,
+        expiry_s: u64,
+        topics: &[Name],
+    ) -> Option<String> {
+        let mut token = format!("v1.{}.{expiry_s}.", BASE64.encode(driver.as_bytes()));
+        token.extend(topics.iter().map(|it| BASE64.encode(it.as_bytes()) + "~"));
+        let mac = hmac::sign(&self.0, &token.as_bytes()[..token.len() - 1]);
+        BASE64.encode_string(mac, &mut token);
+        (token.len() <= MAX_TOKEN_BYTES && topics.len() <= MAX_TOPICS).then_some(token)
     }
 
     pub fn verify(&self, token: &str, now_s: u64) -> Result<Name, TokenError> {
-        let (claim, mac) = token.rsplit_once('.').ok_or(TokenError::Malformed)?;
+        let (claim, last) = token.rsplit_once('.').ok_or(TokenError::Malformed)?;
+        let (signed, mac) = match last.contains('~') {
+            true => token.rsplit_once('~').expect("it has one"),
+            false => (claim, last),
+        };
         let mac = BASE64.decode(mac).map_err(|_| TokenError::Malformed)?;
-        hmac::verify(&self.0, claim.as_bytes(), &mac).map_err(|_| TokenError::WrongSignature)?;
+        hmac::verify(&self.0, signed.as_bytes(), &mac).map_err(|_| TokenError::WrongSignature)?;
         let (driver, expiry_s) = parse_claim(claim).ok_or(TokenError::Malformed)?;
         if now_s >= expiry_s {
             return Err(TokenError::Expired);
@@ -105,20 +136,34 @@ pub(crate) fn claim(token: &str) -> Option<(Name, u64)> {
     parse_claim(claim).filter(|_| token.len() <= MAX_TOKEN_BYTES)
 }
 
-/// The driver whom a token in a hello names, whoever signed it.
-pub(crate) fn bearer(token: &str) -> Option<Name> {
-    split_jwt(token).0.or_else(|| Some(prepare(token, None)?.0))
+/// The topics that a token in a hello names, whoever signed it. A JWT has a list or one name in its claim `topics`.
+pub(crate) fn topics(token: &str) -> ThinVec<Name> {
+    if claim(token).is_some() {
+        let listed = token.rsplit('.').next().and_then(|it| it.rsplit_once('~'));
+        let topics = listed.into_iter().flat_map(|it| it.0.split('~'));
+        let named = topics.filter_map(|it| Name::from_bytes(&BASE64.decode(it).ok()?).ok());
+        return named.take(MAX_TOPICS).collect();
+    }
+    let claims = claims_of(split_jwt(token).1).unwrap_or_default();
+    let listed = claims["topics"].as_array();
+    let topics = listed.map_or(std::slice::from_ref(&claims["topics"]), Vec::as_slice);
+    topics.iter().filter_map(name_in).take(MAX_TOPICS).collect()
 }
 
-/// Gives the driver whom an app's token names, and the token as a hello carries it. A JWT names
-/// `expected` if any of its claims does, and otherwise its subject.
-pub(crate) fn prepare(token: &str, expected: Option<&Name>) -> Option<(Name, String)> {
+/// The driver whom a token in a hello names, whoever signed it.
+pub(crate) fn bearer(token: &str) -> Option<Name> {
+    split_jwt(token)
+        .0
+        .or_else(|| Some(prepare(token, SUBJECT)?.0))
+}
+
+/// Gives the driver whom an app's token names, and the token as a hello carries it. A JWT names its
+/// driver in `naming_claim`.
+pub(crate) fn prepare(token: &str, naming_claim: &str) -> Option<(Name, String)> {
     if let Some((driver, _)) = claim(token) {
         return Some((driver, token.into()));
     }
-    let claims = claims_of(token)?;
-    let mut names = claims.as_object()?.values().filter_map(name_in);
-    let driver = (names.find(|it| Some(it) == expected)).or_else(|| name_in(&claims["sub"]))?;
+    let driver = name_in(&claims_of(token)?[naming_claim])?;
     let carried = format!("jwt.{}.{token}", BASE64.encode(driver.as_bytes()));
     (token.len() <= MAX_JWT_BYTES).then_some((driver, carried))
 }
@@ -127,11 +172,14 @@ pub(crate) fn is_jwt(token: &str) -> bool {
     token.len() <= MAX_JWT_BYTES && claims_of(token).is_some()
 }
 
-/// Whether it is a JWT with some claim that could be a driver's name.
+/// Each claim of a JWT that could be a driver's name.
 #[cfg(feature = "client")]
-pub(crate) fn may_name_a_driver(token: &str) -> bool {
-    let has_name = |it: Value| Some(it.as_object()?.values().any(|it| name_in(it).is_some()));
-    is_jwt(token) && claims_of(token).and_then(has_name) == Some(true)
+pub(crate) fn names_in(token: &str) -> Vec<(String, Name)> {
+    let Some(Value::Object(claims)) = claims_of(token).filter(|_| is_jwt(token)) else {
+        return Vec::new();
+    };
+    let named = |(claim, value)| Some((claim, name_in(&value)?));
+    claims.into_iter().filter_map(named).collect()
 }
 
 /// A JWT's claims, whoever signed it.
@@ -176,6 +224,55 @@ mod tests {
 
     /// Made with Python's `hmac` and `base64`, as the manual describes.
     const SAMPLE: &str = "v1.ZHJpdmVyLTE3.2000000000.JQWT4LnPXm-WiKbl2xeijHGb2wV-Qo3YXjh8JU-zWC8";
+
+    #[test]
+    fn topics_are_signed_with_the_rest_and_hidden_from_no_backend() {
+        let (key, driver) = (TokenKey::new(&[7; 32]), Name::from(17));
+        let named = ["depot.7", "~ é"].map(|it| it.parse().unwrap());
+        let token = key.sign_with_topics(&driver, 9, &named).unwrap();
+        assert_eq!(key.verify(&token, 0), Ok(driver.clone()));
+        assert_eq!(
+            (claim(&token), &topics(&token)[..]),
+            (Some((driver.clone(), 9)), &named[..])
+        );
+
+        let plain = key.sign(&driver, 9);
+        assert!(topics(&plain).is_empty());
+        let (start, mac) = plain.rsplit_once('.').unwrap();
+        let other_mac = token.rsplit('~').next().unwrap();
+        for forged in [
+            format!("{start}.ZGVwb3QuNw~{mac}"),
+            format!("{start}.~{mac}"),
+            format!("{start}~{mac}"),
+            format!("{start}.ZGVwb3QuNw~{other_mac}"),
+            format!("{start}.{other_mac}"),
+            token.replace('~', "."),
+        ] {
+            assert!(key.verify(&forged, 0).is_err(), "{forged}");
+        }
+        let long = vec!["a".repeat(64).parse().unwrap(); 6];
+        assert_eq!(key.sign_with_topics(&driver, 9, &long), None);
+    }
+
+    #[test]
+    fn a_jwt_has_a_list_of_topics_or_one() {
+        for (claims, expected) in [
+            (r#"{"topics": ["a", 7, {}, ""]}"#, &["a", "7"][..]),
+            (r#"{"topics": "a b"}"#, &["a b"]),
+            ("{}", &[]),
+            ("[]", &[]),
+        ] {
+            let jwt = format!("e30.{}.c2ln", BASE64.encode(claims));
+            for token in [format!("jwt.YW5u.{jwt}"), jwt] {
+                assert!(
+                    topics(&token)
+                        .iter()
+                        .map(Name::as_str)
+                        .eq(expected.iter().copied())
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_token_from_another_implementation_is_valid_until_its_expiry() {

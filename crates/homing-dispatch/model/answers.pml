@@ -18,21 +18,23 @@
 bool revokes;
 
 /* The ledger. Sets of backends are bit masks. */
-byte held, lapsed, applied;
+byte held, lapsed, applied, noted_vacant;
 bool committed, head_locked;
 
 /* The backends: who may admit drivers, who refuses ours, and who has a session of hers. */
 byte started, caught_up, refuses, serves;
+/* Those that admit nobody for lack of NATS, and those of them whose renewals say so. */
+byte closed, vacant;
+/* To keep the search short, only the first backend does that, once, and only the update meets it. */
+bool may_close;
 
 /* The roll call that is open. */
 byte called, denied;
 
 /* What only the checks see. */
 byte settled;   /* has had a renewal answered since its lease was last granted */
-byte enrolled;  /* has ever had one answered */
 byte told;      /* has had one answered that the ledger took after the revocation */
 byte announced; /* has published `arrived` since the update was requested */
-byte warned;    /* started when every backend that could be copied from had the revocation */
 byte named;
 bool is_requested, offline, revoked;
 
@@ -45,7 +47,7 @@ inline enforce(b) {
 
 /* The part of a backend that renews its lease. */
 proctype renewer(byte b) {
-    bool read, joins;
+    bool read, joins, says_vacant;
     HAS(started, b);
 end:
     do
@@ -57,6 +59,7 @@ end:
         NOTE(applied, b, HAS(refuses, b));
 #endif
         joins = !HAS(held, b);
+        says_vacant = HAS(vacant, b); DROP(noted_vacant, b); NOTE(noted_vacant, b, says_vacant);
 #ifndef JOINS_WITHOUT_THE_LOCK
         head_locked = head_locked || joins
 #endif
@@ -81,28 +84,34 @@ end:
 #endif
            :: else
            fi;
-           NOTE(enrolled, b, revokes); NOTE(settled, b, !revokes)
+           if :: !says_vacant && !HAS(vacant, b) -> DROP(closed, b) :: else fi;
+           NOTE(settled, b, !revokes)
         fi;
-        read = false; joins = false
+        read = false; joins = false; says_vacant = false
        }
     od
 }
 
 /* The rest of a backend. */
 proctype backend(byte b) {
-    atomic {
-        if :: revoked && caught_up != 0 && (caught_up & ~refuses) == 0 -> PUT(warned, b) :: else fi;
-        PUT(started, b)
-    }
+    PUT(started, b);
 end:
     do
-    :: atomic { /* It copies from another, which need not have a lease. */
-        HAS(caught_up & refuses, (b + 1) % BACKENDS) -> enforce(b); PUT(caught_up, b) }
+    :: atomic { HAS(refuses, (b + 1) % BACKENDS) -> enforce(b) } /* It copies from another. */
+#ifdef ADMITS_ON_A_COPY
     :: atomic { HAS(caught_up & ~refuses, (b + 1) % BACKENDS) -> PUT(caught_up, b) }
+#endif
+    :: atomic { may_close && b == 0 && HAS(caught_up & ~serves, b) -> may_close = false; PUT(closed, b); PUT(vacant, b) }
+    :: atomic {
+        HAS(vacant, b) -> DROP(vacant, b);
+#ifdef REOPENS_BEFORE_A_RENEWAL
+        DROP(closed, b)
+#endif
+       }
 #ifdef ADMITS_BEFORE_CATCHING_UP
     :: atomic { HAS(ALL & ~refuses & ~serves, b) -> PUT(serves, b); ANNOUNCE(b) }
 #else
-    :: atomic { HAS(caught_up & ~refuses & ~serves, b) -> PUT(serves, b); ANNOUNCE(b) }
+    :: atomic { HAS(caught_up & ~closed & ~refuses & ~serves, b) -> PUT(serves, b); ANNOUNCE(b) }
 #endif
     :: atomic { HAS(serves, b) -> DROP(serves, b) }
     :: atomic {
@@ -137,7 +146,7 @@ proctype asker() {
 #endif
     atomic { !head_locked -> is_requested = true; committed = revokes; called = ALL }
 #ifndef USES_AN_EARLIER_ROLL
-    atomic { roll = held; off_roll = lapsed; confirmed = applied }
+    atomic { roll = held & ~noted_vacant; off_roll = lapsed; confirmed = applied }
 #endif
 #ifdef NAMES_NOBODY
     off_roll = 0;
@@ -161,17 +170,17 @@ end:
     if
     /* `arrived` follows `offline`, at the latest when the driver's backend holds a lease. */
     :: atomic { offline && (serves & held & settled & ~announced) != 0 -> assert(false) }
-    /* After `revoked`, only a backend that is named, or has never reached the ledger, serves her. */
-    :: atomic { revoked && (serves & enrolled & ~named) != 0 -> assert(false) }
-    /* Even those stop once they reach the ledger, and one that starts later copies the revocation. */
-    :: atomic { revoked && (serves & (told | warned)) != 0 -> assert(false) }
+    /* After `revoked`, only a backend that is named serves her. */
+    :: atomic { revoked && (serves & ~named) != 0 -> assert(false) }
+    /* Even those stop once they reach the ledger. */
+    :: atomic { revoked && (serves & told) != 0 -> assert(false) }
     fi
 }
 
 init {
     byte b;
     atomic {
-        if :: revokes = true :: skip fi;
+        if :: revokes = true :: may_close = true fi;
         for (b : 0 .. BACKENDS - 1) { run backend(b); run renewer(b) }
         run watcher(); run asker(); run checks()
     }

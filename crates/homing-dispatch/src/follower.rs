@@ -1,18 +1,14 @@
 //! The lease of a backend that has no NATS, and so only the ledger to learn revocations from.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use homing_courier::Courier;
+use homing_courier::{Courier, Permit};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
 use crate::lease::{Lease, Outcome};
-use crate::queries::{Membership, Queries, enforce};
-
-/// The longest time between looks at what the balancers say.
-const LOOK: Duration = Duration::from_millis(100);
+use crate::queries::{Membership, Queries, enforce, permit};
 
 /// What sessions wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,43 +27,47 @@ pub struct Follower {
     task: AbortHandle,
 }
 
-/// Until when the courier may serve drivers under each kind of hold.
 struct Gate {
     courier: Courier,
     hold: Hold,
-    once_read: Instant,
-    in_touch_until: Instant,
+    /// What the lease allows.
+    permit: Permit,
 }
 
 impl Gate {
     fn apply(&self) {
-        let limit = |until| (self.hold == Hold::UntilRead).then_some(until);
-        self.courier.serve_until(limit(self.once_read));
-        self.courier.set_in_touch_until(limit(self.in_touch_until));
+        self.courier.set_permit(match self.hold {
+            Hold::UntilRead => self.permit,
+            Hold::Never => Permit::Unlimited,
+        });
     }
 }
 
 impl Follower {
     /// It needs a Tokio runtime.
     pub fn start(courier: Courier, membership: Membership, hold: Hold) -> Self {
-        let lease = Lease::new(membership.backend, membership.name.clone(), false);
+        let lease = Lease::new(
+            membership.backend,
+            membership.name.clone(),
+            membership.term,
+            false,
+        );
         Self::with_lease(courier, membership, hold, lease)
     }
 
     /// For a courier that only [guards](Courier::guard) gateways' sessions. A revocation waits for
     /// such a backend, but nobody looks for a driver there.
     pub fn of_gateway(courier: Courier, membership: Membership) -> Self {
-        let lease = Lease::of_gateway(membership.backend, membership.name.clone());
+        let lease = Lease::of_gateway(membership.backend, membership.name.clone(), membership.term);
         Self::with_lease(courier, membership, Hold::UntilRead, lease)
     }
 
     fn with_lease(courier: Courier, membership: Membership, hold: Hold, mut lease: Lease) -> Self {
-        let (mut queries, started) = (Queries::new(membership.ledger.clone()), Instant::now());
+        let (mut queries, started) = (Queries::new(&membership), Instant::now());
         let gate = Gate {
             courier: courier.clone(),
             hold,
-            once_read: started,
-            in_touch_until: started,
+            permit: Permit::Pending,
         };
         gate.apply();
         let gate = Arc::new(Mutex::new(gate));
@@ -77,27 +77,23 @@ impl Follower {
                 while let Some(query) = lease.poll(started.elapsed()) {
                     queries.begin(query);
                 }
-                let look_at = started.elapsed() + LOOK;
-                let due = lease.deadline().map_or(look_at, |it| it.min(look_at));
+                let due = lease.deadline();
                 let outcome = tokio::select! {
                     outcome @ Some(_) = queries.next() => outcome,
-                    () = sleep_until(started + due) => None,
+                    () = sleep_until(started + due.unwrap_or_default()), if due.is_some() => None,
+                    // The runtime is ending, and has dropped the renewal.
+                    else => return,
                 };
                 let now = started.elapsed();
-                lease.hear_balancers(now, courier.ledger_unread_for());
                 let news = match outcome {
                     Some(Outcome::Renewed(renewed)) => lease.renewed(now, renewed).to_enforce,
                     Some(Outcome::Mended(revoked)) => Vec::from_iter(lease.mended(now, revoked)),
                     _ => Vec::new(),
                 };
                 news.iter().for_each(|it| enforce(&courier, it));
-                courier.set_lease(lease.number_for_events());
-                if let Some(at) = lease.prompt_read_at() {
-                    courier.note_ledger_read(started + at);
-                }
+                courier.set_lease(lease.number().unwrap_or(0));
                 let mut gate = moved.lock();
-                gate.once_read = started + lease.serves_until();
-                gate.in_touch_until = started + lease.in_touch_until();
+                gate.permit = permit(&lease, started);
                 gate.apply();
             }
         });
@@ -147,15 +143,17 @@ mod tests {
                 ledger: ledger.clone(),
                 backend: crate::BackendId(hold as u64),
                 name: format!("{hold:?}"),
+                term: Duration::from_secs(300),
+                on_signers: Arc::new(|_, _| {}),
             };
             (courier.clone(), Follower::start(courier, membership, hold))
         });
         tokio::time::sleep(Duration::from_millis(100)).await;
-        assert!(never.0.is_serving() && !read.0.is_serving());
+        assert!(never.0.admits() && !read.0.admits());
 
         ledger.create().await.unwrap();
         ledger.run(&SetState(State::Open)).await.unwrap();
-        until(async || read.0.is_serving()).await;
+        until(async || read.0.admits()).await;
         let roll = async || {
             let (mut roll, reader) = (
                 Roll::default(),

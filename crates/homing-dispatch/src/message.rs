@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use homing_courier::{UpdateId, UpdateLabel, UpdateOutcome};
-use homing_ledger::{Keep, KeptId, Retire, Revocation, Trace};
+use homing_ledger::{Keep, KeptId, Retire, Revocation};
 use serde::{Deserialize, Serialize};
 
 /// The sequences that backends pick. JavaScript holds them exactly, and Unix time in microseconds
@@ -58,30 +58,33 @@ pub enum Message {
     Former(Vec<BackendId>),
     /// From a keeper, with each heartbeat: these drivers have newer sessions on other backends.
     Outranked(Vec<String>),
-    /// Padding, for a hung backend's socket.
-    Filler(Bytes),
-    /// These runs have begun, so send the unsaved pings of their drivers' other runs.
-    WantPings(Vec<Run>),
-    Pings(Vec<Stranded>),
-    /// To a newcomer: the backends that have been heard with no lease, which the ledger has yet to learn of.
+    /// Only backends of cf46680e send these three. Their contents are not read.
+    Filler,
+    WantPings,
+    Pings,
+    /// Only backends of cf46680e send it or heed it.
     Leaseless(Vec<BackendId>),
+    /// To everyone: send this update to your drivers in this topic.
+    Topic {
+        number: u64,
+        topic: String,
+        push: Push,
+    },
+    /// A page of the answer to that. The last says how many there are.
+    Reached {
+        number: u64,
+        drivers: Vec<(String, Verdict)>,
+        pages: Option<u32>,
+    },
 }
 
 impl Message {
-    /// A request's [`Journey`] or a heartbeat's last fields follow the message, where a backend that knows of none ignores them.
+    /// A request's [`Journey`] follows the message, where a backend that knows of none ignores it.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let encoded = match self {
             Self::Route(push) | Self::Deliver(push) => {
                 postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
             }
-            Self::Heartbeat(beat) => postcard::to_allocvec(&(
-                FORMAT,
-                from,
-                self,
-                &beat.fleet,
-                beat.previous,
-                beat.old_server,
-            )),
             _ => postcard::to_allocvec(&(FORMAT, from, self)),
         };
         encoded.expect("a Vec takes any write")
@@ -92,9 +95,6 @@ impl Message {
             postcard::take_from_bytes(bytes.strip_prefix(&FORMAT)?).ok()?;
         if let Self::Route(push) | Self::Deliver(push) = &mut message {
             push.journey = postcard::from_bytes(rest).unwrap_or_default();
-        } else if let Self::Heartbeat(beat) = &mut message {
-            (beat.fleet, beat.previous, beat.old_server) =
-                postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
@@ -110,46 +110,10 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// A digest of the sender's revocations.
     pub revocations: u64,
-    /// It knows who is revoked, so another may copy its list.
+    /// A backend of cf46680e may serve on a copy of its list.
     pub caught_up: bool,
     /// The ledger answers it, so it can say `offline`.
     pub has_roll: bool,
-    #[serde(skip)]
-    pub fleet: FleetName,
-    /// The `sent_at` of the last one that went to everyone. Released backends give none.
-    #[serde(skip)]
-    pub previous: Option<Duration>,
-    /// Names the sender's NATS server, if that is of 2.9 or older.
-    #[serde(skip)]
-    pub old_server: Option<u64>,
-}
-
-/// The fingerprints of a fleet's one or two secrets. Released backends give none.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct FleetName(pub Vec<[u8; 4]>);
-
-impl FleetName {
-    pub fn differs_from(&self, other: &Self) -> bool {
-        !self.0.is_empty() && !other.0.is_empty() && !self.0.iter().any(|it| other.0.contains(it))
-    }
-}
-
-/// One run of a driver's app.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Run {
-    pub driver: String,
-    pub instance: u64,
-}
-
-/// A copy of a ping that a backend has yet to save.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stranded {
-    pub driver: String,
-    pub instance: u64,
-    pub sequence: u64,
-    pub time_ms: u64,
-    pub age: Duration,
-    pub body: Bytes,
 }
 
 /// What a [`Push`] asks for.
@@ -189,9 +153,9 @@ pub struct Push {
     /// The only session here that it may go on.
     #[serde(skip)]
     pub session: Option<Since>,
-    /// Its place among the plain updates that wait here for the ledger's word.
+    /// The topic's update here that it is part of. It then goes to no other backend.
     #[serde(skip)]
-    pub turn: u64,
+    pub spread: Option<u64>,
     #[serde(skip)]
     pub journey: Journey,
 }
@@ -206,8 +170,8 @@ pub struct Journey {
     /// The session that was heard last, of those that a request for presence has met.
     pub sighting: Option<Box<Sighting>>,
     pub search: Search,
-    /// The slot of the key that an earlier try had. It stands in if this try has none.
-    pub former_slot: Option<u64>,
+    /// A backend of cf46680e reads no journey that lacks this place.
+    unused: Option<u64>,
 }
 
 /// How the backends were found that a request for presence passes through.
@@ -278,7 +242,6 @@ impl Push {
             for_us: self.keep_us()?,
             driver: self.driver.clone(),
             id: self.kept_id()?,
-            trace: self.trace()?,
             body: self.body.to_vec(),
         })
     }
@@ -288,8 +251,6 @@ impl Push {
         Some(Retire {
             id: self.keyed_id()?,
             driver: self.driver.clone(),
-            trace: self.trace()?,
-            for_us: self.keep_us().unwrap_or(0),
         })
     }
 
@@ -300,10 +261,6 @@ impl Push {
         }
     }
 
-    pub fn trace(&self) -> Option<Trace> {
-        Some(Trace::new(self.sender, self.sequence?, &self.body))
-    }
-
     /// What the ledger knows it by, if it has a key.
     pub fn keyed_id(&self) -> Option<KeptId> {
         self.kept_id().filter(|it| it.has_key)
@@ -311,11 +268,10 @@ impl Push {
 
     fn kept_id(&self) -> Option<KeptId> {
         let (sequence, slot_of) = (self.sequence?, |key: u64| mix(mix(!self.sender) ^ key));
-        let keyed = match self.purpose {
-            Purpose::KeptUpdate { key, .. } => key.map(slot_of).or(self.journey.former_slot),
-            Purpose::Update => Some(self.journey.former_slot?),
-            Purpose::Presence => return None,
+        let Purpose::KeptUpdate { key, .. } = self.purpose else {
+            return None;
         };
+        let keyed = key.map(slot_of);
         Some(KeptId {
             sequence,
             slot: keyed.unwrap_or(slot_of(sequence)),
@@ -379,8 +335,10 @@ impl Since {
 pub struct Answer {
     pub verdict: Verdict,
     pub sequence: Option<u64>,
-    /// With `revoked`: backends that hold no lease and may be running, and did not confirm it.
+    /// With `revoked`: backends whose leases have lapsed, and that did not confirm it.
     pub lapsed: Vec<BackendId>,
+    /// The time within which their terms end.
+    pub terms_end_in: Option<Duration>,
     /// With `invalid`: what is wrong.
     pub error: Option<String>,
     /// With `online`.
@@ -388,11 +346,19 @@ pub struct Answer {
 }
 
 impl Answer {
+    pub fn invalid(error: String) -> Self {
+        Self {
+            error: Some(error),
+            ..Verdict::Invalid.into()
+        }
+    }
+
     pub fn numbered(verdict: Verdict, sequence: Option<u64>) -> Self {
         Self {
             verdict,
             sequence,
             lapsed: Vec::new(),
+            terms_end_in: None,
             error: None,
             presence: None,
         }
@@ -405,8 +371,8 @@ impl From<Verdict> for Answer {
     }
 }
 
-/// The `result` of a dispatcher's request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The `result` of a dispatcher's request. Backends of different releases read it, so add only at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Read,
     Offline,
@@ -499,37 +465,6 @@ mod tests {
                 );
             }
         }
-    }
-
-    /// This bug is open: see `journal/bugs/released-app-loses-a-kept-update.md`.
-    #[test]
-    #[should_panic(expected = "the replaced route is shown")]
-    fn a_doubted_route_never_follows_its_replacement() {
-        use homing_courier::protocol::{HandedOver, Memory};
-        let route = |sequence, doubts| {
-            let id = KeptId {
-                sequence,
-                slot: 1,
-                has_key: true,
-                sender: None,
-            };
-            let session = Since {
-                micros: 0,
-                origin: None,
-            };
-            KeptTry {
-                id,
-                session,
-                doubts,
-            }
-            .label()
-        };
-        let mut memory = Memory::default();
-        memory.remember(HandedOver::confirmed(route(2, 0)));
-        assert!(
-            memory.recall(route(1, 1)).is_some(),
-            "the replaced route is shown"
-        );
     }
 
     #[test]

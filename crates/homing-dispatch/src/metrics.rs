@@ -27,6 +27,12 @@ impl Dispatch {
         metrics.gauge("dispatch_kept_drivers", help, figures.hints);
         let help = "Drivers who have ever been revoked";
         metrics.gauge("dispatch_revocations", help, figures.revocations);
+        if self.0.door_address.is_some() {
+            let help = "1 while the door takes updates, which needs recent word of revocations";
+            metrics.gauge("dispatch_door_open", help, figures.has_word);
+            let help = "Dispatchers' calls at the door";
+            metrics.gauge("dispatch_door_calls", help, self.0.porch.open_calls());
+        }
         let help = "Questions put to every backend";
         metrics.counter("dispatch_roll_calls", help, figures.roll_calls);
     }
@@ -41,6 +47,8 @@ impl Dispatch {
         metrics.counter("dispatch_event_repeats", help, events.repeats);
         let help = "Events, by what became of them";
         metrics.counters("dispatch_events", help, "outcome", events.outcomes);
+        let help = "Pings that their stream has saved";
+        metrics.counters("dispatch_saved_pings", help, "form", events.pings);
         let answers = Verdict::ALL.map(|it| (it.name(), shared.answers[it as usize].load(Relaxed)));
         let help = "Answers to dispatchers";
         metrics.counters("dispatch_answers", help, "result", answers);

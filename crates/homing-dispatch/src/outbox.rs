@@ -80,9 +80,13 @@ impl Outbox {
 
     /// Waits until NATS keeps up.
     pub async fn room(&self) {
-        while self.bytes() > CROWDED_BYTES {
+        while self.is_crowded() {
             self.emptied.notified().await;
         }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.bytes() > CROWDED_BYTES
     }
 
     pub fn bytes(&self) -> usize {

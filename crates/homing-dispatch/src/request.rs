@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use homing_courier::Name;
+use homing_door::{MAX_BODY_BYTES, Update};
 use homing_ledger::Revoke;
 
 use crate::message::{Purpose, Push, hash};
 use crate::nats::Message;
 use crate::subject::unescape;
 
-const MAX_UPDATE_BYTES: usize = 65_536;
 const MAX_KEEP_S: u32 = 30 * 24 * 3600;
 const MAX_LISTED: usize = 2000;
 /// A reply subject is repeated inside a longer one, and NATS closes a connection whose line is too long.
@@ -36,11 +37,56 @@ pub fn list(message: &Message) -> Result<(Push, Vec<String>), String> {
     Ok((unaddressed(message)?, Vec::from_iter(drivers)))
 }
 
+/// An update, and the topic that the subject's last part names.
+pub fn topic(name: &str, message: &Message) -> Result<(String, Push), String> {
+    let (topic, push) = (unescape(name)?.as_str().to_owned(), unaddressed(message)?);
+    if push.purpose != Purpose::Update {
+        return Err(
+            "a topic's update cannot be kept, since only connected members are known".into(),
+        );
+    }
+    match push.is_ordered() {
+        true => Ok((topic, push)),
+        false => Err("a topic needs a Homing-Sequence of your own, so that a retry is safe".into()),
+    }
+}
+
+/// An update that has come through the door, with the parts of a request's headers in its fields.
+pub fn at_door(update: Update) -> Result<Push, String> {
+    (update.driver.parse::<Name>()).map_err(|error| error.to_string())?;
+    check_size(&update.body)?;
+    let hashed = |text: &str| (!text.is_empty()).then(|| hash(text.as_bytes()));
+    let purpose = match (update.keep_seconds, hashed(&update.key)) {
+        (0, None) => Purpose::Update,
+        (0, Some(_)) => return Err("a key needs keep_seconds".into()),
+        (seconds @ ..=MAX_KEEP_S, key) => Purpose::KeptUpdate { seconds, key },
+        _ => return Err(format!("keep_seconds must be at most {MAX_KEEP_S}")),
+    };
+    let push = Push {
+        driver: update.driver,
+        purpose,
+        sender: hashed(&update.sender).unwrap_or(0),
+        sequence: Some(update.sequence).filter(|&it| it > 0),
+        body: update.body,
+        ..Push::default()
+    };
+    // Nothing tells a door how long an update has waited for credit, so only its order makes a late one harmless.
+    match push.is_ordered() {
+        true => Ok(push),
+        false => Err("the sequence must be from 1, and not from 7 × 2^50 up to 2^53".into()),
+    }
+}
+
+fn check_size(body: &[u8]) -> Result<(), String> {
+    match body.len() {
+        ..=MAX_BODY_BYTES => Ok(()),
+        _ => Err(format!("an update holds at most {MAX_BODY_BYTES} bytes")),
+    }
+}
+
 fn unaddressed(message: &Message) -> Result<Push, String> {
     let sequence = sequence(message)?;
-    if message.payload.len() > MAX_UPDATE_BYTES {
-        return Err(format!("an update holds at most {MAX_UPDATE_BYTES} bytes"));
-    }
+    check_size(&message.payload)?;
     let reply = message.reply.as_deref();
     if reply.is_some_and(|reply| reply.len() > MAX_REPLY_BYTES) {
         return Err(format!("the reply subject is over {MAX_REPLY_BYTES} bytes"));

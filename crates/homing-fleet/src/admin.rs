@@ -7,10 +7,11 @@ use std::sync::OnceLock;
 use homing_route::BackendRange;
 use homing_route::tunnel::{Header, Kind, TunnelKeys};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use crate::keys::Keys;
 use crate::message::{Body, Message, Stamp};
-use crate::{Fingerprint, Report, Secrets, Wait};
+use crate::{Fingerprint, Report, Secrets, Serves, Wait};
 
 /// An application's answer travels in at most 255 parts of this size.
 pub(crate) const PART_BYTES: usize = 1200;
@@ -44,6 +45,15 @@ pub enum Response {
         nodes: Vec<NodeStatus>,
         /// Ask again with this as `after`, until it is `None`.
         next: Option<SocketAddr>,
+        /// One for each of `nodes`, whose own form cf46680e fixes. An [`Exchange`] moves them there.
+        #[serde(deserialize_with = "crate::message::unless_absent")]
+        details: Vec<Details>,
+        /// Some nodes that are older than cf46680e, and so get no sessions. Every page has the same.
+        #[serde(deserialize_with = "crate::message::unless_absent")]
+        outdated: Vec<SocketAddr>,
+        /// The public addresses that backends have named in the last ten minutes. Only the last page has them.
+        #[serde(deserialize_with = "crate::message::unless_absent")]
+        pools: Vec<SocketAddr>,
     },
     Rotated {
         epoch: u32,
@@ -65,6 +75,9 @@ pub enum Response {
     Answer(Vec<u8>),
     Goodbye {
         millis_ago: Option<u32>,
+        /// That of the process which said it.
+        #[serde(deserialize_with = "crate::message::unless_absent")]
+        run: Option<u64>,
     },
 }
 
@@ -93,13 +106,12 @@ pub struct Status {
     /// On a balancer, why a rotation asked for now would wait.
     pub rotation_waits: Option<Wait>,
     /// A worker whose sessions are still safe may have been silent for all of this balancer's life.
-    #[serde(deserialize_with = "crate::message::unless_absent")]
     pub has_just_started: bool,
 }
 
 /// A balancer or a backend, as a balancer last heard it. A backend's report sums its workers', and
 /// where they differ the laggard shows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub address: SocketAddr,
     pub report: Report,
@@ -107,6 +119,41 @@ pub struct NodeStatus {
     pub silent_millis: u32,
     /// It is not heard, or one of its workers is not.
     pub suspect: bool,
+    #[serde(skip)]
+    pub details: Details,
+}
+
+/// What a balancer knows of a node beside its report. One of cf46680e gives the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Details {
+    /// Tells one process of a balancer from the next at the same address.
+    pub run: Option<u64>,
+    /// Each of a backend's workers that takes sessions refuses some address, which has its whole share there.
+    pub refuses_some: bool,
+    /// It is so impaired that it admits nobody.
+    pub is_holding: bool,
+    pub applications: Option<Applications>,
+    /// A backend's addresses, or the one that a bridge stands for.
+    pub serves: Serves,
+}
+
+/// Stands for the ALPN protocols that a backend accepts, in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Applications([u8; 4]);
+
+impl Applications {
+    pub(crate) fn of(protocols: &[Vec<u8>]) -> Self {
+        let hashes = protocols
+            .iter()
+            .map(|it| SipHasher13::new().hash(it) as u32);
+        let distinct = std::collections::BTreeSet::from_iter(hashes);
+        Self(
+            distinct
+                .into_iter()
+                .fold(0, u32::wrapping_add)
+                .to_le_bytes(),
+        )
+    }
 }
 
 /// One request to one node. Send [`Exchange::datagrams`], and again whenever
@@ -187,9 +234,8 @@ impl Exchange {
                 }
                 let whole = Vec::from_iter(parts.values().flatten().copied());
                 match self.request {
-                    Request::Nodes { .. } => {
-                        postcard::from_bytes(&whole).map_or(Progress::Pending, Progress::Done)
-                    }
+                    Request::Nodes { .. } => postcard::from_bytes(&whole)
+                        .map_or(Progress::Pending, |it| Progress::Done(with_details(it))),
                     _ => Progress::Done(Response::Answer(whole)),
                 }
             }
@@ -204,6 +250,15 @@ impl Exchange {
             _ => Progress::Pending,
         }
     }
+}
+
+fn with_details(mut response: Response) -> Response {
+    if let Response::Nodes { nodes, details, .. } = &mut response {
+        for (node, details) in nodes.iter_mut().zip(details.drain(..)) {
+            node.details = details;
+        }
+    }
+    response
 }
 
 /// What a connection ID holds.

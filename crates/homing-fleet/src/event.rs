@@ -41,6 +41,8 @@ pub enum Event {
     Unroutable(SocketAddr),
     /// This balancer hears this many, itself included, so two sides of a cut could each have a quorum.
     QuorumTooLow(u16),
+    /// In a fleet that has pools, a new session came to this public address or bridge, and had no backend.
+    Unserved(SocketAddr),
 }
 
 impl Event {
@@ -110,6 +112,10 @@ impl fmt::Display for Event {
             Self::Unroutable(balancer) => write!(
                 f,
                 "taking no sessions, since balancer {balancer} cannot route to this backend; widen its `fleet.backend_network` and `fleet.backend_ports`"
+            ),
+            Self::Unserved(public) => write!(
+                f,
+                "a new session came to {public}, where no backend takes any; see `backend.serves`, or `bridge.serves` if that is a bridge"
             ),
             Self::QuorumTooLow(heard) => write!(
                 f,

@@ -2,8 +2,7 @@
 
 use homing_quic::ResetToken;
 use homing_route::tunnel::{TunnelKey, TunnelKeys};
-use homing_route::{Attempt, ID_LEN, IdKey, KeyTable};
-use siphasher::sip128::SipHasher24;
+use homing_route::{Attempt, ID_LEN, IdKey, KeyTable, ResetKey};
 
 use crate::Secrets;
 use crate::secret::Secret;
@@ -15,7 +14,7 @@ pub(crate) struct Keys {
     pub tunnel: TunnelKeys,
     pub placement: [u8; 16],
     /// Indexed by `Attempt::second_secret`.
-    reset: [ResetKey; 2],
+    pub reset: [ResetKey; 2],
 }
 
 impl Keys {
@@ -53,16 +52,6 @@ impl Keys {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct ResetKey([u8; 16]);
-
-impl ResetKey {
-    /// Over the whole wire ID, so that an altered ID never draws the token of a live one.
-    pub fn token(&self, wire_id: &[u8; ID_LEN]) -> ResetToken {
-        SipHasher24::new_with_key(&self.0).hash(wire_id).as_bytes()
-    }
-}
-
 impl Secret {
     pub fn id_key(&self, epoch: u32) -> IdKey {
         IdKey::new(epoch, self.id_key_bytes(epoch))
@@ -73,7 +62,7 @@ impl Secret {
     }
 
     pub fn reset_key(&self) -> ResetKey {
-        ResetKey(self.derive("reset", &[]))
+        ResetKey::new(self.derive("reset", &[]))
     }
 
     pub(crate) fn id_key_bytes(&self, epoch: u32) -> [u8; 16] {

@@ -9,10 +9,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::admin::{Request, Response};
+use crate::admin::{Applications, Request, Response};
 use crate::epoch::EpochNews;
-use crate::share::Pool;
-use crate::{Fingerprint, Report, SecretUse, State, Takers, Zone};
+use crate::share::Loads;
+use crate::{Fingerprint, Region, Report, SecretUse, Serves, State, Takers, Zone};
 
 const VERSION: u8 = 2;
 /// The most entries in a message's list, which keeps it within 1,400 bytes even over IPv6.
@@ -54,8 +54,16 @@ pub(crate) enum Body {
     Request(Request),
     Response(Response),
     /// A bridge's heartbeat.
-    Bridge(Report),
+    Bridge(BridgeBeat),
+    /// Follows a heartbeat to another balancer, in a fleet that has pools.
+    Offers(Offers),
+    /// A backend's or balancer's heartbeat that lacks a field which cf46680e sends. It is never sent.
+    #[serde(skip)]
+    Outdated,
 }
+
+/// The places of [`Body::Backend`] and [`Body::Balancer`].
+const HEARTBEATS: [u32; 2] = [1, 2];
 
 /// What every heartbeat says of the fleet as a whole.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,21 +88,86 @@ pub(crate) struct BackendBeat {
     /// No balancer but this one answers the backend.
     pub has_no_other: bool,
     pub zone: Option<Zone>,
-    /// Since this backend last read the ledger, if it ever has.
-    #[serde(deserialize_with = "unless_absent")]
-    pub ledger_unread_ms: Option<u32>,
+    /// The age of its application's [`Note`](crate::note::Note).
+    pub note_age_ms: Option<u32>,
     /// It is so impaired that it admits nobody.
-    #[serde(deserialize_with = "unless_absent")]
     pub is_holding: bool,
-    /// Its wall clock.
-    #[serde(deserialize_with = "unless_absent")]
-    pub unix_s: Option<u32>,
+    /// It keeps the place of a field that the release before reads. It is sent empty, and never read.
+    pub vacant: Option<u32>,
     /// A bit for each of `workers`, from the lowest, which is set if it refuses some address.
-    #[serde(deserialize_with = "unless_absent")]
     pub refusers: u32,
+    #[serde(deserialize_with = "unless_absent")]
+    pub region: Option<Region>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub applications: Option<Applications>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub pools: Option<Membership>,
+}
+
+/// What a backend that names addresses adds to its heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    pub serves: Serves,
+    /// A bit for each of the heartbeat's workers, from the lowest, which is set if it only says that it is full.
+    pub has_room: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BridgeBeat {
+    pub report: Report,
+    #[serde(deserialize_with = "unless_absent")]
+    pub entrance: Option<Entrance>,
+}
+
+/// The public address that a bridge stands for, and the ports from which it sends its phones' datagrams.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entrance {
+    pub public: SocketAddr,
+    pub ports: Vec<u16>,
+}
+
+/// A balancer's offer for each pool. One with more than a [`PAGE`] of them sends several.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offers {
+    /// For the addresses that no backend names. Only the first page has it.
+    pub rest: Option<Offer>,
+    pub named: Vec<(SocketAddr, Offer)>,
 }
 
 impl BackendBeat {
+    /// A balancer of cf46680e would give these workers any address's sessions. It takes them for full,
+    /// and so passes new sessions to a balancer that can offer better, which knows of pools.
+    pub fn only_for(mut self, serves: &Serves) -> Self {
+        if !serves.is_all() {
+            let mut has_room = 0;
+            for (at, news) in self.workers.iter_mut().enumerate() {
+                if matches!(news.state, State::Ready | State::Impaired) {
+                    (news.state, has_room) = (State::Full, has_room | 1 << at);
+                }
+            }
+            let serves = serves.clone();
+            self.pools = Some(Membership { serves, has_room });
+        }
+        self
+    }
+
+    /// The workers as they really are.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerNews> {
+        let has_room = self.pools.as_ref().map_or(0, |it| it.has_room);
+        self.workers.iter().zip(0..).map(move |(news, at)| {
+            let state = match has_room.checked_shr(at).is_some_and(|it| it & 1 == 1) {
+                true if news.is_impaired => State::Impaired,
+                true => State::Ready,
+                false => news.state,
+            };
+            WorkerNews { state, ..*news }
+        })
+    }
+
+    pub fn serves(&self) -> Serves {
+        (self.pools.as_ref()).map_or_else(Serves::default, |it| it.serves.clone())
+    }
+
     pub fn refuses_some(&self, port: u16) -> bool {
         let mut places = self.workers.iter().zip(0..u32::BITS);
         self.refusers != 0 && places.any(|(it, at)| it.port == port && self.refusers >> at & 1 == 1)
@@ -136,17 +209,19 @@ pub(crate) struct BalancerBeat {
     pub takes_bundles: bool,
     /// Only to a backend.
     pub answer: Option<Answer>,
-    #[serde(deserialize_with = "unless_absent")]
+    /// The best for any pool.
     pub offer: Offer,
-    /// Since a backend that it hears last read the ledger. An answer also counts those that its peers hear.
-    #[serde(deserialize_with = "unless_absent")]
-    pub ledger_unread_ms: Option<u32>,
-    /// How many workers it reaches by any way, and how many it knows of.
-    #[serde(deserialize_with = "unless_absent")]
+    /// The age of the latest note of the backends that it hears. An answer also counts those that its peers hear.
+    pub note_age_ms: Option<u32>,
+    /// How many workers it reaches by any way, and how many it knows of. Only backends of cf46680e use it.
     pub workers_reached: (u32, u32),
-    /// The middle two of its own wall clock and its backends'.
+    /// It keeps the place of a field that the release before reads. It is sent empty, and never read.
+    pub vacant: Option<[u32; 2]>,
     #[serde(deserialize_with = "unless_absent")]
-    pub fleet_unix_s: Option<[u32; 2]>,
+    pub region: Option<Region>,
+    /// Only to a backend that names a region: the ready workers of that region.
+    #[serde(deserialize_with = "unless_absent")]
+    pub ready_in_region: Option<Loads>,
 }
 
 /// The best sort of worker that a balancer can give a new session to, from the worst up. A full worker
@@ -167,7 +242,7 @@ pub(crate) enum Offer {
     Ready,
 }
 
-/// For a last field, which an earlier release's message lacks.
+/// For a last field, which a message of cf46680e lacks.
 pub(crate) fn unless_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     field: D,
 ) -> Result<T, D::Error> {
@@ -181,10 +256,10 @@ pub(crate) struct Answer {
     pub can_route: bool,
     /// The incarnations of that heartbeat that are proved dead.
     pub dead: Vec<u32>,
-    /// The other backends' workers.
+    /// The workers of the other backends that serve all of its addresses.
     pub others: Takers,
-    /// All the workers that are ready.
-    pub ready: Pool,
+    /// Those of them that are ready, and its own that are.
+    pub ready: Loads,
 }
 
 /// One incarnation of one worker.
@@ -211,7 +286,20 @@ pub(crate) enum Finding {
 impl Message {
     /// `payload` is what follows an authentic control header.
     pub fn parse(payload: &[u8]) -> Option<Self> {
-        postcard::from_bytes(payload.strip_prefix(&[VERSION])?).ok()
+        let bytes = payload.strip_prefix(&[VERSION])?;
+        match postcard::from_bytes(bytes) {
+            Err(postcard::Error::DeserializeUnexpectedEnd) => {
+                let (from, stamp, serial, echo, kind) = postcard::from_bytes(bytes).ok()?;
+                HEARTBEATS.contains(&kind).then_some(Self {
+                    from,
+                    stamp,
+                    serial,
+                    echo,
+                    body: Body::Outdated,
+                })
+            }
+            parsed => parsed.ok(),
+        }
     }
 
     pub fn seal(&self, key: &TunnelKey, epoch: u32) -> Vec<u8> {

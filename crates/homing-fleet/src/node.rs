@@ -194,7 +194,7 @@ impl Node {
                 heard: Some(now),
                 reached: Some(echoed),
             };
-            if message.from.is_some() && !matches!(message.body, Body::Bridge(_)) {
+            if message.from.is_some() && !matches!(message.body, Body::Bridge(_) | Body::Outdated) {
                 self.reached = self.reached.max(Some(echoed));
             }
         } else if !matches!(message.body, Body::Challenge { .. } | Body::Response(_)) {

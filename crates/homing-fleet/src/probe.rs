@@ -6,6 +6,7 @@
 
 use std::net::SocketAddr;
 
+use homing_quic::Admitted;
 use homing_route::tunnel::{HEADER_LEN, Header, Kind};
 use serde::{Deserialize, Serialize};
 
@@ -44,10 +45,18 @@ impl Probe {
     }
 
     pub fn seal(&self, keys: &Keys) -> Vec<u8> {
+        self.seal_with(keys, Admitted::ALL)
+    }
+
+    /// A worker's probe tells its balancer whom it admits, in two bytes, unless that is everyone.
+    pub fn seal_with(&self, keys: &Keys, admitted: Admitted) -> Vec<u8> {
         let mut datagram =
             postcard::to_extend(self, vec![0; HEADER_LEN]).expect("plain data always encodes");
         datagram.resize(datagram.len() + ROOM * usize::from(self.path.len() > 2), 0);
-        datagram.push(Shed::Nothing as u8);
+        if admitted != Admitted::ALL {
+            datagram.extend([admitted.sessions, admitted.newcomers].map(|it| (it * 255.0) as u8));
+        }
+        datagram.push(Shed::Nothing.code());
         seal_in_place(keys, &mut datagram);
         datagram
     }
@@ -57,11 +66,23 @@ impl Probe {
         postcard::from_bytes(payload).ok()
     }
 
+    /// A worker's probe on its way to the balancer at `own`, and whom it admits, if that is not everyone.
+    pub fn admitted(payload: &[u8], own: SocketAddr) -> Option<(Self, Admitted)> {
+        let (probe, &[sessions, newcomers, _]) = postcard::take_from_bytes::<Self>(payload).ok()?
+        else {
+            return None;
+        };
+        let [sessions, newcomers] = [sessions, newcomers].map(|it| f32::from(it.max(1)) / 255.0);
+        let admitted = Admitted {
+            sessions,
+            newcomers,
+        };
+        (probe.passed == 0 && probe.path.get(1..) == Some(&[own])).then_some((probe, admitted))
+    }
+
     /// What the balancer that turned a worker's probe round is shedding.
     pub fn shed(datagram: &[u8]) -> Shed {
-        let last = datagram.last_chunk::<1>();
-        last.and_then(|it| postcard::from_bytes(it).ok())
-            .unwrap_or_default()
+        Shed::from_code(datagram.last().copied().unwrap_or_default())
     }
 
     pub fn is_home(&self) -> bool {
@@ -92,7 +113,7 @@ impl Probe {
                 return None;
             }
             if let Some(shed) = shed {
-                *datagram.last_mut()? = shed as u8;
+                *datagram.last_mut()? = shed.code();
             }
         }
         let next = turn.checked_sub(turn.abs_diff(reached + 1))?;

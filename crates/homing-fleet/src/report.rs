@@ -108,7 +108,7 @@ impl State {
     }
 
     /// Whether a worker in this state keeps its sessions and is not about to stop.
-    pub(crate) fn is_serving(self) -> bool {
+    pub fn is_serving(self) -> bool {
         matches!(self, Self::Ready | Self::Full | Self::Impaired)
     }
 

@@ -26,8 +26,11 @@ pub const NO_BACKEND: Duration = Duration::from_secs(1);
 pub const UNHEARD: Duration = Duration::from_secs(2);
 /// A message counts only if it echoes a reading of its receiver's clock that is at most this old.
 pub const FRESH: Duration = Duration::from_secs(3);
+/// The silence that draws long doubts. It is over the 8 s pause that sessions survive, and leaves a phone
+/// time for three rounds of them within 15 s.
+pub const LONG_DOUBT: Duration = Duration::from_secs(9);
 /// A slow router has dropped a balancer that has been unheard for this long. It is less than any
-/// silence that ends a session.
+/// silence that ends a session, with the rounds that follow a long doubt.
 pub const SLOW_ROUTER: Duration = Duration::from_millis(10_300);
 /// The silence that draws resets. It is well over the 8 s pause that sessions survive. With its ballot
 /// it is over in 12 s, which leaves a phone 3 s to be told within 15 s.

@@ -52,8 +52,7 @@ impl Vouched {
         // RFC 9440 §2.2.
         let certificate = session.client_certificate().map(|it| BASE64.encode(it));
         headers.extend(certificate.map(|it| header("client-cert", format!(":{it}:"))));
-        let driver = driver.map(|it| utf8_percent_encode(it.as_str(), ESCAPED_IN_NAMES));
-        headers.extend(driver.map(|it| header("homing-driver", it.to_string())));
+        headers.extend(driver.map(driver_header));
         Self { address, headers }
     }
 
@@ -66,8 +65,13 @@ impl Vouched {
     }
 }
 
-fn address_header(address: IpAddr) -> Header {
+pub(crate) fn address_header(address: IpAddr) -> Header {
     header("x-forwarded-for", address.to_canonical().to_string())
+}
+
+pub(crate) fn driver_header(driver: &Name) -> Header {
+    let name = utf8_percent_encode(driver.as_str(), ESCAPED_IN_NAMES);
+    header("homing-driver", name.to_string())
 }
 
 fn header(name: &'static str, value: String) -> Header {
@@ -85,7 +89,7 @@ pub(crate) fn spelling(name: &str) -> impl Iterator<Item = u8> {
     name.bytes().map(spell)
 }
 
-pub(crate) fn spell(byte: u8) -> u8 {
+fn spell(byte: u8) -> u8 {
     match byte.is_ascii_alphanumeric() {
         true => byte.to_ascii_lowercase(),
         false => b'-',

@@ -19,7 +19,6 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::places::Place;
-use crate::ports;
 
 const PORT_CHECK: Duration = Duration::from_millis(100);
 
@@ -110,13 +109,12 @@ impl Grant {
     pub fn dial(&self, address: SocketAddr) -> impl Future<Output = io::Result<TcpStream>> + use<> {
         let bytes = self.wide.get().map_or(NARROW_BYTES, |_| WIDE_BYTES);
         async move {
-            let mut port = ports::take(address);
             loop {
-                match dial_from(port, address, bytes).await {
-                    Err(error) if lacks_port(&error) && port.is_some() => port = None,
-                    Err(error) if lacks_port(&error) && has_source(address) => {
+                match dial(address, bytes).await {
+                    Err(error)
+                        if error.kind() == ErrorKind::AddrNotAvailable && has_source(address) =>
+                    {
                         Box::pin(sleep(PORT_CHECK)).await;
-                        port = ports::take(address);
                     }
                     dialled => return dialled,
                 }
@@ -125,25 +123,21 @@ impl Grant {
     }
 }
 
-fn lacks_port(error: &io::Error) -> bool {
-    [ErrorKind::AddrNotAvailable, ErrorKind::AddrInUse].contains(&error.kind())
-}
-
 /// A machine that has no address to dial from, as with IPv6 turned off, gives the same error as one with no port.
 fn has_source(to: SocketAddr) -> bool {
-    let socket = std::net::UdpSocket::bind(any_address(to, 0));
+    let socket = std::net::UdpSocket::bind(any_address(to));
     socket.and_then(|it| it.connect(to)).is_ok()
 }
 
-fn any_address(like: SocketAddr, port: u16) -> SocketAddr {
+fn any_address(like: SocketAddr) -> SocketAddr {
     match like {
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
     }
 }
 
 /// The buffers are set first, since a window cannot be taken back.
-async fn dial_from(port: Option<u16>, address: SocketAddr, bytes: usize) -> io::Result<TcpStream> {
+async fn dial(address: SocketAddr, bytes: usize) -> io::Result<TcpStream> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4(),
         SocketAddr::V6(_) => TcpSocket::new_v6(),
@@ -151,16 +145,7 @@ async fn dial_from(port: Option<u16>, address: SocketAddr, bytes: usize) -> io::
     let options = SockRef::from(&socket);
     options.set_recv_buffer_size(bytes.min(options.recv_buffer_size()?))?;
     options.set_tcp_notsent_lowat(bytes as u32)?;
-    // A waiting port can be bound only if its last socket said this too.
-    socket.set_reuseaddr(true)?;
-    if let Some(port) = port {
-        socket.bind(any_address(address, port))?;
-    }
-    let tcp = socket.connect(address).await?;
-    if port.is_none() {
-        ports::forget(address, tcp.local_addr()?.port());
-    }
-    Ok(tcp)
+    socket.connect(address).await
 }
 
 impl Line {
@@ -174,16 +159,13 @@ impl Line {
         self.grant.as_ref().map(|it| it.place.clone())
     }
 
-    /// Closes it in good order. If its client has a place to spare, its [port](ports) is won back.
-    pub fn leave(self) {
-        let Self { tcp, grant } = self;
-        _ = SockRef::from(&tcp).set_linger(None);
-        if let Some(place) = grant.map(|it| it.place.client).and_then(Place::take_spare) {
-            tokio::spawn(async move {
-                _ = ports::reclaim(&tcp).await;
-                drop((tcp, place));
-            });
-        }
+    /// Closes it so that its port is free at once, where an orderly close holds one for a minute.
+    ///
+    /// The service reads an orderly end, and a reset follows that. A proxy then drops what it has yet to pass on.
+    pub fn abandon(self) {
+        let socket = SockRef::from(&self.tcp);
+        _ = socket.set_linger(Some(Duration::ZERO));
+        _ = socket.shutdown(std::net::Shutdown::Write);
     }
 
     /// Counts bytes that have passed either way.

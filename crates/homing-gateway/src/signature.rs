@@ -49,6 +49,15 @@ impl SigningKey {
         Ok(Self(key.ok_or(InvalidKey)?.into()))
     }
 
+    /// A key that the service does not have.
+    pub(crate) fn another(&self) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, self.fingerprint().as_ref()).into())
+    }
+
+    fn fingerprint(&self) -> hmac::Tag {
+        hmac::sign(&self.0, b"fingerprint")
+    }
+
     /// It covers the whole head, since a body can put its own first line and headers before another client's.
     pub(crate) fn begin<'a>(
         &self,
@@ -82,6 +91,12 @@ impl SigningKey {
             signed,
             names,
         }
+    }
+}
+
+impl PartialEq for SigningKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprint().as_ref() == other.fingerprint().as_ref()
     }
 }
 

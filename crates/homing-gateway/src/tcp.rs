@@ -9,11 +9,13 @@ use homing_courier::{Name, ServiceStream};
 use tokio::io::AsyncWriteExt;
 
 use crate::caller::{self, Vouched};
+use crate::identity::Destination;
 use crate::line::Line;
 use crate::places::Place;
+use crate::probe::Via;
 use crate::relay::{self, Owner, Requests, Route, STALL};
 use crate::tab::Tab;
-use crate::{Service, SigningKey, StreamCode};
+use crate::{Identity, Service, StreamCode};
 
 pub const TCP_ALPN: &[u8] = b"homing/tcp";
 
@@ -30,14 +32,15 @@ pub enum Outcome {
     /// It was not begun, or was given up when it stood still.
     NoMemory,
     NotHttp,
+    /// The service has a key, and has not shown that it checks signatures.
+    Unchecked,
 }
 
 #[derive(Clone, Debug)]
 pub struct TcpGateway {
     service: Service,
     proxy_destination: Option<SocketAddr>,
-    is_http: bool,
-    key: Option<SigningKey>,
+    http: Option<Destination>,
 }
 
 impl TcpGateway {
@@ -45,8 +48,7 @@ impl TcpGateway {
         Self {
             service,
             proxy_destination: None,
-            is_http: false,
-            key: None,
+            http: None,
         }
     }
 
@@ -58,17 +60,20 @@ impl TcpGateway {
         }
     }
 
-    /// Passes only plain HTTP/1 and HTTP/2, and says in each request's headers who sent it.
-    pub fn with_http_headers(self) -> Self {
+    /// Passes only plain HTTP/1 and HTTP/2, and says in each request's headers what `identity` allows.
+    pub fn with_http(self, identity: Identity) -> Self {
+        let http = Destination::new(self.service.clone(), identity, Via::Stream);
         Self {
-            is_http: true,
+            http: Some(http),
             ..self
         }
     }
 
-    /// Signs [those headers](Self::with_http_headers). The service must check that, since bodies are no longer searched for forged headers.
-    pub fn with_signing_key(self, key: Option<SigningKey>) -> Self {
-        Self { key, ..self }
+    /// Probes a service that has a key, in a task of its own. Without this, the first stream does.
+    pub fn probe(&self) {
+        if let Some(probe) = self.http.as_ref().and_then(Destination::probe) {
+            probe.start();
+        }
     }
 
     /// Serves a session until it ends. It forwards whoever completed the handshake, so demand client
@@ -101,11 +106,7 @@ impl TcpGateway {
         stream: ServiceStream,
         current: F,
     ) -> impl Future<Output = Outcome> + use<F> {
-        let route = move || {
-            current()
-                .filter(|it| it.is_http)
-                .map(|it| (it.service, it.key))
-        };
+        let route = move || current()?.http;
         self.serve_driver_by(stream, Box::new(route))
     }
 
@@ -119,7 +120,7 @@ impl TcpGateway {
     }
 
     fn fixed_route(self) -> Route {
-        Box::new(move || Some((self.service.clone(), self.key.clone())))
+        Box::new(move || self.http.clone())
     }
 
     async fn forward(
@@ -139,6 +140,12 @@ impl TcpGateway {
             return Outcome::NoMemory;
         }
         let _charge = tab.charge(CONNECTION_BYTES);
+        if let Some(http) = &self.http
+            && !http.is_open().await
+        {
+            StreamCode::Unreachable.abort(&mut send, &mut recv);
+            return Outcome::Unchecked;
+        }
         let place = tokio::select! {
             biased;
             place = tab.place(STALL, move |it| it.inflow(id) != Inflow::Over) => place,
@@ -149,11 +156,28 @@ impl TcpGateway {
             StreamCode::Unreachable.abort(&mut send, &mut recv);
             return Outcome::NoMemory;
         };
-        match self.dial(tab.session(), driver.as_ref(), place).await {
+        let vouched = match &self.http {
+            Some(http) => tokio::select! {
+                biased;
+                () = tab.session().disowned() => return Outcome::Reset,
+                vouched = http.vouch(STALL) => vouched,
+            },
+            None => Ok(()),
+        };
+        let dialled = match vouched {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                StreamCode::Unreachable.abort(&mut send, &mut recv);
+                return Outcome::Unchecked;
+            }
+            Err(error) => Err(error),
+            Ok(()) => self.dial(tab.session(), driver.as_ref(), place).await,
+        };
+        match dialled {
             Ok(tcp) => {
-                let vouched = (self.is_http).then(|| Vouched::new(tab.session(), driver.as_ref()));
-                let requests =
-                    vouched.map(|it| Box::new(Requests::new(it, self.service, route, &tab)));
+                let requests = self.http.map(|to| {
+                    let vouched = Vouched::new(tab.session(), driver.as_ref());
+                    Box::new(Requests::new(vouched, to, route, &tab))
+                });
                 let outcome = tokio::select! {
                     biased;
                     () = tab.session().disowned() => return Outcome::Reset,

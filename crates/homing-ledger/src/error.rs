@@ -44,6 +44,14 @@ pub enum Refusal {
         "{place} holds a ledger of format {found}, which this release cannot use. Upgrade Homing"
     )]
     Format { place: String, found: i64 },
+    #[error(
+        "{0} holds an earlier release's ledger. Run `homing photos migrate`, which running backends do not notice"
+    )]
+    Unmigrated(String),
+    #[error(
+        "backends of an earlier release hold leases: {0}. Upgrade or stop them, and repeat this. A running backend ends a dead one's lease within 15 s"
+    )]
+    OldBackends(String),
     #[error("{place} denied access: {cause}. {remedy}")]
     Denied {
         place: String,

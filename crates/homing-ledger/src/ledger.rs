@@ -9,6 +9,9 @@ use crate::database::memory::Memory;
 use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
 use crate::database::worker::{Queue, Shared};
+use crate::rules::migrations::MIGRATIONS;
+use crate::rules::migrations::stages::{FinishStep, IsFinished, MarkFinished, ShutOut};
+use crate::rules::trial::TryWrites;
 use crate::script::{Operation, Results, Script};
 use crate::{Error, Head, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
 
@@ -94,6 +97,47 @@ impl Ledger {
         Ok(head)
     }
 
+    /// Adds the tables that each part lacks. It is safe to repeat, and backends of the release before go on.
+    pub async fn migrate(&self) -> Result<(), Error> {
+        for part in self.parts.iter() {
+            part.migrate().await?;
+        }
+        Ok(())
+    }
+
+    /// Shuts out the backends of the release before, unless one holds a lease, and ends each migration.
+    pub async fn finish_migrations(&self) -> Result<(), Error> {
+        // No part is shut before all are known to be migrated.
+        self.is_finished().await?;
+        // The first part has the leases.
+        for part in 0..self.parts() {
+            let old = self.run_on(part, &ShutOut).await?;
+            if !old.is_empty() {
+                return Err(Refusal::OldBackends(old.join(", ")).into());
+            }
+        }
+        for migration in MIGRATIONS {
+            for part in 0..self.parts() {
+                let mut next = FinishStep::first(migration);
+                while let Some(step) = next {
+                    next = self.run_on(part, &step).await?;
+                }
+                self.run_on(part, &MarkFinished(migration.number)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether every part has shut out the release before, and ended every migration.
+    pub async fn is_finished(&self) -> Result<bool, Error> {
+        Ok(!self.run_everywhere(&IsFinished).await?.contains(&false))
+    }
+
+    /// Fails if a part would refuse a backend's writes. It changes nothing.
+    pub async fn try_writes(&self) -> Result<(), Error> {
+        self.run_everywhere(&TryWrites).await.map(drop)
+    }
+
     /// How many databases the ledger is split into.
     pub fn parts(&self) -> usize {
         self.parts.len()
@@ -109,6 +153,11 @@ impl Ledger {
         let script = Script::of(operation);
         let part = self.part_of(script.drivers.first());
         self.transact(part, script).await?.read(operation)
+    }
+
+    /// Says that a claim of this driver's is about to come. Others wait a moment for it, to share its commit.
+    pub fn expect_claim(&self, driver: &str) {
+        self.parts[Part::of_driver(driver, self.parts()).index].expect_claim();
     }
 
     /// Runs the operation in one part, which refuses drivers that are not its own.

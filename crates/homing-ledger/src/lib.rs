@@ -12,9 +12,10 @@
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`FindDrafts`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`Supplant`], [`Unsettle`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
 //! | Photos' events | [`NumberEvents`], [`ReadEvents`], [`MarkRelay`], [`TrimEvents`] |
-//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Vanished`], [`Announced`] |
+//! | Leases | [`Renew`], [`Goodbye`], [`Lapse`], [`Announced`], [`ChangeDeposits`], [`ReadAbandoned`] |
 //! | Kept updates | [`Keep`], [`Collect`], [`ClearExpired`] |
 //! | Revocations | [`Revoke`], [`ReadRevocations`] |
+//! | Tokens' keys and time | [`ReadSigners`], [`RecordTokenKeys`], [`RecordFleet`], [`WithdrawJwtKey`], [`RecordKeySet`], [`ReadKeySet`] |
 //!
 //! An operation, or a `Vec` of them, takes one round trip, so a paused caller holds no lock. Each
 //! operation's changes are committed together. Every answer, even a read's, waits for a commit that a
@@ -51,6 +52,7 @@ pub use error::{DISK_IS_FULL, Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
 pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar};
+pub use rules::deposits::{Abandoned, ChangeDeposits, Deposit, ReadAbandoned};
 pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, FindDrafts, ForgetDraft, ListDrafts, Piece,
     ReadDraft, TakeDueDraft,
@@ -61,12 +63,9 @@ pub use rules::events::{
 };
 pub use rules::head::{AcceptLoss, Head, LedgerId, Part, ReadHead, SetSite, SetState, Site, State};
 pub use rules::items::{Extras, ItemId};
-pub use rules::kept::{
-    ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Replacement, Retire, Span,
-    Trace,
-};
+pub use rules::kept::{ClearExpired, Collect, IsReplaced, Keep, Kept, KeptId, KeptPage, Retire};
 pub use rules::keys::{key_ending, key_times_us};
-pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed, Vanished};
+pub use rules::leases::{Announced, Goodbye, Lapse, Quiet, Renew, Renewed};
 pub use rules::marks::{ReadClock, ReadHolders, ReadNewestPhoto, Remark};
 pub use rules::moves::{IsSealed, LoseEvents, Seal};
 pub use rules::photos::{
@@ -78,5 +77,9 @@ pub use rules::remnants::{DropRemnant, ListRemnants};
 pub use rules::revocations::{ReadRevocations, Revocation, RevocationPage, Revoke, Revoked};
 pub use rules::roll::{Lease, Roll, RollChanges};
 pub use rules::room::{Checkpoint, ReadFreeBytes, TryRoom};
+pub use rules::signers::{
+    Edition, ReadKeySet, ReadSigners, RecordFleet, RecordKeySet, RecordTokenKeys, Signers,
+    WithdrawJwtKey,
+};
 pub use rules::witness::CountCommits;
 pub use script::Operation;

@@ -4,6 +4,9 @@ use rusqlite::Connection;
 use rusqlite::backup::Backup;
 
 use crate::database::sqlite;
+use crate::rules::FIRST_FORMAT;
+use crate::rules::migrations::MIGRATIONS;
+use crate::rules::migrations::stages::{FinishStep, MarkFinished, ShutOut};
 use crate::script::{Operation, Results, Script};
 use crate::{LedgerId, Part, SetSite, SetState, Site, State};
 
@@ -13,7 +16,7 @@ use crate::{LedgerId, Part, SetSite, SetState, Site, State};
 /// The caller supplies the faults. To lose a request, do not run it. To lose an answer, run it and
 /// report [`Error::Unknown`](crate::Error::Unknown). To restore a backup, go back to a clone.
 #[derive(Debug)]
-pub struct Model(Connection);
+pub struct Model(pub(crate) Connection);
 
 impl Model {
     /// A ledger as [`Ledger::create`](crate::Ledger::create) leaves it.
@@ -22,6 +25,28 @@ impl Model {
         sqlite::prepare(&connection);
         sqlite::found(&mut connection, id, Part::WHOLE).expect("the schema is valid");
         Self(connection)
+    }
+
+    /// A ledger of the release before, as [`Ledger::migrate`](crate::Ledger::migrate) leaves it.
+    pub fn unfinished(id: LedgerId) -> Self {
+        let model = Self::new(id);
+        let undo =
+            format!("UPDATE head SET format = {FIRST_FORMAT}; UPDATE migrations SET finished = 0");
+        model.0.execute_batch(&undo).expect("the schema is valid");
+        model
+    }
+
+    /// Does what [`Ledger::finish_migrations`](crate::Ledger::finish_migrations) does, and says whether it could.
+    pub fn finish_migrations(&mut self, now_us: u64) -> bool {
+        let may = self.run(now_us, &ShutOut).is_empty();
+        for migration in MIGRATIONS.iter().filter(|_| may) {
+            let mut next = FinishStep::first(migration);
+            while let Some(step) = next {
+                next = self.run(now_us, &step);
+            }
+            self.run(now_us, &MarkFinished(migration.number));
+        }
+        may
     }
 
     /// A ledger that gives receipts to claims with this label.

@@ -4,10 +4,12 @@
 use std::collections::HashMap;
 
 use crate::rules::moves::{
-    AdoptEvents, EndLoan, HoldCopy, Inherit, LastReceipts, ReadCounters, TakeCopy, note_of_loan,
+    AdoptEvents, EndLoan, HoldCopy, Inherit, InheritFormat, LastReceipts, ReadCounters, TakeCopy,
+    note_of_loan,
 };
 use crate::rules::tables::{
-    ClearRows, DAILY_USE, KEPT, LASTING_BARS, ReadRows, SKIPPED_EPOCHS, TABLES, Table, WriteRows,
+    ClearRows, DAILY_USE, KEPT, KEY_MARKS, LASTING_BARS, ReadRows, SKIPPED_EPOCHS, TABLES, Table,
+    WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
 use crate::{Error, Event, Ledger, LedgerId, Origin, Part, ReadEvents, ReadHead};
@@ -47,6 +49,7 @@ impl Ledger {
                 self.copy_to(part, source, table, hold, |_| None).await?;
             }
             let (now, counters) = source.run(&(ReadHead, ReadCounters)).await?;
+            let is_finished = source.is_finished().await?;
             if now != head {
                 return Err(Error::Unknown(format!(
                     "{} was opened again meanwhile",
@@ -60,7 +63,7 @@ impl Ledger {
                         token: &token,
                         then: &done,
                     },
-                    counters,
+                    (counters, InheritFormat { is_finished }),
                 ),
             )
             .await?;
@@ -105,6 +108,7 @@ impl Ledger {
         for part in 0..self.parts() {
             self.copy_to(part, source, &KEPT, Vec::new, note).await?;
         }
+        self.copy(source, &KEY_MARKS).await?;
         Ok(true)
     }
 
@@ -144,8 +148,8 @@ impl Ledger {
         let (mut goes_on, limit) = (self.can_adopt_events(source).await?, EVENTS_AT_ONCE);
         let has_twins = goes_on && self.parts() > 1;
         // A ledger with events of its own may have had the epochs that the source skipped.
-        if goes_on {
-            self.copy(source, &SKIPPED_EPOCHS).await?;
+        for table in SKIPPED_EPOCHS.iter().filter(|_| goes_on) {
+            self.copy(source, table).await?;
         }
         while goes_on {
             let after = self
@@ -212,7 +216,15 @@ impl Ledger {
 
     /// When a part gave the last receipt that it still has. Those that were rebuilt from the store do not count.
     pub async fn last_receipt_us(&self, part: usize) -> Result<Option<u64>, Error> {
-        let mut before_us = u64::MAX;
+        self.last_receipt_before(part, u64::MAX).await
+    }
+
+    /// The same, among those that are earlier than a time.
+    pub async fn last_receipt_before(
+        &self,
+        part: usize,
+        mut before_us: u64,
+    ) -> Result<Option<u64>, Error> {
         loop {
             match self.run_on(part, &LastReceipts { before_us }).await? {
                 (0, 0) => return Ok(None),

@@ -3,7 +3,9 @@
 //!
 //! SQLite runs one transaction at a time. PostgreSQL gives each statement a new snapshot, so a
 //! script starts by writing the row that guards what it will read. Rows are locked in the order
-//! of lease, driver and head.
+//! of lease, driver and head, and drivers in the order of their fingerprints.
+//!
+//! A statement that selects `FROM :each` may be [shared](crate::database::sharing) with other drivers' requests.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -110,8 +112,13 @@ pub struct Statement {
     /// `:now` is the ledger's clock, in microseconds since 1970. Other names are in `values`.
     /// Transactions that use the same number for `:queue` go on one at a time, in order of arrival.
     pub sql: &'static str,
+    /// `:each` is a table with one row, and no other name may be used outside its scope.
     pub values: Vec<(&'static str, Value)>,
+    /// The values of further rows of `:each`.
+    pub others: Vec<Vec<Value>>,
 }
+
+pub(crate) const EACH: &str = ":each";
 
 impl Statement {
     /// Keeps those of the values that `sql` names.
@@ -120,7 +127,15 @@ impl Statement {
             |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphanumeric() || c == '_');
         let is_named = |name| !sql.split(name).skip(1).all(goes_on);
         let values = values.iter().filter(|it| is_named(it.0)).cloned().collect();
-        Self { sql, values }
+        Self {
+            sql,
+            values,
+            others: Vec::new(),
+        }
+    }
+
+    pub(crate) fn is_for_each(&self) -> bool {
+        self.sql.contains(EACH)
     }
 
     pub(crate) fn gives_rows(&self) -> bool {
@@ -227,6 +242,12 @@ impl Row {
     fn lacking<T: Default>(&self) -> T {
         self.1.store(true, Relaxed);
         T::default()
+    }
+
+    /// Passes over the fingerprint with which a row of a statement for `:each` begins.
+    pub(crate) fn without_driver(mut self) -> Self {
+        self.bytes();
+        self
     }
 
     pub(crate) fn rest(self) -> Vec<Value> {

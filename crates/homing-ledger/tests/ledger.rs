@@ -141,6 +141,54 @@ async fn races_in_postgres_have_one_winner() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
+async fn claims_that_share_their_statements_are_judged_as_each_is_alone() {
+    let ledger = opened(&Location::postgres(&support::new_database().await).unwrap()).await;
+    let (mut model, mut dice) = (
+        Model::open(LedgerId([1; 16]), "label"),
+        fastrand::Rng::with_seed(1),
+    );
+    let revoke = Revoke {
+        driver: "0".into(),
+        sequence: Some(1),
+        until_s: u64::MAX,
+    };
+    insist(&ledger, revoke.clone()).await;
+    model.run(0, &revoke);
+    let timeless = |claimed| match claimed {
+        Claimed::New(it) => Claimed::New(Photo { at_us: 0, ..it }),
+        Claimed::Repeat(it) => Claimed::Repeat(Photo { at_us: 0, ..it }),
+        other => other,
+    };
+    let mut verdicts = HashSet::new();
+    for _ in 0..20 {
+        let claims = Vec::from_iter((0..30).map(|_| {
+            let mut claim = claim(
+                &dice.u8(..20).to_string(),
+                &dice.u8(..12).to_string(),
+                dice.u8(..2),
+            );
+            claim.quota.stored_bytes = dice.u64(5..15) * Quota::charge(1);
+            claim.extras.headers = vec![b'"'; usize::from(claim.digest[0])];
+            match dice.u8(..20) {
+                0 => claim.label = "another".into(),
+                1 => claim.key = Claim::UNWRITTEN.into(),
+                _ => {}
+            }
+            ledger.expect_claim(&claim.driver);
+            claim
+        }));
+        let answers = join_all(claims.iter().map(|it| ledger.run(it))).await;
+        for (claim, answer) in claims.iter().zip(answers) {
+            let alone = model.run(0, claim);
+            verdicts.insert(std::mem::discriminant(&alone));
+            assert_eq!(timeless(answer.unwrap()), alone, "{claim:?}");
+        }
+    }
+    assert_eq!(verdicts.len(), 7);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL, which e2e/suite.py starts"]
 async fn each_part_keeps_to_its_own_drivers() {
     let (first, second) = (support::new_database().await, support::new_database().await);
     let at = |setting: String| Location::postgres(&setting).unwrap();

@@ -804,7 +804,6 @@ async fn a_mailbox_is_bounded_and_comes_in_pages(mut ledger: Subject) {
             has_key: true,
             sender: Some(1),
         },
-        trace: Trace::new(1, sequence, &slot.to_be_bytes()),
         body: vec![0; 65_536],
         for_us: 3_600_000_000,
     };
@@ -847,11 +846,9 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
         has_key: true,
         sender: Some(u64::MAX),
     };
-    let trace = |id: KeptId| Trace::new(u64::MAX, id.sequence, &id.slot.to_be_bytes());
     let keep = |id, for_us| Keep {
         driver: driver(),
         id,
-        trace: trace(id),
         body: vec![1],
         for_us,
     };
@@ -871,8 +868,6 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
         .run(Retire {
             driver: driver(),
             id: id(2, 2),
-            trace: trace(id(2, 2)),
-            for_us: 0,
         })
         .await;
     assert_eq!(ledger.run(collect(vec![id(0, 2)])).await.updates, []);
@@ -880,64 +875,26 @@ async fn a_key_keeps_its_highest_sequence(mut ledger: Subject) {
     for slot in 0..3 {
         let asked = [1, 2].map(|it| IsReplaced {
             driver: driver(),
-            trace: trace(id(slot, it)),
-            slot: Some(slot),
+            id: id(slot, it),
         });
-        let found = ledger.run(Vec::from(asked)).await;
-        assert!(found.iter().map(|it| it.is_replaced).eq([true, false]));
+        assert_eq!(ledger.run(Vec::from(asked)).await, [true, false]);
         let tries = Vec::from([1, 3].map(|it| keep(id(slot, it), hour)));
         assert_eq!(ledger.run(tries).await, [Kept::Superseded, Kept::Yes]);
     }
     let page = ledger.run(collect(Vec::new())).await;
     assert_eq!(page.updates, [0, 1, 2].map(|it| (id(it, 3), vec![1])));
 
-    // Each stays replaced whatever key its retry has, however many follow it.
+    // Each stays replaced however many follow it, and another key has an order of its own.
     ledger
         .run(Vec::from_iter((4..80).map(|it| keep(id(0, it), 2 * hour))))
         .await;
     ledger.run(ClearExpired).await;
-    for first in (0..3).flat_map(|slot| [id(slot, 1), id(slot, 2)]) {
-        for slot in [None, Some(9)] {
-            let (driver, trace) = (driver(), trace(first));
-            let found = ledger
-                .run(IsReplaced {
-                    driver,
-                    trace,
-                    slot,
-                })
-                .await;
-            assert_eq!((found.is_replaced, found.slot), (true, Some(first.slot)));
-            let other = KeptId {
-                has_key: slot.is_some(),
-                ..id(9, first.sequence)
-            };
-            assert_eq!(
-                ledger
-                    .run(Keep {
-                        trace,
-                        ..keep(other, hour)
-                    })
-                    .await,
-                Kept::Superseded
-            );
-        }
-    }
-    let spans = ledger.run(collect(Vec::new())).await.spans;
-    assert!(spans.iter().map(|it| (it.lowest, it.highest)).eq([(1, 79)]));
-    let keyed = ledger.run(collect(Vec::new())).await.keyed;
-    assert_eq!(keyed, Vec::from_iter((48..80).rev()));
-
-    // A span is its group's only once a second sender there has a key.
-    assert!(spans[0].is_of(u64::MAX) && !spans[0].is_of(0xff));
-    let second = Retire {
-        driver: driver(),
-        id: id(8, 5),
-        trace: Trace::new(0xff, 5, &[]),
-        for_us: 0,
-    };
-    ledger.run(vec![second.clone(), second]).await;
-    let spans = ledger.run(collect(Vec::new())).await.spans;
-    assert!(spans[0].is_of(u64::MAX) && spans[0].is_of(0xff));
+    let tries = Vec::from([0, 1, 2, 9].map(|slot| keep(id(slot, 2), hour)));
+    let kept = ledger.run(tries).await;
+    assert_eq!(
+        (&kept[..3], kept[3]),
+        (&[Kept::Superseded; 3][..], Kept::Yes)
+    );
 
     // One that found no room replaces nothing.
     let large = Keep {

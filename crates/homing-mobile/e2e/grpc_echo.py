@@ -4,15 +4,17 @@ import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-import grpc  # type: ignore[import-untyped]
+import grpc
 
 
 def echo(messages: Iterator[bytes], call: grpc.ServicerContext) -> Iterator[bytes]:
     driver = dict(call.invocation_metadata())["homing-driver"]
-    return (f"{driver} ".encode() + message for message in messages)
+    return (f"{driver!s} ".encode() + message for message in messages)
 
 
-methods = {"Echo": grpc.stream_stream_rpc_method_handler(echo)}
+methods: dict[str, "grpc.RpcMethodHandler[bytes, bytes]"] = {
+    "Echo": grpc.stream_stream_rpc_method_handler(echo)
+}
 server = grpc.server(
     ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler("Depot", methods)]
 )

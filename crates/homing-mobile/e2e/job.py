@@ -74,7 +74,7 @@ class Job(Stage):
         self.updates: list[str] = []
         self.pings: list[str] = []
         self.photos: dict[str, bytes] = {}
-        dispatcher = str(ROOT / "examples/dispatcher.py")
+        dispatcher = str(ROOT / "examples/plain_dispatcher.py")
         self.dispatcher = Program("dispatcher", sys.executable, dispatcher, NATS)
         self.dispatcher.expect("listening")
 
@@ -93,6 +93,7 @@ class Job(Stage):
         messages = [f"{name}-{number}" for number in range(10)]
         self.phone.tell(*(f"ping {ping}" for ping in messages))
         asyncio.run(asyncio.wait_for(push(messages), 60))
+        asyncio.run(asyncio.wait_for(self.set_latest(messages), 60))
         self.pings += messages
         self.updates += messages
         self.phone.expect(f"update {messages[-1]}")
@@ -104,6 +105,16 @@ class Job(Stage):
         print(
             f"{name}: {unconfirmed} photos were under way, and all was done in {time.monotonic() - started:.1f} s"
         )
+
+    async def set_latest(self, values: list[str]) -> None:
+        """Returns once dispatch has the last."""
+        client = await nats.connect(NATS)
+        positions = await client.subscribe(f"homing.latest.{DRIVER}.position")
+        await client.flush()
+        self.phone.tell(*(f"latest position {it}" for it in values))
+        while (await positions.next_msg(60)).data != values[-1].encode():
+            pass
+        await client.close()
 
     def log_in(self) -> None:
         super().log_in()

@@ -120,10 +120,18 @@ class Kills(Stage):
         )
 
     def both_ends_know_the_network(self) -> None:
-        for command, network in ("down wifi", "cellular"), ("up wifi", "wifi"):
-            self.phone.ask(command, f"moved {network}")
+        def moves_to(network: str, command: str) -> None:
+            # After a silence, the phone may have left its Wi-Fi already.
+            self.phone.tell(command)
+            expect_soon(
+                lambda: self.phone.said("moved")[-1:] == [network],
+                f"the app to hear of a move to {network}",
+            )
             self.phone.ask("state", f"on {network} by udp")
             self.await_network(network)
+
+        moves_to("cellular", "down wifi")
+        moves_to("wifi", "up wifi")
 
         def heard_ago() -> int:
             asked = len(self.phone.said("heard"))

@@ -77,7 +77,9 @@ class Raw(socketserver.StreamRequestHandler):
 class Services(Stage):
     def __init__(self, app: list[str]) -> None:
         options = (
-            f"--service={name}={'http' if name in SPEAK_HTTP else 'tcp'}://{PUBLIC_IP}:{port}"
+            f"--service={name}=http://{PUBLIC_IP}:{port}?identity=plain"
+            if name in SPEAK_HTTP
+            else f"--service={name}=tcp://{PUBLIC_IP}:{port}"
             for name, port in (PORTS | {"gone": 1}).items()
         )
         super().__init__(app, *options)

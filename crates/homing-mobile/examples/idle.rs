@@ -25,6 +25,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         roots: Some(std::fs::read_to_string(next()?)?),
         identity: None,
         bridge: None,
+        keep_alive: None,
     };
     let (token, folder) = (Arc::new(Token(next()?)), next()?);
     let networks = Arc::new(Networks::new(true));

@@ -77,6 +77,20 @@ impl Courier {
         networks: Option<Arc<Networks>>,
         driver: String,
     ) -> Result<Self, HomingError> {
+        Self::with_claim(settings, folder, tokens, networks, driver, "sub".into())
+    }
+
+    /// The same, for a fleet whose JWTs name their driver in another claim than `sub`. `claim` is the
+    /// fleet's `courier.jwt.claim`.
+    #[uniffi::constructor]
+    pub fn with_claim(
+        settings: Settings,
+        folder: String,
+        tokens: Arc<dyn TokenProvider>,
+        networks: Option<Arc<Networks>>,
+        driver: String,
+        claim: String,
+    ) -> Result<Self, HomingError> {
         let link = Link::open(settings, ALPN, networks)?;
         let source = TokenSource::new(move || {
             let tokens = tokens.clone();
@@ -89,7 +103,7 @@ impl Courier {
         };
         let _entered = RUNTIME.enter();
         let driver = driver.parse().map_err(HomingError::invalid)?;
-        let opened = CourierClient::for_driver(link.client()?, driver, options);
+        let opened = CourierClient::with_claim(link.client()?, driver, &claim, options);
         let (client, updates) = opened.map_err(|error| HomingError::Storage {
             reason: error.to_string(),
         })?;
@@ -155,6 +169,13 @@ impl Courier {
             homing_courier::PingOutcome::Saved => PingOutcome::Saved,
             _ => PingOutcome::Sent,
         })
+    }
+
+    /// Sets a value of which only the latest matters, such as a position. It replaces this key's value if
+    /// that has not been sent, and passes every ping and item. There may be 16 keys, of 1,024 bytes each.
+    pub async fn set_latest(&self, key: String, value: Vec<u8>) -> Result<(), HomingError> {
+        let key: Name = key.parse().map_err(HomingError::invalid)?;
+        self.link.run(self.client.set_latest(key, &value)).await
     }
 
     /// Returns once the photo is on the phone's disk. It stays there until it has an outcome.
@@ -261,6 +282,20 @@ impl Courier {
 
     pub fn link_state(&self) -> crate::LinkState {
         self.link.state()
+    }
+
+    /// Fails every connection to a service that waits on a session which is replaced and stalled, so that
+    /// its client can try again on the new one. Their requests may have taken effect. Pings and items lose nothing.
+    pub fn close_stalled_sessions(&self) {
+        _ = self.link.client().map(|it| it.close_stalled_sessions());
+    }
+
+    /// Says when a quiet phone checks that the fleet can still reach it. Call it at any time.
+    pub fn set_watching(&self, watching: crate::Watching) {
+        _ = self
+            .link
+            .client()
+            .map(|it| it.set_watching(watching.into()));
     }
 
     /// The next event. Only the latest 16 are kept.

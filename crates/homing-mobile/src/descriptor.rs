@@ -5,7 +5,7 @@ use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, Interest, copy_buf};
 use tokio::net::UnixStream;
 
 use crate::runtime::RUNTIME;
@@ -20,7 +20,8 @@ pub(crate) fn socket_pair() -> io::Result<(UnixStream, Socket)> {
     Ok((UnixStream::from_std(OwnedFd::from(near).into())?, far))
 }
 
-/// A Unix socket has no reset, so `note_failure` hears of a cut-off input before the application reads its end.
+/// A Unix socket has no reset, and its end would make a cut-off input look whole. So a failure goes to
+/// `note_failure`, and the socket stays open until the application closes it.
 pub(crate) async fn relay(
     mut near: UnixStream,
     recv: impl AsyncRead + Unpin,
@@ -32,6 +33,8 @@ pub(crate) async fn relay(
         // The application's writes then fail, and it can still read an early answer.
         if copy(&mut from_app, send).await.is_err() {
             _ = SockRef::from(from_app.as_ref()).shutdown(Shutdown::Read);
+            // Linux resets a socket whose peer closes with bytes unread.
+            _ = tokio::io::copy(&mut from_app, &mut tokio::io::sink()).await;
         }
         Ok(())
     };
@@ -42,7 +45,19 @@ pub(crate) async fn relay(
             copied => copied,
         }
     };
-    _ = tokio::try_join!(input, output).map_err(note_failure);
+    if let Err(error) = tokio::try_join!(input, output) {
+        _ = SockRef::from(&near).shutdown(Shutdown::Read);
+        note_failure(error);
+        closed_by_peer(&near).await;
+    }
+}
+
+async fn closed_by_peer(socket: &UnixStream) {
+    while (socket.ready(Interest::WRITABLE).await).is_ok_and(|it| !it.is_write_closed()) {
+        _ = socket.try_io(Interest::WRITABLE, || {
+            Err::<(), _>(ErrorKind::WouldBlock.into())
+        });
+    }
 }
 
 async fn copy(from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
@@ -60,8 +75,8 @@ mod tests {
 
     use super::*;
 
-    /// The service refuses any upload, and then answers. Gives how the read ended, and what had been noted by then.
-    fn read_answer(uploads: bool, is_cut: bool) -> (io::Result<usize>, Option<ErrorKind>) {
+    /// The service refuses any upload, and then answers. Gives how the next read ended, and what was noted.
+    fn read_answer(uploads: bool, is_cut: bool) -> (Result<usize, ErrorKind>, Option<ErrorKind>) {
         let (recv, mut service) = RUNTIME.block_on(async {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let recv = TcpStream::connect(listener.local_addr().unwrap()).await;
@@ -69,7 +84,7 @@ mod tests {
         });
         let ((near, mut app), (send, _)) = (socket_pair().unwrap(), tokio::io::duplex(1));
         let (failures, failed) = mpsc::channel();
-        RUNTIME.spawn(relay(near, recv, send, move |it| {
+        let relaying = RUNTIME.spawn(relay(near, recv, send, move |it| {
             failures.send(it.kind()).unwrap()
         }));
         while uploads && app.write_all(b"upload").is_ok() {}
@@ -81,22 +96,25 @@ mod tests {
             .set_linger(is_cut.then_some(Duration::ZERO))
             .unwrap();
         drop(service);
-        (app.read(&mut answer), failed.try_recv().ok())
+        let failure = is_cut.then(|| failed.recv().unwrap());
+        if is_cut {
+            assert!(app.write_all(b"more").is_err());
+            app.shutdown(Shutdown::Write).unwrap();
+            app.set_read_timeout(Some(Duration::from_millis(100)))
+                .unwrap();
+        }
+        let read = app.read(&mut answer).map_err(|it| it.kind());
+        drop(app);
+        RUNTIME.block_on(relaying).unwrap();
+        (read, failure.or(failed.try_recv().ok()))
     }
 
     #[test]
-    fn an_early_answer_arrives_and_a_failure_is_noted_before_its_end_is_read() {
-        assert_eq!(read_answer(true, false).1, None);
-        assert_eq!(read_answer(true, true).1, Some(ErrorKind::ConnectionReset));
-        assert_eq!(read_answer(false, true).1, Some(ErrorKind::ConnectionReset));
-    }
-
-    #[test]
-    #[should_panic = "a failure reads as an end"]
-    fn the_read_itself_fails() {
-        assert!(
-            read_answer(false, true).0.is_err(),
-            "a failure reads as an end"
-        );
+    fn an_early_answer_arrives_and_only_a_whole_one_ends() {
+        assert_eq!(read_answer(true, false), (Ok(0), None));
+        for uploads in [true, false] {
+            let cut = (Err(ErrorKind::WouldBlock), Some(ErrorKind::ConnectionReset));
+            assert_eq!(read_answer(uploads, true), cut);
+        }
     }
 }

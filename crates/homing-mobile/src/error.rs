@@ -146,7 +146,9 @@ impl From<ClientError> for HomingError {
             .into(),
             ClientError::MalformedToken => Self::MalformedToken,
             ClientError::Handshake(reason) => Ending::from(reason).into(),
-            ClientError::PingTooLarge => Self::invalid(error),
+            ClientError::PingTooLarge | ClientError::Latest(_) | ClientError::OtherClaim { .. } => {
+                Self::invalid(error)
+            }
             ClientError::PingBacklog(_) => Self::PingBacklog,
             ClientError::PingRefused => Self::PingRefused,
             ClientError::Queue(reason) => Self::Storage { reason },

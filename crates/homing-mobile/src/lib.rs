@@ -20,8 +20,8 @@ pub use error::{Ending, HomingError, PhotoRefusal};
 pub use item::{Item, ItemId, ItemOutcome, ItemPriority, ItemProgress};
 pub use link::{LinkEvent, LinkState};
 pub use networks::{NetworkAccess, Networks};
-pub use settings::Settings;
-pub use socket::ServiceSocket;
+pub use settings::{Settings, Watching};
+pub use socket::{DescriptorListener, ServiceSocket};
 pub use streams::{ByteStream, StreamClient};
 
 uniffi::setup_scaffolding!();

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use homing::quic::ConnectionId;
 use homing::{Client, ClientEvent, PathEvent, PathId};
 use homing_courier::ClientError;
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use crate::{Ending, HomingError, Networks, Settings};
 /// How long a shutdown waits for finished streams and the close to reach the fleet.
 const GOODBYE: Duration = Duration::from_secs(2);
 
-/// News for a status line or a log. The library needs no answer to any of it.
+/// News for a status line, a log, or an app that keeps long connections. The library needs no answer to any of it.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Enum)]
 pub enum LinkEvent {
     /// `session` is the name that the backend's log uses.
@@ -46,6 +47,16 @@ pub enum LinkEvent {
     Unresponsive {
         network: String,
     },
+    /// The session's backend is stopping, and will cut the connections that are left on it. The next session is being opened.
+    Draining {
+        session: String,
+    },
+    /// New connections now go on a newer session, while this one is still open. So open long ones again.
+    /// If it has `stalled`, its backend does not answer, and `close_stalled_sessions` ends the wait.
+    Replaced {
+        session: String,
+        stalled: bool,
+    },
 }
 
 /// How the session is doing now.
@@ -63,11 +74,18 @@ pub(crate) struct Link {
     /// It is `None` after a shutdown.
     client: watch::Sender<Option<Client>>,
     paths: Mutex<Vec<(String, PathId)>>,
-    events: tokio::sync::Mutex<broadcast::Receiver<ClientEvent>>,
+    events: tokio::sync::Mutex<Events>,
     /// Hears that the phone has woken, or has a new network.
     pub on_wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Why a courier has no token.
     pub rejection: OnceLock<tokio::sync::Mutex<watch::Receiver<Option<ClientError>>>>,
+}
+
+struct Events {
+    source: broadcast::Receiver<ClientEvent>,
+    /// The sessions of the last two `Connected`, until the earlier has been reported as replaced.
+    earlier: Option<ConnectionId>,
+    latest: Option<ConnectionId>,
 }
 
 impl Link {
@@ -83,7 +101,12 @@ impl Link {
         };
         let client = client.map_err(HomingError::invalid)?;
         let link = Arc::new(Self {
-            events: client.events().into(),
+            events: Events {
+                source: client.events(),
+                earlier: None,
+                latest: None,
+            }
+            .into(),
             client: watch::Sender::new(Some(client)),
             paths: Mutex::default(),
             on_wake: OnceLock::new(),
@@ -161,12 +184,17 @@ impl Link {
         let link = self.clone();
         self.run(apart(async move {
             let mut events = link.events.lock().await;
+            if let Some(event) = events.earlier.take().and_then(|it| link.replacement(it)) {
+ return Ok(event); }
             loop {
                 let event = tokio::select! {
                     biased;
-                    event = events.recv() => event,
+                    event = events.source.recv() => event,
                     Some(reason) = link.next_rejection() => return Ok(LinkEvent::TokenRefused { reason }),
                 };
+                if let Ok(ClientEvent::Connected(id)) = event {
+                    events.earlier = events.latest.replace(id);
+                }
                 match event.map(|event| link.describe(event)) {
                     Ok(Some(event)) => return Ok(event),
                     Err(broadcast::error::RecvError::Closed) => return Err(HomingError::ShutDown),
@@ -175,6 +203,14 @@ impl Link {
             }
         }))
         .await
+    }
+
+    fn replacement(&self, id: ConnectionId) -> Option<LinkEvent> {
+        let older = self.client().ok()?.older_sessions();
+        Some(LinkEvent::Replaced {
+            session: format!("{id:?}"),
+            stalled: older.iter().find(|it| it.id == id)?.is_stalled,
+        })
     }
 
     async fn next_rejection(&self) -> Option<String> {
@@ -222,6 +258,9 @@ impl Link {
             ClientEvent::Closed(id, reason) => LinkEvent::Closed {
                 session: format!("{id:?}"),
                 ending: reason.into(),
+            },
+            ClientEvent::Draining(id) => LinkEvent::Draining {
+                session: format!("{id:?}"),
             },
             ClientEvent::DialFailed(reason) => LinkEvent::DialFailed {
                 ending: self.dial_failure(reason),

@@ -46,8 +46,8 @@ struct State {
 pub(crate) struct Reported {
     pub name: String,
     preference: i32,
-    is_metered: Option<bool>,
-    /// Clients hold clones of this network, and must see a change.
+    /// Clients hold clones of this network, and must see a change to these two.
+    is_metered: Arc<Mutex<Option<bool>>>,
     proxy: Arc<Mutex<Option<Proxy>>>,
     access: Access,
     all: Weak<Mutex<State>>,
@@ -107,9 +107,14 @@ impl Networks {
     }
 
     /// Says whether a network that is up is metered. One that is not is kept warm as a standby.
-    /// By default all are metered but one that is preferred to every other.
+    /// By default all are metered but one that is preferred to every other. A quiet phone always
+    /// watches on a network that it is told is unmetered, and gives UDP longer on one that it is told is metered.
     pub fn set_metered(&self, name: String, metered: bool) {
-        self.change(|state| _ = state.find(&name).map(|it| it.is_metered = Some(metered)));
+        self.change(|state| {
+            _ = state
+                .find(&name)
+                .map(|it| *it.is_metered.lock() = Some(metered))
+        });
     }
 
     /// Gives the HTTP proxy of a network that is up, for where UDP fails. `url` is `HOST:PORT` or
@@ -154,7 +159,7 @@ impl Networks {
                 None => up.push(Reported {
                     name,
                     preference,
-                    is_metered: None,
+                    is_metered: Arc::default(),
                     proxy: Arc::new(DefaultRoute.proxy().into()),
                     access,
                     all: Arc::downgrade(&self.0),
@@ -181,7 +186,7 @@ impl State {
             .up
             .iter()
             .filter(|it| it.preference >= network.preference);
-        network.is_metered.unwrap_or(rivals.count() > 1)
+        network.is_metered.lock().unwrap_or(rivals.count() > 1)
     }
 
     fn apply(&mut self) {
@@ -213,6 +218,7 @@ impl State {
         if let Some(first) = first.filter(|_| ranked.is_empty()) {
             ranked.push(Reported {
                 name: String::new(),
+                is_metered: Arc::default(),
                 access: Access::DefaultRoute,
                 all: Weak::new(),
                 ..first
@@ -267,6 +273,10 @@ impl Network for Reported {
 
     fn tcp_socket(&self, server: SocketAddr) -> io::Result<TcpSocket> {
         self.tied(|network| network.tcp_socket(server))
+    }
+
+    fn is_metered(&self) -> Option<bool> {
+        *self.is_metered.lock()
     }
 
     fn proxy(&self) -> Option<Proxy> {

@@ -1,8 +1,9 @@
 //! Where the fleet is, and whom to trust.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use homing::Destination;
+use homing::{Destination, LONGEST_KEEP_ALIVE};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -27,6 +28,30 @@ pub struct Settings {
     /// The host and port to reach by TCP where UDP fails, if they are not the address's.
     #[uniffi(default = None)]
     pub bridge: Option<String>,
+    /// How long an idle phone stays silent: 20 s by default, and two minutes at most. A longer time lets
+    /// the radio sleep, and an update may wait that long after a NAT has rebound.
+    #[uniffi(default = None)]
+    pub keep_alive: Option<Duration>,
+}
+
+/// When a quiet phone checks that the fleet can still reach it.
+#[derive(Clone, Copy, uniffi::Enum)]
+pub enum Watching {
+    /// While its radio is awake anyway, and on an unmetered network. This is the default.
+    WhenCheap,
+    /// This keeps a cellular radio awake, and costs 260 kB an hour.
+    Always,
+    Never,
+}
+
+impl From<Watching> for homing::Watching {
+    fn from(watching: Watching) -> Self {
+        match watching {
+            Watching::WhenCheap => Self::WhenCheap,
+            Watching::Always => Self::Always,
+            Watching::Never => Self::Never,
+        }
+    }
 }
 
 impl Settings {
@@ -65,6 +90,12 @@ impl Settings {
         }
         if let Some(bridge) = self.bridge {
             destination.set_bridge(&bridge)?;
+        }
+        if let Some(keep_alive) = self.keep_alive {
+            if !(Duration::from_secs(1)..=LONGEST_KEEP_ALIVE).contains(&keep_alive) {
+                return Err("a keep-alive is from one second to two minutes".into());
+            }
+            Arc::make_mut(&mut destination.transport).keep_alive = Some(keep_alive);
         }
         Ok(destination)
     }

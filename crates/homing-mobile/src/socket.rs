@@ -26,8 +26,14 @@ pub struct ServiceSocket {
     service: Name,
     output: Half<SendStream>,
     input: Half<RecvStream>,
-    /// What cut a detached descriptor's input off.
-    failure: Arc<SetOnce<HomingError>>,
+}
+
+/// Hears of the failure of a connection whose descriptor was detached.
+#[uniffi::export(with_foreign)]
+pub trait DescriptorListener: Send + Sync {
+    /// Takes what `read` would have thrown, and must be quick. The descriptor gives what came before
+    /// that and then nothing more, so fail whatever reads it, and close it.
+    fn failed(&self, error: HomingError);
 }
 
 struct Half<S> {
@@ -95,21 +101,18 @@ impl ServiceSocket {
     }
 
     /// Hands a connected socket over to the descriptor of a Unix socket, which has no address, and
-    /// which the caller must close. There a failure reads as an end, so call `check_descriptor` at the end.
-    pub fn detach_descriptor(&self) -> Result<i32, HomingError> {
+    /// which the caller must close. It ends only when the service ends its answer. A failure goes to `listener`.
+    pub fn detach_descriptor(
+        &self,
+        listener: Arc<dyn DescriptorListener>,
+    ) -> Result<i32, HomingError> {
         let halves = self.input.end().zip(self.output.end());
         let (recv, send) = halves.ok_or(HomingError::StreamEnded)?;
         let (near, far) = socket_pair().map_err(HomingError::invalid)?;
-        let failure = self.failure.clone();
         RUNTIME.spawn(relay(near, recv, send, move |error| {
-            _ = failure.set(error.downcast().map_or(HomingError::StreamEnded, explain));
+            listener.failed(error.downcast().map_or(HomingError::StreamEnded, explain));
         }));
         Ok(far.into_raw_fd())
-    }
-
-    /// Throws what `read` would have, if the end that was read from the detached descriptor was a failure.
-    pub fn check_descriptor(&self) -> Result<(), HomingError> {
-        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -127,7 +130,6 @@ impl ServiceSocket {
             service,
             output,
             input,
-            failure: Arc::default(),
         }
     }
 }

@@ -113,6 +113,14 @@ impl StreamClient {
         self.link.state()
     }
 
+    /// Says when a quiet phone checks that the fleet can still reach it. Call it at any time.
+    pub fn set_watching(&self, watching: crate::Watching) {
+        _ = self
+            .link
+            .client()
+            .map(|it| it.set_watching(watching.into()));
+    }
+
     /// The next event. Only the latest 16 are kept.
     pub async fn next_event(&self) -> Result<LinkEvent, HomingError> {
         self.link.next_event().await

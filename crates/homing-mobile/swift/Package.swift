@@ -16,7 +16,7 @@ let package = Package(
     targets: [
         library,
         .target(
-            name: "Homing", dependencies: ["HomingFFI"],
+            name: "Homing", dependencies: ["HomingFFI"], resources: [.copy("PrivacyInfo.xcprivacy")],
             linkerSettings: [
                 .linkedFramework("Security", .when(platforms: [.iOS])),
                 .linkedLibrary("homing_mobile", .when(platforms: [.linux])),

@@ -1,11 +1,12 @@
 //! AES-128-GCM for QUIC with keys that are stored unexpanded.
 //!
 //! A session's four expanded keys take 2.5 kB, and fetching them from memory takes longer than
-//! expanding them again. So a session holds 16 bytes for each, and a thread keeps the few that it
-//! used last in expanded form. The ciphers themselves are `ring`'s, which expands
+//! expanding them again. So a session holds 16 bytes for each, and a thread keeps the one that it
+//! used last for each purpose in expanded form. The ciphers themselves are `ring`'s, which expands
 //! a key without allocating, and uses VAES on processors that lack AVX-512.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::ops::Deref;
 use std::sync::LazyLock;
 
 use ring::aead::quic::{AES_128, HeaderProtectionKey};
@@ -16,6 +17,7 @@ use rustls::crypto::tls13::HkdfUsingHmac;
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::{Error, SupportedCipherSuite, Tls13CipherSuite, quic};
 
+use crate::Direction;
 use crate::hashes::Sha256;
 use crate::key_cache::{Cache, Expanded, KEY_LEN, RawKey};
 use crate::wire::header::{LONG_FORM, TAG_LEN};
@@ -37,8 +39,86 @@ pub(crate) static SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
 });
 
 thread_local! {
-    static PACKET_KEYS: RefCell<Cache<LessSafeKey>> = const { RefCell::new(Cache::EMPTY) };
-    static HEADER_KEYS: RefCell<Cache<HeaderProtectionKey>> = const { RefCell::new(Cache::EMPTY) };
+    /// Indexed by `Direction`.
+    static PACKET_KEYS: RefCell<[Cache<LessSafeKey>; 2]> = const { RefCell::new([Cache::EMPTY; 2]) };
+    static HEADER_KEYS: RefCell<[Cache<HeaderProtectionKey>; 2]> = const { RefCell::new([Cache::EMPTY; 2]) };
+    /// See [`recognise`].
+    static ROLL_CALL: Cell<RollCall> = const { Cell::new(RollCall::Closed) };
+}
+
+/// A session's key. One of this module's lies in the session, and so is loaded with it.
+pub(crate) enum Held<K, D: ?Sized> {
+    Inline(K),
+    Boxed(Box<D>),
+}
+
+pub(crate) type HeldPacketKey = Held<PacketKey, dyn quic::PacketKey>;
+pub(crate) type HeldHeaderKey = Held<HeaderKey, dyn quic::HeaderProtectionKey>;
+
+#[derive(Default)]
+enum RollCall {
+    #[default]
+    Closed,
+    /// For the key at this address, and not for one that it wraps.
+    Open(usize),
+    Packet(PacketKey),
+    Header(HeaderKey),
+}
+
+/// rustls gives keys as trait objects that cannot be downcast. So `ask` calls a method of one, and
+/// a key of this module's answers with a copy of itself.
+fn recognise<D: ?Sized>(key: &D, ask: fn(&D) -> usize) -> RollCall {
+    ROLL_CALL.set(RollCall::Open(std::ptr::from_ref(key).addr()));
+    ask(key);
+    ROLL_CALL.take()
+}
+
+fn answer<K: Clone>(key: &K, wrap: fn(K) -> RollCall) {
+    if matches!(ROLL_CALL.take(), RollCall::Open(at) if at == std::ptr::from_ref(key).addr()) {
+        ROLL_CALL.set(wrap(key.clone()));
+    }
+}
+
+impl From<Box<dyn quic::PacketKey>> for HeldPacketKey {
+    fn from(key: Box<dyn quic::PacketKey>) -> Self {
+        match recognise(&*key, quic::PacketKey::tag_len) {
+            RollCall::Packet(key) => Self::Inline(key),
+            _ => Self::Boxed(key),
+        }
+    }
+}
+
+impl From<Box<dyn quic::HeaderProtectionKey>> for HeldHeaderKey {
+    fn from(key: Box<dyn quic::HeaderProtectionKey>) -> Self {
+        match recognise(&*key, quic::HeaderProtectionKey::sample_len) {
+            RollCall::Header(key) => Self::Inline(key),
+            _ => Self::Boxed(key),
+        }
+    }
+}
+
+impl Deref for HeldPacketKey {
+    type Target = dyn quic::PacketKey;
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Inline(key) => key,
+            Self::Boxed(key) => &**key,
+        }
+    }
+}
+
+impl Deref for HeldHeaderKey {
+    type Target = dyn quic::HeaderProtectionKey;
+
+    #[inline]
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Inline(key) => key,
+            Self::Boxed(key) => &**key,
+        }
+    }
 }
 
 /// The provider to build rustls's settings with. Any other works too, with larger sessions.
@@ -49,7 +129,7 @@ pub fn provider() -> CryptoProvider {
             cipher_suite::TLS13_AES_256_GCM_SHA384,
             cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        // With P-384 listed, a server asks clients that sent an X25519 share to try again.
+        // With P-384 listed, a server asks clients that sent an X25519 share to try again. See `last_resort`.
         kx_groups: vec![
             kx_group::X25519MLKEM768,
             kx_group::X25519,
@@ -96,22 +176,28 @@ fn raw(key: &AeadKey) -> RawKey {
     )
 }
 
-struct PacketKey {
+#[derive(Clone)]
+pub(crate) struct PacketKey {
     key: RawKey,
     iv: [u8; aead::NONCE_LEN],
 }
 
 impl PacketKey {
     #[inline]
-    fn expanded<R>(&self, number: u64, act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R) -> R {
+    fn expanded<R>(
+        &self,
+        direction: Direction,
+        number: u64,
+        act: impl FnOnce(&LessSafeKey, aead::Nonce) -> R,
+    ) -> R {
         let nonce = aead::Nonce::assume_unique_for_key(Nonce::new(&self.iv.into(), number).0);
-        PACKET_KEYS.with_borrow_mut(|cache| cache.with(&self.key, |key| act(key, nonce)))
+        PACKET_KEYS.with_borrow_mut(|caches| act(caches[direction as usize].get(&self.key), nonce))
     }
 }
 
 impl Drop for PacketKey {
     fn drop(&mut self) {
-        PACKET_KEYS.with_borrow_mut(|cache| cache.forget(&self.key));
+        PACKET_KEYS.with_borrow_mut(|caches| caches.iter_mut().for_each(|it| it.forget(&self.key)));
     }
 }
 
@@ -122,7 +208,7 @@ impl quic::PacketKey for PacketKey {
         header: &[u8],
         payload: &mut [u8],
     ) -> Result<quic::Tag, Error> {
-        let tag = self.expanded(number, |key, nonce| {
+        let tag = self.expanded(Direction::Sent, number, |key, nonce| {
             key.seal_in_place_separate_tag(nonce, Aad::from(header), payload)
         });
         Ok(tag.map_err(|_| Error::EncryptError)?.as_ref().into())
@@ -134,13 +220,14 @@ impl quic::PacketKey for PacketKey {
         header: &[u8],
         payload: &'a mut [u8],
     ) -> Result<&'a [u8], Error> {
-        let plain = self.expanded(number, |key, nonce| {
+        let plain = self.expanded(Direction::Received, number, |key, nonce| {
             key.open_in_place(nonce, Aad::from(header), payload)
         });
         Ok(plain.map_err(|_| Error::DecryptError)?)
     }
 
     fn tag_len(&self) -> usize {
+        answer(self, RollCall::Packet);
         TAG_LEN
     }
 
@@ -154,11 +241,12 @@ impl quic::PacketKey for PacketKey {
     }
 }
 
-struct HeaderKey(RawKey);
+#[derive(Clone)]
+pub(crate) struct HeaderKey(RawKey);
 
 impl Drop for HeaderKey {
     fn drop(&mut self) {
-        HEADER_KEYS.with_borrow_mut(|cache| cache.forget(&self.0));
+        HEADER_KEYS.with_borrow_mut(|caches| caches.iter_mut().for_each(|it| it.forget(&self.0)));
     }
 }
 
@@ -170,10 +258,11 @@ impl HeaderKey {
         sample: &[u8],
         first: &mut u8,
         number: &mut [u8],
-        protected: bool,
+        direction: Direction,
     ) -> Result<(), Error> {
-        let mask =
-            HEADER_KEYS.with_borrow_mut(|cache| cache.with(&self.0, |key| key.new_mask(sample)));
+        let mask = HEADER_KEYS
+            .with_borrow_mut(|caches| caches[direction as usize].get(&self.0).new_mask(sample));
+        let protected = direction == Direction::Received;
         let mask = mask.map_err(|_| Error::General("a short sample".into()))?;
         let before = *first;
         *first ^= mask[0] & if before & LONG_FORM == 0 { 0x1f } else { 0x0f };
@@ -193,7 +282,7 @@ impl quic::HeaderProtectionKey for HeaderKey {
         first: &mut u8,
         number: &mut [u8],
     ) -> Result<(), Error> {
-        self.toggle(sample, first, number, false)
+        self.toggle(sample, first, number, Direction::Sent)
     }
 
     fn decrypt_in_place(
@@ -202,10 +291,11 @@ impl quic::HeaderProtectionKey for HeaderKey {
         first: &mut u8,
         number: &mut [u8],
     ) -> Result<(), Error> {
-        self.toggle(sample, first, number, true)
+        self.toggle(sample, first, number, Direction::Received)
     }
 
     fn sample_len(&self) -> usize {
+        answer(self, RollCall::Header);
         SAMPLE_LEN
     }
 }
@@ -217,13 +307,33 @@ mod tests {
     use rustls::quic::{Keys, Version};
 
     use super::*;
-    use crate::protection::{open, seal};
+    use crate::protection::{open, seal, seal_with};
 
     fn keys(suite: &'static Tls13CipherSuite, id: u8, side: Side) -> Keys {
         suite
             .quic_suite()
             .unwrap()
             .keys(&[id; 8], side, Version::V1)
+    }
+
+    #[test]
+    fn a_session_holds_these_keys_inline_and_any_other_in_its_box() {
+        let stock = cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().unwrap();
+        let sealed =
+            [(&*SUITE, true), (stock, false), (&*SUITE, true)].map(|(suite, is_inline)| {
+                let local = keys(suite, 7, Side::Client).local;
+                let header = HeldHeaderKey::from(local.header);
+                let key = HeldPacketKey::from(local.packet);
+                assert_eq!(matches!(header, Held::Inline(_)), is_inline);
+                assert_eq!(matches!(key, Held::Inline(_)), is_inline);
+                let mut packet = [0x40; 60];
+                seal_with((&*header, &*key), &mut packet, 9, 0x40);
+                // Nobody has asked, so it leaves no copy.
+                key.tag_len();
+                assert!(matches!(ROLL_CALL.take(), RollCall::Closed));
+                packet
+            });
+        assert!(sealed.iter().all(|it| *it == sealed[1]));
     }
 
     #[test]

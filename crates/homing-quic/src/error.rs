@@ -73,8 +73,7 @@ pub enum CloseReason {
     /// A stateless reset: the backend that owned the session is gone.
     #[error("the session's backend is gone")]
     Reset,
-    /// It stayed silent for longer than a backend may pause, while a newer session worked or the
-    /// balancers said that they could not reach its backend.
+    /// The balancers said that none of them had reached its backend for longer than one may pause.
     #[error("the session's backend stayed silent while the fleet answered")]
     Superseded,
     #[error("nothing was heard for the idle timeout")]

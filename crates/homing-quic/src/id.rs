@@ -3,15 +3,63 @@
 use std::fmt;
 use std::ops::Deref;
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use siphasher::sip128::SipHasher24;
 
 /// A stateless reset token (RFC 9000 §10.3).
 pub type ResetToken = [u8; 16];
 
-/// What a balancer puts in place of the reset token, to say that it cannot reach the ID's owner
-/// just now. It ends nothing, and the reset token cannot be worked out from it.
+/// A balancer's word that it cannot reach an ID's owner. It has the form of a stateless reset, whose
+/// token cannot be worked out from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It ends nothing.
+    Plain,
+    /// No balancer that this one hears has reached the owner for longer than a backend may pause.
+    /// It is a plain doubt with a mark before its token, so a client that knows no other kind reads it as one.
+    Long,
+}
+
+impl Doubt {
+    /// Writes the answer to a datagram of `trigger_len` bytes, and returns its length.
+    #[cfg(feature = "server")]
+    pub fn write(
+        self,
+        trigger_len: usize,
+        reset: &ResetToken,
+        noise: &[u8; 32],
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        let len = crate::stateless_reset(trigger_len, &doubt_token(reset), noise, buffer)?;
+        let before_token = &mut buffer[1..len - reset.len()];
+        if let (Self::Long, Some(mark)) = (self, before_token.last_chunk_mut()) {
+            *mark = long_mark(reset);
+        }
+        Some(len)
+    }
+
+    /// The doubt that a datagram with this end is, for the ID with this reset token.
+    pub(crate) fn read(end: &DoubtEnd, reset: &ResetToken) -> Option<Self> {
+        let (mark, token) = end.split_at(MARK_LEN);
+        verify_slices_are_equal(token, &doubt_token(reset)).ok()?;
+        let is_long = verify_slices_are_equal(mark, &long_mark(reset)).is_ok();
+        Some(if is_long { Self::Long } else { Self::Plain })
+    }
+}
+
+const MARK_LEN: usize = 8;
+
+/// The mark and the token. Every packet of our client is long enough to draw both.
+pub(crate) type DoubtEnd = [u8; MARK_LEN + size_of::<ResetToken>()];
+
+/// What a doubt has in place of the reset token.
 pub fn doubt_token(reset: &ResetToken) -> ResetToken {
     SipHasher24::new_with_key(reset).hash(b"doubt").as_bytes()
+}
+
+fn long_mark(reset: &ResetToken) -> [u8; MARK_LEN] {
+    let hash = SipHasher24::new_with_key(reset).hash(b"long doubt");
+    hash.h1.to_le_bytes()
 }
 
 /// A connection ID of up to 20 bytes.

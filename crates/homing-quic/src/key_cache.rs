@@ -1,81 +1,56 @@
-//! The expanded forms of the few keys that a thread is using again and again.
-
-use std::sync::atomic::{AtomicU64, Ordering};
+//! The expanded form of the key that a thread used last.
+//!
+//! That serves a run of packets. Fetching an older one from memory would take longer than
+//! expanding it again.
 
 use zeroize::Zeroizing;
 
 pub(crate) const KEY_LEN: usize = 16;
-/// Enough for the uploads of one batch of datagrams, and small enough to stay in the CPU's cache.
-const PLACES: usize = 61;
-const NO_KEY: u64 = 0;
 
 pub(crate) trait Expanded {
     fn expand(bytes: &[u8; KEY_LEN]) -> Self;
 }
 
-pub(crate) struct RawKey {
-    bytes: Zeroizing<[u8; KEY_LEN]>,
-    /// Names it in a cache. Unlike the key, it may show in the timing of memory accesses.
-    serial: u64,
-}
+#[derive(Clone)]
+pub(crate) struct RawKey(Zeroizing<[u8; KEY_LEN]>);
 
 impl RawKey {
     pub fn new(bytes: [u8; KEY_LEN]) -> Self {
-        static SERIAL: AtomicU64 = AtomicU64::new(NO_KEY + 1);
-        Self {
-            bytes: Zeroizing::new(bytes),
-            serial: SERIAL.fetch_add(1, Ordering::Relaxed),
-        }
-    }
-
-    fn place(&self) -> usize {
-        (self.serial % PLACES as u64) as usize
+        Self(Zeroizing::new(bytes))
     }
 }
 
-pub(crate) struct Cache<T> {
-    held: [u64; PLACES],
-    /// The last key that each place lacked. Only its second miss lets a key in, so that quiet
-    /// sessions neither pay for the copy nor push an upload's key out.
-    missed: [u64; PLACES],
-    keys: [Option<T>; PLACES],
-}
+pub(crate) struct Cache<T>(Option<([u8; KEY_LEN], T)>);
 
 impl<T: Expanded> Cache<T> {
-    pub const EMPTY: Self = Self {
-        held: [NO_KEY; _],
-        missed: [NO_KEY; _],
-        keys: [const { None }; _],
-    };
+    pub const EMPTY: Self = Self(None);
 
     #[inline]
-    pub fn with<R>(&mut self, key: &RawKey, act: impl FnOnce(&T) -> R) -> R {
-        let place = key.place();
-        if self.held[place] == key.serial
-            && let Some(expanded) = &self.keys[place]
-        {
-            return act(expanded);
+    pub fn get(&mut self, key: &RawKey) -> &T {
+        if !self.holds(key) {
+            self.fill(&key.0);
         }
-        self.with_missing(key, act)
-    }
-
-    /// Apart, so that a hit does not pay for the stack that an expansion needs.
-    #[inline(never)]
-    fn with_missing<R>(&mut self, key: &RawKey, act: impl FnOnce(&T) -> R) -> R {
-        let place = key.place();
-        if std::mem::replace(&mut self.missed[place], key.serial) != key.serial {
-            return act(&T::expand(&key.bytes));
-        }
-        self.held[place] = key.serial;
-        act(self.keys[place].insert(T::expand(&key.bytes)))
+        &self.0.as_ref().expect("it has been filled").1
     }
 
     /// Overwrites the key's expanded form, which dropping it would not.
     pub fn forget(&mut self, key: &RawKey) {
-        let place = key.place();
-        if self.held[place] == key.serial {
-            (self.held[place], self.keys[place]) = (NO_KEY, Some(T::expand(&[0; _])));
+        if self.holds(key) {
+            self.fill(&[0; _]);
         }
+    }
+
+    /// It compares them as one number, so its time does not show where they differ.
+    #[inline]
+    fn holds(&self, key: &RawKey) -> bool {
+        let wanted = u128::from_ne_bytes(*key.0);
+        (self.0.as_ref()).is_some_and(|(held, _)| u128::from_ne_bytes(*held) == wanted)
+    }
+
+    /// Apart, so that a hit does not pay for the stack that an expansion needs.
+    #[inline(never)]
+    fn fill(&mut self, bytes: &[u8; KEY_LEN]) {
+        self.0 = Some((*bytes, T::expand(bytes)));
     }
 }
 
@@ -85,18 +60,20 @@ mod tests {
 
     impl Expanded for [u8; KEY_LEN] {
         fn expand(bytes: &Self) -> Self {
-            *bytes
+            bytes.map(|it| !it)
         }
     }
 
     #[test]
-    fn a_key_is_held_from_its_second_use_until_it_is_forgotten() {
-        let (mut cache, key) = (Cache::<[u8; KEY_LEN]>::EMPTY, RawKey::new([9; _]));
-        for held in [false, true, true] {
-            assert_eq!(cache.with(&key, |expanded| *expanded), [9; _]);
-            assert_eq!(cache.keys.contains(&Some([9; _])), held);
+    fn the_last_key_is_held_until_it_is_forgotten() {
+        let mut cache = Cache::<[u8; KEY_LEN]>::EMPTY;
+        let keys = [8, 9].map(|it| RawKey::new([it; _]));
+        for index in [0, 0, 1, 0, 1] {
+            assert_eq!(cache.get(&keys[index]), &[!(8 + index as u8); _]);
         }
-        cache.forget(&key);
-        assert!(!cache.keys.contains(&Some([9; _])));
+        cache.forget(&keys[0]);
+        assert_eq!(cache.0, Some(([9; _], [!9; _])));
+        cache.forget(&keys[1]);
+        assert_eq!(cache.0, Some(([0; _], [!0; _])));
     }
 }

@@ -7,6 +7,7 @@ use rustls::quic::{
     DirectionalKeys, HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets, Version,
 };
 
+use crate::compact_keys::{HeldHeaderKey, HeldPacketKey};
 use crate::wire::header::{KEY_PHASE, LONG_FORM, TAG_LEN, expand_number};
 use crate::{Direction, ErrorCode, Time, TransportError};
 
@@ -110,8 +111,8 @@ pub(crate) fn open(keys: &Keys, packet: &mut [u8], offset: usize, expected: u64)
 
 /// The 1-RTT keys.
 pub(crate) struct DataKeys {
-    local: DirectionalKeys,
-    remote: DirectionalKeys,
+    local: OneWay,
+    remote: OneWay,
     phase: bool,
     /// The first number sent under the current keys, and the lowest received.
     first_sent: u64,
@@ -125,25 +126,42 @@ pub(crate) struct DataKeys {
     secrets: Box<Secrets>,
 }
 
+struct OneWay {
+    header: HeldHeaderKey,
+    packet: HeldPacketKey,
+}
+
+impl From<DirectionalKeys> for OneWay {
+    fn from(keys: DirectionalKeys) -> Self {
+        Self {
+            header: keys.header.into(),
+            packet: keys.packet.into(),
+        }
+    }
+}
+
 struct Previous {
-    keys: Box<PacketKeySet>,
+    remote: HeldPacketKey,
     until: Time,
 }
 
 impl DataKeys {
+    /// Starts loading the keys that lie outside the session.
     #[cfg(feature = "server")]
     pub fn prefetch(&self) {
-        for keys in [&self.remote, &self.local] {
-            crate::prefetch::prefetch(&*keys.header);
-            crate::prefetch::prefetch(&*keys.packet);
+        if let HeldPacketKey::Boxed(_) = self.remote.packet {
+            for keys in [&self.remote, &self.local] {
+                crate::prefetch::prefetch(&*keys.header);
+                crate::prefetch::prefetch(&*keys.packet);
+            }
         }
     }
 
     pub fn new(current: Keys, secrets: Secrets) -> Self {
         Self {
             update_at: current.local.packet.confidentiality_limit() / 2,
-            local: current.local,
-            remote: current.remote,
+            local: current.local.into(),
+            remote: current.remote.into(),
             phase: false,
             first_sent: 0,
             first_received: None,
@@ -189,7 +207,7 @@ impl DataKeys {
             .is_none_or(|first| opened.number < first);
         let authentic = match &self.previous {
             _ if opened.phase() == self.phase => opened.decrypt(&*self.remote.packet, packet),
-            Some(previous) if is_late => opened.decrypt(&*previous.keys.remote, packet),
+            Some(previous) if is_late => opened.decrypt(&*previous.remote, packet),
             _ => {
                 let updated = opened.decrypt(&*self.next_keys().remote, packet);
                 if updated {
@@ -226,7 +244,7 @@ impl DataKeys {
         unmask(&*keys.header, packet, number_offset);
         let opened = Opened::read(packet, number_offset, expected)?;
         let key = match &self.previous {
-            Some(previous) if opened.phase() != self.phase => &previous.keys.remote,
+            Some(previous) if opened.phase() != self.phase => &previous.remote,
             _ => &keys.packet,
         };
         opened.decrypt(&**key, packet).then_some(opened)
@@ -263,19 +281,19 @@ impl DataKeys {
         }
     }
 
+    #[cold]
     fn next_keys(&mut self) -> &PacketKeySet {
         self.next
             .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()))
     }
 
+    #[cold]
     fn update(&mut self, next_sent: u64) {
         let next = self.next.take();
-        let mut next = next.unwrap_or_else(|| Box::new(self.secrets.next_packet_keys()));
-        // Swapped, not moved out, so that what stays in the box is wiped with it.
-        std::mem::swap(&mut self.local.packet, &mut next.local);
-        std::mem::swap(&mut self.remote.packet, &mut next.remote);
+        let next = next.map_or_else(|| self.secrets.next_packet_keys(), |it| *it);
+        self.local.packet = next.local.into();
         self.previous = Some(Box::new(Previous {
-            keys: next,
+            remote: std::mem::replace(&mut self.remote.packet, next.remote.into()),
             until: Time::NEVER,
         }));
         self.phase = !self.phase;

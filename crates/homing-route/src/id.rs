@@ -44,6 +44,26 @@ pub struct Owner {
     pub incarnation: u32,
 }
 
+impl Owner {
+    /// The upper half of each incarnation that [is a guest's](Self::is_guest).
+    const GUEST: u32 = 0x6775;
+
+    /// A life of the server behind the sidecar at `worker`.
+    pub const fn guest(worker: SocketAddrV4, random: u16) -> Self {
+        let incarnation = Self::GUEST << 16 | random as u32;
+        Self {
+            worker,
+            incarnation,
+        }
+    }
+
+    /// It is another QUIC server, behind a sidecar. It outlives the process that has its address.
+    #[inline(always)]
+    pub const fn is_guest(&self) -> bool {
+        self.incarnation >> 16 == Self::GUEST
+    }
+}
+
 /// What an ID holds under its encryption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Id {

@@ -11,8 +11,10 @@ mod id;
 #[cfg(feature = "aes")]
 mod keys;
 mod range;
+mod reset;
 mod route;
 pub mod tunnel;
+pub mod watch;
 
 pub use endpoint::Endpoint;
 pub use id::{
@@ -21,4 +23,5 @@ pub use id::{
 #[cfg(feature = "aes")]
 pub use keys::{IdKey, KeyTable, OpeningKey};
 pub use range::{BackendRange, RangeError};
+pub use reset::ResetKey;
 pub use route::{Decision, MIN_INITIAL_LEN, MIN_SHORT_LEN, Unroutable, route};

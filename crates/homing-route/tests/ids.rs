@@ -204,6 +204,18 @@ fn each_kind_of_packet_takes_its_route() {
 }
 
 #[test]
+fn only_a_guest_may_add_bytes_to_its_ids() {
+    let own = id_of("10.1.2.3:5001");
+    let owner = Owner::guest(own.owner.worker, 7);
+    let routes = |id| {
+        let datagram = padded(&[&[0xe0, 0, 0, 0, 1, 18], &mint(3, &id)], 60);
+        let decision = route(&datagram, &table(3), &range());
+        matches!(decision, Decision::Owner { .. })
+    };
+    assert!(routes(Id { owner, ..own }) && !routes(own));
+}
+
+#[test]
 fn random_bytes_never_find_an_owner() {
     let (table, mut rng) = (table(20), fastrand::Rng::with_seed(1));
     for _ in 0..200_000 {

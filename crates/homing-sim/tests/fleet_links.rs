@@ -1,4 +1,4 @@
-//! Handovers when the links inside the fleet lose packets, or are saturated.
+//! Handovers when the links inside the fleet lose packets, are saturated, or lead to several pools.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,4 +50,11 @@ fn a_saturated_link_with_a_long_queue_recovers() {
     // This attack fills the link whatever the fleet holds back.
     let last = last_congested_s(&SATURATED.replace("rate = 450", "rate = 2_500")).unwrap();
     assert!((39..79).contains(&last), "still congested at {last} s");
+}
+
+#[test]
+fn each_session_starts_in_its_own_pool() {
+    let text = include_str!("../../../scenarios/deterministic/pools.toml");
+    let report = play(&Scenario::parse("test", text).unwrap()).unwrap();
+    assert_eq!(report.exit_code(), 0, "{report}");
 }

@@ -71,8 +71,9 @@ scenarios! {
     fades: [cold_fade, cold_start, edge_of_wifi, healthy_wifi, large_update],
     fades: [quiet_rebinding, sleeping_radio, stalls, warm_radio],
     fades: [cold_edge, far_standby, longer_path, lossy_downlink, slow_fade, worse_standby],
-    failures: [policed_photos],
+    failures: [dead_addresses, policed_photos],
     tcp: [blocked_start, both_ways, bridge_faults, cut_flows, first_minutes, large_photo],
+    tcp: [blocked_later],
     tcp: [all_day, crowd, lost_coverage, no_stampede, paused_bridge, policed, udp_returns]
 }
 

@@ -44,8 +44,10 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         |(seed, why): &(u64, String)| format!("{}  # {why}\n", replay_command(*seed, &settings));
     let failures: String = sweep.failures.iter().map(describe).collect();
     assert!(failures.is_empty(), "{failures}");
+    // No seed draws an overload. `overload.rs` puts P11 to the test.
+    let mut checks = Promise::ALL.into_iter().zip(sweep.checks);
     assert!(
-        sweep.checks.iter().all(|&count| count >= 20),
+        checks.all(|(promise, count)| count >= 20 || promise == Promise::P11),
         "{:?}",
         sweep.checks
     );
@@ -111,7 +113,6 @@ fn a_path_that_is_seen_to_lose_checks_hides_no_waking() {
 }
 
 #[test]
-#[should_panic = "violations of P3"]
 fn no_lossy_path_hides_a_waking() {
     play_a_waking_in_a_fade(465);
 }
@@ -256,25 +257,41 @@ fn a_hard_move_on_a_slow_path_is_in_time_at_a_dense_seed() {
 }
 
 #[test]
-#[should_panic = "P12 at"]
+fn a_reply_that_meets_a_balancer_which_has_just_failed_breaks_no_promise() {
+    play_a_seed(3_725_000_327, true);
+    play_a_seed(3_730_045_947, false);
+}
+
+#[test]
 fn an_update_is_in_time_after_a_few_slow_round_trips() {
     play_a_seed(1_100_007_144, false);
 }
 
 #[test]
-#[should_panic = "a photo paused"]
 fn a_photo_resumes_in_time_when_a_move_ends_an_outage() {
     play_a_seed(3_920_073_025, true);
 }
 
 #[test]
-#[should_panic = "rebind move"]
 fn a_rebinding_on_a_path_through_a_bridge_is_in_time() {
     play_a_seed(731_004_483, false);
+    // That seed needed luck to show it. Earlier stalls had kept messages off the new connection's challenges.
+    let text = r#"duration = "90s"
+        settle = "60s"
+        seed = 1
+        fleet = { balancers = 2, backends = 2 }
+        networks.far = { rtt = "500ms", udp = "blocked", stalls = { every = "10s", for = ["2s", "4s"] } }
+        phones.all = { count = 20, networks = ["far"], ramp = "1s", ping = { size = "100B", every = "2s" }, moves = { rebind = 6 } }"#;
+    let report = play(&scenario(text)).unwrap();
+    assert!(report.violations.values().all(|it| *it == 0), "{report}");
 }
 
 #[test]
-#[should_panic = "2 packets in a row drew no answer"]
+fn a_session_takes_the_bridge_that_was_opened_for_it_although_a_challenge_was_slow() {
+    play_a_seed(3_720_002_279, true);
+}
+
+#[test]
 fn a_slow_hard_move_in_a_loaded_fleet_leaves_no_packets_unanswered() {
     play_a_seed(4_100_004_862, false);
 }

@@ -57,6 +57,8 @@ fn moves_that_are_let_in_finish() {
     let report = report(&format!("count = 1500\n{storms}"));
     let cost = cost(report.work_by_second["load"].iter().map(|it| it.handovers));
     assert!(cost < 10.0, "{cost}");
+    let needless = report.traffic.handshakes - 1550;
+    assert!(needless < 1550 / 20, "{needless} dials");
 }
 
 #[test]

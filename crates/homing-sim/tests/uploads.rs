@@ -28,3 +28,21 @@ fn a_photo_goes_on_beside_old_pings() {
     let report = play(&Scenario::parse("test", text).unwrap()).unwrap();
     assert_eq!(report.exit_code(), 0, "{report}");
 }
+
+/// The kill shows which photos had pieces.
+#[test]
+fn a_busy_backend_saves_no_pieces_of_the_uploads_that_it_slows() {
+    let text = r#"duration = "24s"
+        settle = "0s"
+        fleet = { balancers = 2, backends = 1, links.backend_cpu = { share = "1%", by = "speed" } }
+        networks.cell = { rtt = ["40ms", "90ms"] }
+        phones.load = { count = 60, networks = ["cell"], ramp = "4s" }
+        events = [
+            { at = "6s", do = "burst", group = "load", kind = "photo", size = "400KB", over = "1s" },
+            { at = "14s", do = "add", target = "backend", count = 1 },
+            { at = "16s", do = "kill", target = "backend", first = 0, count = 1 },
+        ]"#;
+    let report = play(&Scenario::parse("test", text).unwrap()).unwrap();
+    assert!(report.photos.restarted > 20, "{report}");
+    assert_eq!(report.photos.resumed, 0, "{report}");
+}

@@ -13,6 +13,10 @@ use crate::layout::HIDING_SUFFIX;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Doubtful;
 
+/// Is put on an object that a rule of the bucket's will delete. It says when, and by which rule.
+#[derive(Clone, Debug)]
+pub(crate) struct Expiry(pub String);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Asked {
     Read,
@@ -42,6 +46,10 @@ impl Asked {
         if status.is_success() && matches!(self, Self::Read) {
             if !has_s3_marks(response.headers()) || is_typed_as_a_page(response.headers()) {
                 response.extensions_mut().insert(Doubtful);
+            }
+            if let Some(text) = response.headers().get("x-amz-expiration") {
+                let expiry = Expiry(text.as_bytes().escape_ascii().to_string().replace('\\', ""));
+                response.extensions_mut().insert(expiry);
             }
             return Ok(response);
         }

@@ -8,7 +8,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use homing_ledger::{Checkpoint, ReadFreeBytes, TryRoom};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
@@ -105,7 +105,8 @@ impl Inner {
 
     /// Fails as a full disk does if so many bytes would take the ledger's room.
     pub async fn spare_ballast(&self, bytes: u64) -> io::Result<()> {
-        if self.settings.ledger.is_some() {
+        let is_roomy = (self.roomy_at.lock()).is_some_and(|it| it.elapsed() < 2 * EVERY);
+        if self.settings.ledger.is_some() || is_roomy {
             return Ok(());
         }
         match self.at_ballast(Sizes::of).await {
@@ -136,6 +137,8 @@ impl Inner {
         let Some(sizes) = self.at_ballast(Sizes::of).await? else {
             return Ok(());
         };
+        *self.roomy_at.lock() =
+            (sizes.held.is_none() && sizes.room >= 2 * NEARLY_FULL).then(Instant::now);
         // A full ledger may not even open, so only a new ballast waits for the store to be accepted.
         if sizes.held.is_none() {
             self.health.usable().await;

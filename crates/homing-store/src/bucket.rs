@@ -14,19 +14,14 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     Attribute, Attributes, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
 };
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::Credentials;
-use crate::answer::{Doubtful, not_the_services};
+use crate::answer::{Doubtful, Expiry, not_the_services};
 use crate::client::Clients;
 use crate::label::{self, Written};
-use crate::layout::{FENCE, LABEL};
+use crate::layout::LABEL;
 use crate::shelf::Object;
 use crate::skew::Skew;
-
-const ESCAPED_IN_A_URL: &AsciiSet = &(NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-'))
-    .remove(b'_')
-    .remove(b'~');
 
 #[derive(Clone, Debug)]
 pub struct Bucket {
@@ -50,8 +45,6 @@ pub(crate) struct Service {
     repeating: Arc<dyn ObjectStore>,
     /// Never repeats a request, since on Garage an interrupted write erases what its key held.
     once: Arc<dyn ObjectStore>,
-    /// Each has the start of a fence's key in its address, since no path can hold that.
-    fences: [Arc<dyn ObjectStore>; 2],
 }
 
 impl Service {
@@ -94,16 +87,7 @@ impl Service {
             let client = builder.clone().with_retry(retry).build()?;
             io::Result::Ok(Arc::new(PrefixStore::new(client, path(prefix)?)))
         };
-        let root = Path::from(name)
-            .parts()
-            .chain(path(prefix)?.parts())
-            .collect::<Path>();
-        let root = utf8_percent_encode(root.as_ref(), ESCAPED_IN_A_URL);
-        let [tab, slashes] = FENCE
-            .0
-            .map(|it| builder.clone().with_bucket_name(format!("{root}/{it}")));
         Ok(Self {
-            fences: [Arc::new(tab.build()?), Arc::new(slashes.build()?)],
             repeating: client(3)?,
             once: client(0)?,
         })
@@ -124,27 +108,6 @@ impl Service {
         Ok(digest.expect("every write has a checksum"))
     }
 
-    /// Writes the label so that no earlier release replaces it.
-    ///
-    /// The last of them deletes any label that it can read and does not know. But it believes an object
-    /// that is typed as text only once it has listed it, and it cannot read a listing that has the fence.
-    pub async fn label(&self, text: Bytes) -> io::Result<()> {
-        self.put(LABEL, &[text], Some("text/plain")).await?;
-        let ([tab, slashes], name) = (&self.fences, FENCE.1.into());
-        match tab.put(&name, "".into()).await {
-            Err(error) if error.to_string().contains("400 Bad Request") => {}
-            written => return Ok(written.map(drop)?),
-        }
-        // A front that merges slashes spoils the signature, so this refusal can have any form.
-        if let Err(error) = slashes.put(&name, "".into()).await {
-            tracing::warn!(
-                %error,
-                "the service takes no key with a tab or with `//`, so an earlier release's `photos create` could take the bucket back: withdraw that release's key"
-            );
-        }
-        Ok(())
-    }
-
     pub async fn read_label(&self) -> io::Result<Option<(Bytes, Written)>> {
         let Some(object) = self.get(LABEL).await? else {
             return Ok(None);
@@ -157,6 +120,17 @@ impl Service {
             self.expect_listed(LABEL, &read).await?;
         }
         Ok(found)
+    }
+
+    /// Fails if a rule of the bucket's will delete the label. It is written once, so it would go before any photo.
+    pub async fn expect_lasting_label(&self) -> io::Result<()> {
+        let label = self.get(LABEL).await?;
+        match label.and_then(|mut it| it.extensions.remove()) {
+            Some(Expiry(rule)) => Err(io::Error::other(format!(
+                "a rule of the bucket's will delete {LABEL} ({rule}), and no photo will then get a receipt: remove that rule, and erase old photos with `homing photos delete --before`"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Begins to read an object.

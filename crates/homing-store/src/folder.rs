@@ -25,6 +25,8 @@ pub(crate) struct Folder {
     pub root: PathBuf,
 }
 
+const LEAST_DISK: u64 = 128 << 20;
+
 impl Folder {
     pub fn new(root: &Path) -> io::Result<Self> {
         Ok(Self {
@@ -60,11 +62,27 @@ impl Folder {
     /// on it, so one that exists is not opened.
     pub fn make_ledger_file(&self) -> io::Result<()> {
         let path = self.root.join(LEDGER);
+        if !path.try_exists()? {
+            self.expect_disk_for_ledger()?;
+        }
         match (File::options().write(true).create_new(true).mode(0o600)).open(&path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => self.hand_over(&path)?,
         }
         sync(&self.root.join("v2"))
+    }
+
+    /// On a smaller disk the ballast is less than SQLite's log, so a deletion may find no room.
+    pub fn expect_disk_for_ledger(&self) -> io::Result<()> {
+        let space = rustix::fs::statvfs(&self.root)?;
+        // Some file systems state no size.
+        match space.f_blocks.saturating_mul(space.f_frsize) {
+            bytes @ 1..LEAST_DISK => Err(io::Error::other(format!(
+                "a folder's own ledger needs a disk of 128 MiB, and this has {} MiB: enlarge it, or name a database in courier.ledger",
+                bytes >> 20
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// What another user makes here is closed to the backends, so a tool must not write as one.

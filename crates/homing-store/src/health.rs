@@ -50,7 +50,7 @@ impl Cause {
         }
     }
 
-    pub(crate) fn of(error: &io::Error) -> Self {
+    pub fn of(error: &io::Error) -> Self {
         if let Some(trouble) = error.get_ref().and_then(|it| it.downcast_ref::<Trouble>()) {
             return trouble.cause;
         }

@@ -28,9 +28,6 @@ pub(crate) const NAMED: &str = "v1/photos";
 pub(crate) const CONFLICTS: &str = "v1/conflicts";
 /// Names the ledger. Every release looks here, so a store can be labelled for only one of them.
 pub(crate) const LABEL: &str = "v1/label";
-/// An empty object of a bucket, whose key has a tab, or else two slashes in a row. See [`Service::label`](crate::bucket::Service::label).
-pub(crate) const FENCE: ([&str; 2], &str) =
-    (["v1/label%09", "v1/label-/"], "keeps-earlier-releases-out");
 /// No driver has this name, since dots are escaped.
 const TRIALS: &str = ".trials";
 /// MinIO takes a name with this ending for a directory's, and lists it wrongly or not at all.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use homing_ledger::{List, Photo, ReadHolders};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::layout::{self, NAMED};
 use crate::store::Inner;
@@ -34,6 +34,7 @@ impl Inner {
         if self.shelf.folder().is_none() {
             return std::future::pending().await;
         }
+        let started = Instant::now();
         // A fault that lasts is tried ever less often.
         let (mut failing_rounds, mut known) = (0_u64, None::<Vec<u64>>);
         loop {
@@ -41,7 +42,8 @@ impl Inner {
             if let Ok(holders) = self.ledger.run(&ReadHolders).await {
                 let are_all_there = (known.as_ref())
                     .is_some_and(|known| known.iter().all(|it| holders.contains(it)));
-                if are_all_there || self.link_latest().await.is_ok() {
+                let first_run = known.is_none().then_some(started);
+                if are_all_there || self.link_latest(first_run).await.is_ok() {
                     known = Some(holders);
                 }
             }
@@ -64,13 +66,20 @@ impl Inner {
         }
     }
 
-    async fn link_latest(&self) -> io::Result<()> {
+    /// A receipt that has been given since this backend `started` must not hide those of before an outage.
+    async fn link_latest(&self, started: Option<Instant>) -> io::Result<()> {
         for part in 0..self.ledger.parts() {
-            let Some(last_us) = self.ledger.last_receipt_us(part).await? else {
-                continue;
-            };
-            self.link_all(part, &(last_us.saturating_sub(REACH_US)..=last_us))
-                .await?;
+            let mut lasts = vec![self.ledger.last_receipt_us(part).await?];
+            if let Some(started) = started {
+                let now_us = self.age_and_time(part).await?.1;
+                let then_us = now_us.saturating_sub(started.elapsed().as_micros() as u64);
+                lasts.push(self.ledger.last_receipt_before(part, then_us).await?);
+            }
+            lasts.dedup();
+            for last_us in lasts.into_iter().flatten() {
+                self.link_all(part, &(last_us.saturating_sub(REACH_US)..=last_us))
+                    .await?;
+            }
         }
         Ok(())
     }

@@ -55,6 +55,10 @@ impl Services for Inner {
         self.shelf.delete(key).await
     }
 
+    async fn expect_store(&self) -> io::Result<()> {
+        self.prove_in_any_state().await
+    }
+
     async fn rewrite(&self, row: &Photo, bytes: Bytes) -> io::Result<()> {
         let store = self.prove().await?;
         tracing::warn!(
@@ -69,8 +73,7 @@ impl Services for Inner {
         self.shelf
             .in_folder(move |it| it.unlink(&key, &link))
             .await?;
-        self.put_as(row, &row.key, &[bytes], &store).await?;
-        self.prove_write(&store, &row.key, row.bytes).await
+        self.put_proved(row, &row.key, &[bytes], &store).await
     }
 }
 
@@ -233,7 +236,7 @@ impl Inner {
             let key = self.fresh_key(&claim.driver, &claim.item).await?;
             let mut written = self.write_in_turn(turn, &key, photo, store.written).await;
             if let Ok(Some(_)) = written {
-                let proof = || self.prove_write(&store, &key, bytes);
+                let proof = || self.prove_photo(&store, claim, &key);
                 match self.outlast_failover(proof, unwanted).await {
                     Ok(()) => {}
                     Err(error) if Cause::of(&error) == Cause::Ledger => return Err(error),

@@ -141,10 +141,12 @@ async fn rewrite_if_unreadable(
         return Err(io::Error::other("the photo was erased or mended meanwhile"));
     }
     written?;
-    Ok(match look_at(services, row).await? {
-        Held::Whole(_) => Verdict::Rewritten,
-        _ => Verdict::Mends,
-    })
+    match look_at(services, row).await {
+        Ok(Held::Whole(_)) => Ok(Verdict::Rewritten),
+        Err(error) if is_throttled(&error) => Err(error),
+        // The store will not serve that key, so the receipt takes the copy, which it does serve.
+        _ => Ok(Verdict::Mends),
+    }
 }
 
 /// Reads a receipt's photo. One that was recorded with no digest gets it now, if it still has its size.
@@ -162,7 +164,18 @@ pub async fn examine(services: &impl Services, row: &Photo) -> io::Result<Held> 
     Ok(held)
 }
 
+/// The address may have led to another store for a moment, so a fault counts only if it shows again after a proof.
 async fn look_at(services: &impl Services, row: &Photo) -> io::Result<Held> {
+    match read(services, row).await? {
+        Held::Damaged | Held::Missing if !is_undecided(row) => {
+            services.expect_store().await?;
+            read(services, row).await
+        }
+        held => Ok(held),
+    }
+}
+
+async fn read(services: &impl Services, row: &Photo) -> io::Result<Held> {
     let found = match (row.body(), row.digest) {
         _ if is_undecided(row) => None,
         (Some(body), _) => Some(shelf::digest(&[Bytes::copy_from_slice(body)])),
@@ -180,7 +193,7 @@ async fn look_at(services: &impl Services, row: &Photo) -> io::Result<Held> {
 }
 
 /// Gives a receipt a good copy's key, and deletes the damaged bytes, which a recovery could take for the photo.
-/// Gives the photo if it then has that key.
+/// What cannot be read, or is sound after all, stays. Gives the photo if it then has that key.
 pub(crate) async fn replace(
     services: &impl Services,
     mend: &ReplaceKey,
@@ -188,6 +201,7 @@ pub(crate) async fn replace(
     let mended = (services.run(mend).await?).filter(|it| it.key == mend.new_key && !it.erased);
     if mended.is_some()
         && mend.old.key != mend.new_key
+        && (services.digest(&mend.old.key).await).is_ok_and(|it| it != Some(mend.digest))
         && let Err(error) = services.delete(&mend.old.key).await
     {
         tracing::warn!(key = mend.old.key, %error, "left an orphan for `homing photos verify`");

@@ -31,6 +31,10 @@ pub trait Services {
     /// The same, for only its digest.
     fn digest(&self, key: &str) -> impl Future<Output = io::Result<Option<Digest>>> + Send;
     fn delete(&self, key: &str) -> impl Future<Output = io::Result<()>> + Send;
+    /// Fails unless the store's address now leads to the ledger's store.
+    fn expect_store(&self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
     /// Writes a receipt's own bytes over its object, which cannot be read.
     fn rewrite(&self, _: &Photo, _: Bytes) -> impl Future<Output = io::Result<()>> + Send {
         async { Err(io::ErrorKind::Unsupported.into()) }

@@ -86,10 +86,10 @@ impl Shelf {
     }
 
     pub async fn write_label(&self, text: Bytes) -> io::Result<()> {
-        match self {
-            Self::Folder(_) => self.put(LABEL, &[text], None).await,
-            Self::Bucket(service) => service.label(text).await,
-        }
+        let written = self
+            .put_typed(LABEL, &[text], Some("text/plain"), None)
+            .await;
+        written.map(drop)
     }
 
     /// Durably writes an object, with one request to a bucket. A folder must have the `label`, if one is given.

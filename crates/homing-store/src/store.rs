@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use homing_ledger::{Error, Ledger, LedgerId, Part, Quota, Refusal};
@@ -68,6 +69,8 @@ pub(crate) struct Inner {
     pub writer: Writer,
     pub failed_spool: FailedSpool,
     pub failed_links: FailedLinks,
+    /// When a folder was last seen to be far from needing a ballast.
+    pub roomy_at: Mutex<Option<Instant>>,
     limits: Mutex<Limits>,
     /// The size of a folder's file system at the last look, or 0.
     capacity: AtomicU64,
@@ -128,7 +131,12 @@ impl Inner {
         needs: Needs,
     ) -> Result<Result<Accepted, Mismatch>, Trouble> {
         stated.inspect(|&id| self.ledger.expect(id));
-        let found = match label::read(self.shelf.label().await?) {
+        let proved = self.proved_label().filter(|_| needs == Needs::FirstPart);
+        let found = match proved.clone() {
+            Some(found) => Ok(found),
+            None => label::read(self.shelf.label().await?),
+        };
+        let found = match found {
             Err(Mismatch::NoLabel) if self.has_named_photos().await? => {
                 return Ok(Err(Mismatch::EarlierRelease));
             }
@@ -150,7 +158,7 @@ impl Inner {
         };
         let mut verdict =
             (heads.iter()).try_for_each(|it| label::judge(&found, &self.location, it));
-        if verdict.is_ok() && self.has_marks() {
+        if verdict.is_ok() && self.has_marks() && proved.is_none() {
             verdict = self.sight().await?.verdict.map(drop);
         }
         let (label, written) = (found.0.name, found.1);
@@ -209,6 +217,7 @@ impl PhotoStore {
             writer: Writer::new(),
             failed_spool: FailedSpool::default(),
             failed_links: FailedLinks::default(),
+            roomy_at: Mutex::default(),
             limits: Mutex::default(),
             capacity: AtomicU64::new(0),
         })))

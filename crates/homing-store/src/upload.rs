@@ -441,8 +441,9 @@ impl Job {
             store.discard(&claim).await;
             return Err(io::Error::other("the photo was given up").into());
         }
-        let (mut answer, others) =
-            tokio::join!(store.settle(&claim, &mut unwanted), self.other_drafts());
+        // The claim goes last, since it can start the round trip.
+        let (others, mut answer) =
+            tokio::join!(self.other_drafts(), store.settle(&claim, &mut unwanted));
         let mut has_freed = false;
         for draft in others.into_iter().filter(|_| answer.is_ok()) {
             has_freed |= self.end(draft).await;

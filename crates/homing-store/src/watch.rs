@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::folder::Folder;
 use crate::health::{Cause, Trouble};
 use crate::label::Accepted;
 use crate::parts::Needs;
 use crate::proof::Joining;
 use crate::store::Inner;
 use crate::threads::RUNTIME;
-use crate::trial::{self, Garbled, Leftover, TRIAL_BYTES};
+use crate::trial::{Garbled, Leftover, TRIAL_BYTES};
 use crate::{PhotoStore, layout};
 
 /// The time between looks, and the least time between trials.
@@ -35,6 +34,8 @@ const STALL: Duration = Duration::from_secs(4);
 const WRITE_SPEAKS: Duration = Duration::from_secs(15);
 /// A trial is lost once it has taken this many times as long as a later look.
 const LOOKS_IN_A_TRIAL: u32 = 32;
+/// The time between looks at the bucket's rules.
+const RULES_EVERY: Duration = Duration::from_secs(3600);
 /// The time between a backend's reviews of its store.
 pub const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -56,7 +57,7 @@ pub struct Outlook {
     pub is_emptying: bool,
 }
 
-struct Watch {
+struct StoreMonitor {
     store: Arc<Inner>,
     findings: Mutex<Findings>,
 }
@@ -79,7 +80,7 @@ impl PhotoStore {
     /// Checks the store in the background, and calls `review` every [`REVIEW_EVERY`] until that gives `None`.
     pub fn watch(&self, review: impl FnMut(Condition) -> Option<Outlook> + Send + 'static) {
         let unchecked = Cause::Unchecked.because("the store has not been checked yet");
-        let watch = Watch {
+        let watch = StoreMonitor {
             store: self.0.clone(),
             findings: Mutex::new(Findings {
                 look: Err(unchecked.clone()),
@@ -100,6 +101,7 @@ impl PhotoStore {
                 () = watch.store.keep_sweeping() => {}
                 () = watch.store.keep_linking() => {}
                 () = watch.store.keep_ballast() => {}
+                () = watch.keep_warning() => {}
             }
         };
         // A node tells by the thread whether a panic has ended a lasting task.
@@ -108,7 +110,7 @@ impl PhotoStore {
     }
 }
 
-impl Watch {
+impl StoreMonitor {
     async fn keep_reviewing(&self, mut review: impl FnMut(Condition) -> Option<Outlook>) {
         loop {
             let condition = match self.note(|_| {}) {
@@ -129,6 +131,17 @@ impl Watch {
                 condition != Condition::Failing && it.iter().any(|it| it.cause != Cause::Unchecked)
             });
             _ = timeout(REVIEW_EVERY, begins_to_fail).await;
+        }
+    }
+
+    /// A rule may be set long after `homing check` has passed, and months before it takes effect.
+    async fn keep_warning(&self) {
+        loop {
+            self.store.health.usable().await;
+            if let Err(error) = self.store.expect_lasting_label().await {
+                tracing::warn!(%error, "the photo store's label may not last");
+            }
+            sleep(RULES_EVERY).await;
         }
     }
 
@@ -218,11 +231,7 @@ impl Watch {
         let (began, shelf) = (Instant::now(), &self.store.shelf);
         let mut trial = pin!(async {
             let object = Leftover(shelf.clone(), layout::trial_key());
-            shelf.in_folder(Folder::sweep).await?;
-            self.store.spare_ballast(TRIAL_BYTES as u64).await?;
-            trial::try_spool(&self.store.failed_spool).await?;
-            let began = Instant::now();
-            trial::write_and_read(shelf, &object.1, TRIAL_BYTES, Some(store.written)).await?;
+            let began = self.store.try_a_photo(&object.1, &store).await?;
             self.store.writer.count_trial(began, TRIAL_BYTES as u64);
             Ok(())
         });

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-/// A balancer's longest beat. Every other is this times a power of two, so that they meet.
+/// A balancer's longest beat. Every other is a multiple of this, or divides it, so that they meet.
 pub const STEP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct Beat {
 impl Beat {
     /// The longest beat that is no longer than `most`.
     pub fn within(most: Duration, lead: Duration) -> Self {
-        let mut length = 32 * STEP;
+        let mut length = STEP * (most.as_nanos() / STEP.as_nanos()).clamp(1, 32) as u32;
         while length > most {
             length /= 2;
         }
@@ -53,7 +53,7 @@ mod tests {
             let worker = Beat::within(most, us(250));
             let balancer = Beat::within(us(rng.u64(300..=2000)), Duration::ZERO);
             let rest = worker.rest_at(asleep, Duration::ZERO);
-            assert!(rest <= most && worker.length > most / 2);
+            assert!(rest <= most && worker.length > most - STEP);
             assert_eq!(balancer.rest_at(asleep + rest, Duration::ZERO), us(250));
         }
     }

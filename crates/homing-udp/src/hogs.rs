@@ -36,18 +36,14 @@ impl Hogs {
         self.hogs.iter().map(|it| it.0)
     }
 
-    /// Counts a datagram, and says whether it is a hog's. `shares` are the parts that get through
-    /// of others' datagrams of its kind, and of hogs'.
-    pub fn count(&mut self, sender: Sender, is_bulk: bool, shares: (f32, f32)) -> bool {
-        // A fast upload slows down when it meets loss, so only the part of it that is shed counts.
-        let weight = |share: f32| share.recip() - f32::from(is_bulk);
+    /// Counts a datagram, and says whether it is a hog's. It stands for so many: of any other sender,
+    /// and of a hog. It `has_crowded` if others of its kind are being shed.
+    pub fn count(&mut self, sender: Sender, weights: (f32, f32), has_crowded: bool) -> bool {
         if let Some((_, count)) = self.hogs.iter_mut().find(|it| it.0 == sender) {
-            *count += weight(shares.1);
+            *count += weights.1;
             return true;
         }
-        // The other kinds are shed by whole senders, so this one has lost none.
-        let weight = if is_bulk { weight(shares.0) } else { 1.0 };
-        let has_crowded = shares.0 < 1.0;
+        let weight = weights.0;
         if let Some(suspect) = self.suspects.iter_mut().find(|it| it.sender == sender) {
             suspect.count += weight;
             suspect.has_crowded |= has_crowded;

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD,
@@ -28,6 +29,8 @@ const ISSUED_ID_LEN: u32 = 17;
 const REST_LEN_BITS: u8 = 0x1f;
 /// A shorter datagram opens no session (RFC 9000 §14.1).
 const OPENING_LEN: usize = 1200;
+/// That of a quiet phone's watch, which nothing waits on.
+pub(crate) const WATCH_LEN: usize = 30;
 
 /// The parts of the tunnel's header that a sieve reads. These bits of the kind are 0 for a phone's datagram.
 const TUNNEL_HEADER_LEN: usize = 50;
@@ -59,13 +62,13 @@ impl Class {
 
 /// The order in which datagrams are given room. It parts a new client's first packets from the
 /// rest of its handshake, so that a handshake which has begun, or has been put off, can finish.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Rank {
     Small,
     Handshake,
     Newcomer,
     Bulk,
-    /// All that flooding senders send, and [junk](is_junk).
+    /// All that flooding senders send, [junk](is_junk) and watches.
     Hog,
 }
 
@@ -98,6 +101,7 @@ pub(crate) fn is_junk(datagram: &[u8]) -> bool {
 /// How a sieve treats one rank. All are parts of 2^16.
 #[derive(Clone, Copy)]
 struct Rule {
+    start: u32,
     arc: u32,
     /// That a datagram passes: from a sender on the arc, and from any other.
     chances: [u32; 2],
@@ -137,19 +141,20 @@ impl From<SocketAddr> for Sender {
 /// let in, and they lose nothing. An exchange of several datagrams then finishes, where random loss
 /// would waste most of them.
 ///
-/// Bulk datagrams have no arc of their own, but are thinned at random within the small ones'. An
-/// upload mends some loss cheaply, and one that loses all searches for another way with small packets.
+/// Uploads have an arc of their own where their senders can be told to wait. Elsewhere they are thinned
+/// at random within the small packets' arc, since an upload that loses all searches for another way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sieve {
-    /// By class, the share that is let in, from 0 to 1. That of bulk counts as no more than the first.
+    /// By class, the share that is let in, from 0 to 1.
     pub shares: [f32; 3],
     /// Where the arcs begin, from 0 to 1.
     pub start: f32,
+    pub uploads_start: Option<f32>,
     /// The part of the handshakes' arc that is open to a client that has not yet been answered.
     pub newcomers: f32,
-    /// The parts of other senders' small datagrams, and of their first packets, that pass at random
-    /// so that they can be told to wait.
-    pub told: [f32; 2],
+    /// The parts of other senders' small datagrams, first packets and uploads that pass at random, so
+    /// that they can be told to wait.
+    pub told: [f32; 3],
 }
 
 /// Where the QUIC packet lies in a datagram, and where its sender is named.
@@ -186,7 +191,34 @@ impl Framing {
     }
 }
 
+impl Rule {
+    /// How far a sender's place is past the arc's trailing edge.
+    fn ahead(self, sender: Sender) -> u32 {
+        (sender.place() >> 16).wrapping_sub(self.start) & 0xffff
+    }
+}
+
 impl Sieve {
+    pub const OPEN: Self = Self {
+        shares: [1.0; 3],
+        start: 0.0,
+        uploads_start: None,
+        newcomers: 1.0,
+        told: [0.0; 3],
+    };
+
+    /// The same for a socket with this framing. Phones behind a tunnel are told nothing.
+    pub(crate) fn framed(self, framing: Framing) -> Self {
+        match framing {
+            Framing::Bare => self,
+            Framing::Tunnel => Self {
+                uploads_start: None,
+                told: [0.0; 3],
+                ..self
+            },
+        }
+    }
+
     /// The least share of senders that it lets in, of any kind.
     pub fn least_share(&self) -> f32 {
         let [small, handshake, bulk] = self.shares;
@@ -196,38 +228,46 @@ impl Sieve {
     /// What the kernel decides about a bare datagram, for a simulation that has none. It draws `random`
     /// anew for each.
     pub fn lets_in(&self, sender: SocketAddr, datagram: &[u8], random: u16) -> bool {
-        let rule = self.rules()[Rank::of(datagram) as usize];
-        u32::from(random) < rule.chances[usize::from(self.is_off(rule, sender.into()))]
+        u32::from(random) < places(self.chance(Rank::of(datagram), sender.into()).0)
     }
 
-    /// Whether a datagram that has passed is only to be told to wait.
-    pub fn tells(&self, sender: Sender, datagram: &[u8]) -> bool {
-        let rule = self.rules()[Rank::of(datagram) as usize];
-        rule.chances[1] > 0 && self.is_off(rule, sender)
+    /// The chance that a datagram passes, and whether its sender is on the arc.
+    pub(crate) fn chance(&self, rank: Rank, sender: Sender) -> (f32, bool) {
+        let rule = self.rule(rank);
+        let is_on = rule.ahead(sender) < rule.arc;
+        (rule.chances[usize::from(!is_on)] as f32 / 65_536.0, is_on)
     }
 
-    fn is_off(&self, rule: Rule, sender: Sender) -> bool {
-        sender.place().wrapping_sub(places(self.start) << 16) >> 16 >= rule.arc
+    pub(crate) fn told_of(&self, rank: Rank) -> f32 {
+        self.rule(rank).chances[1] as f32 / 65_536.0
     }
 
-    /// By rank.
-    fn rules(&self) -> [Rule; 4] {
+    /// How long until a rank's arc reaches a sender, if it moves by its width in a `turn`.
+    pub(crate) fn wait_of(&self, rank: Rank, sender: Sender, turn: Duration) -> Duration {
+        let rule = self.rule(rank);
+        turn * rule.ahead(sender).saturating_sub(rule.arc) / rule.arc.max(1)
+    }
+
+    fn rule(&self, rank: Rank) -> Rule {
         let [small, handshake, bulk] = self.shares;
-        let thinned = (bulk / small.max(f32::MIN_POSITIVE)).min(1.0);
-        let rules = [
-            (small, [1.0, self.told[0]]),
-            (handshake, [1.0, 0.0]),
-            (handshake * self.newcomers, [1.0, self.told[1]]),
-            (small, [thinned, 0.0]),
-        ];
-        rules.map(|(arc, chances)| Rule {
+        let thinned = || (bulk / small.max(f32::MIN_POSITIVE)).min(1.0);
+        let (start, arc, chances) = match (rank, self.uploads_start) {
+            (Rank::Small, _) => (self.start, small, [1.0, self.told[0]]),
+            (Rank::Handshake, _) => (self.start, handshake, [1.0, 0.0]),
+            (Rank::Newcomer, _) => (self.start, handshake * self.newcomers, [1.0, self.told[1]]),
+            (Rank::Bulk, Some(start)) => (start, bulk, [1.0, self.told[2]]),
+            (Rank::Bulk, None) => (self.start, small, [thinned(), 0.0]),
+            (Rank::Hog, _) => (0.0, 0.0, [0.0; 2]),
+        };
+        Rule {
+            start: places(start),
             arc: places(arc),
             chances: chances.map(places),
-        })
+        }
     }
 
     /// A classic BPF program, which sees a datagram from its UDP header on. The datagrams of
-    /// `hogs` have no arc, and `hogs_share` of them pass at random. So does junk, if it `knows_junk`.
+    /// `hogs` have no arc, and `hogs_share` of them pass at random. So do junk and watches, if it `knows_junk`.
     pub(crate) fn program(
         &self,
         framing: Framing,
@@ -239,7 +279,6 @@ impl Sieve {
         let branch = |test: u32, value: u32, skip_if_so: u8, skip_if_not: u8| {
             SockFilter::new((BPF_JMP | test) as u16, skip_if_so, skip_if_not, value)
         };
-        let start = places(self.start) << 16;
         let packet = UDP_HEADER_LEN + framing.packet_at() as u32;
         let (mut program, ip_at, port_at) = match framing {
             // An IPv4 source address, or the end of an IPv6 one's prefix.
@@ -272,6 +311,7 @@ impl Sieve {
             let (load_len, load_byte) = (BPF_LD | BPF_W | BPF_LEN, BPF_LD | BPF_B | BPF_ABS);
             program.extend([
                 op(load_len, 0),
+                branch(BPF_JEQ, packet + WATCH_LEN as u32, 10, 0),
                 branch(BPF_JGE, packet + ID_LEN_AT + 1, 0, 9),
                 op(load_byte, packet),
                 branch(BPF_JSET, LONG_HEADER.into(), 3, 0),
@@ -305,14 +345,21 @@ impl Sieve {
             op(load_port, port_at),
             op(BPF_ALU | BPF_XOR | BPF_X, 0),
             op(BPF_ALU | BPF_MUL, SCATTER),
-            op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
             op(BPF_ALU | BPF_RSH, 16),
             op(BPF_MISC | BPF_TAX, 0),
         ]);
-        let rules = self.rules().map(|Rule { arc, chances }| {
+        let ranks = [Rank::Small, Rank::Handshake, Rank::Newcomer, Rank::Bulk];
+        let rules = ranks.map(|rank| {
+            let Rule {
+                start,
+                arc,
+                chances,
+            } = self.rule(rank);
             let [on, off] = chances.map(thin);
             let test = [
                 op(BPF_MISC | BPF_TXA, 0),
+                op(BPF_ALU | BPF_ADD, start.wrapping_neg()),
+                op(BPF_ALU | BPF_AND, 0xffff),
                 branch(BPF_JGE, arc, on.len() as u8, 0),
             ];
             Vec::from_iter(test.into_iter().chain(on).chain(off))

@@ -332,12 +332,12 @@ fn a_sieve_lets_in_whole_senders_by_class() {
         let datagrams: [&[u8]; 3] = [&[0xc0; 999], &[0xc0; 1000], &[0x40; 1000]];
         assert_eq!(datagrams.map(Class::of), Class::ALL);
         // For each class, the senders that got both of their datagrams through, and no other did.
-        let let_in = |shares, start| {
+        let let_in_apart = |shares, start, uploads_start| {
             let sieve = Sieve {
                 shares,
                 start,
-                newcomers: 1.0,
-                told: [0.0; 2],
+                uploads_start,
+                ..Sieve::OPEN
             };
             receiver.set_sieve(&sieve, Framing::Bare).unwrap();
             datagrams.map(|datagram| {
@@ -360,6 +360,7 @@ fn a_sieve_lets_in_whole_senders_by_class() {
                 whole
             })
         };
+        let let_in = |shares, start| let_in_apart(shares, start, None);
         let [small, first_half, bulk] = let_in([1.0, 0.5, 0.0], 0.0);
         assert_eq!((small.len(), bulk.len()), (200, 0));
         assert!(!first_half.is_empty() && first_half.len() < 200);
@@ -367,6 +368,8 @@ fn a_sieve_lets_in_whole_senders_by_class() {
         assert_eq!((&small, handshakes.len()), (&second_half, 200));
         assert_eq!(let_in([0.0, 1.0, 0.5], 0.5).map(|it| it.len()), [0, 200, 0]);
         assert_eq!(first_half.symmetric_difference(&second_half).count(), 200);
+        let [small, _, bulk] = let_in_apart([0.5; 3], 0.0, Some(0.5));
+        assert_eq!([small, bulk], [first_half, second_half]);
 
         receiver.remove_sieve().unwrap();
         for sender in &senders {
@@ -401,9 +404,7 @@ fn a_sieve_thins_one_senders_bulk_at_random() {
     let receiver = bind("127.0.0.1:0", Options::default());
     let sieve = Sieve {
         shares: [1.0, 1.0, 0.75],
-        start: 0.0,
-        newcomers: 1.0,
-        told: [0.0; 2],
+        ..Sieve::OPEN
     };
     receiver.set_sieve(&sieve, Framing::Bare).unwrap();
     let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -423,14 +424,18 @@ fn a_sieve_passes_a_sample_of_what_it_turns_away_to_be_told() {
     let sieve = Sieve {
         shares: [0.0, 1.0, 0.0],
         start: 0.0,
+        uploads_start: Some(0.0),
         newcomers: 0.0,
-        told: [0.25, 0.75],
+        told: [0.25, 0.75, 0.5],
     };
     receiver.set_sieve(&sieve, Framing::Bare).unwrap();
     let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut batch = RecvBatch::new(64);
-    for (datagram, dropped) in [(&[0x40; 100][..], 1500), (&[0xc0; 1200], 500)] {
-        assert!(sieve.tells(sender.local_addr().unwrap().into(), datagram));
+    for (datagram, dropped) in [
+        (&[0x40; 100][..], 1500),
+        (&[0xc0; 1200], 500),
+        (&[0x40; 1200], 1000),
+    ] {
         let before = receiver.kernel_drops().unwrap();
         for _ in 0..2000 {
             sender.send_to(datagram, receiver.local_addr()).unwrap();

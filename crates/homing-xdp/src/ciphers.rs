@@ -194,14 +194,14 @@ fn padded<const N: usize>(bytes: &[u8]) -> [u8; N] {
     std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))
 }
 
-fn blank() -> bpf_attr {
+pub(crate) fn blank() -> bpf_attr {
     // SAFETY: every form of the union is integers.
     unsafe { mem::zeroed() }
 }
 
 /// # Safety
 /// Every address in `attributes` must lead to what `command` expects there.
-unsafe fn bpf(command: bpf_cmd, attributes: &mut bpf_attr) -> io::Result<i32> {
+pub(crate) unsafe fn bpf(command: bpf_cmd, attributes: &mut bpf_attr) -> io::Result<i32> {
     // SAFETY: the caller vouches for the contents, and the length is the union's.
     match unsafe {
         libc::syscall(

@@ -19,6 +19,16 @@ pub enum Cause {
     NotBuilt,
     #[error("there is no such interface")]
     NoInterface,
+    #[error(
+        "the routes of `balancer.routes_to` do not leave by the interface of the tunnel address"
+    )]
+    TwoInterfaces,
+    #[error("it would bypass {0}; if that is harmless, name the interface in `balancer.xdp`")]
+    Bypass(&'static str),
+    #[error(
+        "the other end of this veth takes no frames from XDP; run `ethtool -K PEER gro on` there"
+    )]
+    DeafPeer,
     #[error("the kernel looks up routes only where it forwards; run `sysctl -w {0}`")]
     NotForwarding(String),
     #[error("the process needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON")]

@@ -1,5 +1,8 @@
 //! What the program needs to know of this machine.
 
+mod choice;
+mod filters;
+
 use std::net::IpAddr;
 use std::path::Path;
 use std::{fs, io};
@@ -36,8 +39,16 @@ pub(crate) fn expect_interface(interface: &str) -> Result<(), Cause> {
     exists.then_some(()).ok_or(Cause::NoInterface)
 }
 
+/// Whether the kernel lets loopback addresses come in by the interface.
+pub(crate) fn takes_loopback(interface: &str) -> bool {
+    let setting = |it| fs::read(format!("/proc/sys/net/ipv4/conf/{it}/route_localnet"));
+    [interface, "all"]
+        .into_iter()
+        .any(|it| setting(it).is_ok_and(|value| value.trim_ascii() != b"0"))
+}
+
 /// Without forwarding the kernel answers no routing question, and every packet would quietly take
-/// the socket path.
+/// the socket path. It is enough that loopback forwards, which makes the machine no router.
 pub(crate) fn check_interface(
     interface: &str,
     listen: IpAddr,
@@ -50,20 +61,18 @@ pub(crate) fn check_interface(
         .chain([tunnel])
     {
         let family = if ip.is_ipv4() { "ipv4" } else { "ipv6" };
-        let setting = format!("net/{family}/conf/{interface}/forwarding");
-        match fs::read_to_string(Path::new("/proc/sys").join(&setting)) {
-            Ok(value) if value.trim() == "0" => {
-                // Forwarding would otherwise delete a default route that came from a router's
-                // advertisements.
-                let keep_route = format!("net/ipv6/conf/{interface}/accept_ra=2 ");
-                let first = if ip.is_ipv4() { "" } else { &keep_route };
-                return Err(Cause::NotForwarding(format!("{first}{setting}=1")));
-            }
-            Ok(_) => {}
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Err(Cause::NoInterface);
-            }
-            Err(error) => return Err(Cause::Host(error)),
+        let setting = |interface| format!("net/{family}/conf/{interface}/forwarding");
+        let forwards = |interface| match fs::read(Path::new("/proc/sys").join(setting(interface))) {
+            Ok(value) => Ok(value.trim_ascii() != b"0"),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Cause::NoInterface),
+            Err(error) => Err(Cause::Host(error)),
+        };
+        if !forwards(interface)? && !forwards("lo")? {
+            // Any interface's IPv6 forwarding would otherwise delete a default route that came from a
+            // router's advertisements.
+            let keep_route = format!("net/ipv6/conf/{interface}/accept_ra=2 ");
+            let first = if ip.is_ipv4() { "" } else { &keep_route };
+            return Err(Cause::NotForwarding(format!("{first}{}=1", setting("lo"))));
         }
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! The contents of the kernel program's maps. Both sides compile this file.
 
 use homing_route::tunnel::TunnelKey;
-use homing_route::{ATTEMPTS, BackendRange, Endpoint};
+use homing_route::{ATTEMPTS, BackendRange, Endpoint, ResetKey};
 
 pub const MAX_WORKERS: u32 = 1 << 16;
 pub const MAX_PUBLIC_IPS: usize = 8;
@@ -16,6 +16,8 @@ pub struct Settings {
     pub public_port: u32,
     pub epoch: u32,
     pub tunnel_key: TunnelKey,
+    /// By `Attempt::second_secret`.
+    pub reset_keys: [ResetKey; 2],
     pub range: BackendRange,
     /// Where this copy's keys start in the map of ciphers.
     pub first_cipher: u32,
@@ -26,7 +28,11 @@ pub struct Settings {
     /// The length of the kernel's tick, in which the program tells the time.
     pub tick_ns: u32,
     /// Not zero if the socket path holds keys that the program does not.
-    pub lacks_keys: u64,
+    pub lacks_keys: u32,
+    /// Not zero if the interface takes packets from 127.0.0.0/8, by its `route_localnet`.
+    pub takes_loopback: u32,
+    /// The steps of the pace that watches must keep.
+    pub watch_pace: u64,
     /// The key to the program's cache of opened IDs. A new one empties it.
     pub mask_key: [u64; 10],
 }
@@ -84,6 +90,8 @@ pub struct Counters {
     pub to_backend_bytes: u64,
     pub to_phone_packets: u64,
     pub to_phone_bytes: u64,
+    pub watches_absorbed: u64,
+    pub watches_answered: u64,
     /// Dropped: a short header whose ID no key opens, beyond the few that are passed.
     pub invalid_id: u64,
     /// Left to the socket path: handshakes, heartbeats, relays, floods and anything odd.

@@ -8,12 +8,13 @@ mod error;
 mod host;
 mod layout;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 
 use aya::maps::{Array, HashMap, Map, MapData, MapError, PerCpuArray};
 use aya::programs::XdpMode;
+use aya::programs::xdp::XdpLink;
 use aya::{Ebpf, Pod};
 use homing_fleet::View;
 use homing_host::public_ips;
@@ -51,8 +52,12 @@ pub struct Xdp {
     workers: HashMap<MapData, u64, NextHop>,
     /// The keys in `workers`.
     direct: HashSet<u64>,
+    lives: HashMap<MapData, u64, u32>,
+    /// The entries of `lives`.
+    sound: BTreeMap<u64, u32>,
     counters: PerCpuArray<MapData, Counters>,
     ciphers: Ciphers,
+    link: Option<XdpLink>,
     program: Ebpf,
 }
 
@@ -91,8 +96,11 @@ impl Xdp {
                 mask_key: [0; 10],
                 workers: take_map(&mut program, "WORKERS")?,
                 direct: HashSet::new(),
+                lives: take_map(&mut program, "LIVES")?,
+                sound: BTreeMap::new(),
                 counters: take_map(&mut program, "COUNTERS")?,
                 ciphers,
+                link: None,
                 program,
             };
             xdp.write_maps(view)?;
@@ -103,15 +111,24 @@ impl Xdp {
             let entry: &mut aya::programs::Xdp = entry.try_into().map_err(Cause::load)?;
             entry.load().map_err(Cause::load)?;
             // The generic mode would see runs of datagrams that the kernel has already merged.
-            entry
-                .attach(interface, XdpMode::Driver)
-                .map_err(Cause::attach)?;
+            let link = entry.attach(interface, XdpMode::Driver);
+            let link = link.and_then(|it| entry.take_link(it));
+            xdp.link = Some(link.map_err(Cause::attach)?);
             Ok(xdp)
         };
         attach().map_err(|cause| Error {
             interface: interface.into(),
             cause,
         })
+    }
+
+    pub fn interface(&self) -> &str {
+        &self.interface
+    }
+
+    /// Once the result is dropped, every packet goes to the sockets. The counters keep their values.
+    pub fn detach(&mut self) -> impl Sized + use<> {
+        self.link.take()
     }
 
     /// Routes by `view` from now on.
@@ -127,6 +144,8 @@ impl Xdp {
             to_backend_bytes: sum(|cpu| cpu.to_backend_bytes),
             to_phone_packets: sum(|cpu| cpu.to_phone_packets),
             to_phone_bytes: sum(|cpu| cpu.to_phone_bytes),
+            watches_absorbed: sum(|cpu| cpu.watches_absorbed),
+            watches_answered: sum(|cpu| cpu.watches_answered),
             invalid_id: sum(|cpu| cpu.invalid_id),
             passed: sum(|cpu| cpu.passed),
             no_next_hop: sum(|cpu| cpu.no_next_hop),
@@ -148,6 +167,16 @@ impl Xdp {
             self.workers.insert(new, NextHop::default(), 0)?;
         }
         self.direct = direct;
+
+        let sound = view.sound().take(MAX_WORKERS as usize);
+        let sound = BTreeMap::from_iter(sound.map(|it| (worker_key(it.worker), it.incarnation)));
+        for gone in self.sound.keys().filter(|it| !sound.contains_key(it)) {
+            self.lives.remove(gone)?;
+        }
+        for (worker, life) in sound.iter().filter(|it| self.sound.get(it.0) != Some(it.1)) {
+            self.lives.insert(worker, life, 0)?;
+        }
+        self.sound = sound;
 
         // The new serial voids the program's copies of the workers, so it must come after them.
         self.serial = self.serial.wrapping_add(1);
@@ -174,6 +203,8 @@ impl Xdp {
             public_port: self.public.port().into(),
             epoch: view.epoch(),
             tunnel_key: view.tunnel_keys().current,
+            reset_keys: view.reset_keys(),
+            watch_pace: view.pace().steps().into(),
             range: *view.range(),
             id_keys_held: 0,
             first_cipher: copy * ID_KEYS as u32,
@@ -181,6 +212,7 @@ impl Xdp {
             mask_key: self.mask_key,
             tick_ns: host::tick_ns(),
             lacks_keys: view.stranded_epoch().is_some().into(),
+            takes_loopback: host::takes_loopback(&self.interface).into(),
         };
         for (slot, ip) in settings
             .public_ips

@@ -7,6 +7,7 @@
 //! The features `client` and `server` are independent, so a phone links no server code.
 #![cfg_attr(not(all(feature = "client", feature = "server")), allow(dead_code))]
 
+mod attendant;
 #[cfg(feature = "client")]
 mod client;
 mod clock;
@@ -21,6 +22,7 @@ mod session;
 pub mod tls;
 mod waiters;
 
+pub use attendant::Attendant;
 #[cfg(feature = "client")]
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 pub use client::network::Interface;
@@ -28,8 +30,8 @@ pub use client::network::Interface;
 pub use client::network::resolve_through;
 #[cfg(feature = "client")]
 pub use client::{
-    Client, ClientEvent, DefaultRoute, Destination, Greeter, LinkState, Network, PathId, Proxy,
-    has_mains_power,
+    Client, ClientEvent, DefaultRoute, Destination, Greeter, LinkState, Network, OlderSession,
+    PathId, Proxy, has_mains_power,
 };
 pub use error::StreamError;
 /// Secrets, the backend range and a worker's settings, for [`FleetConfig`].
@@ -40,8 +42,8 @@ pub use homing_quic as quic;
 #[cfg(feature = "server")]
 pub use homing_quic::ServerConfig;
 pub use homing_quic::{
-    ClientConfig, CloseReason, ConnectionId, Dir, PathEvent, SessionStats, StreamId,
-    TransportConfig,
+    ClientConfig, CloseReason, ConnectionId, Dir, LONGEST_KEEP_ALIVE, PathEvent, SessionStats,
+    StreamId, TransportConfig, Watching,
 };
 pub use recv_stream::RecvStream;
 pub use rustls;

@@ -6,6 +6,8 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
+#[cfg(feature = "server")]
+use homing_quic::Valve;
 use homing_quic::{Inflow, ReadError, StreamId};
 use tokio::io::{AsyncRead, ReadBuf};
 
@@ -21,6 +23,8 @@ pub struct RecvStream {
     end: Option<Result<(), ReadError>>,
     /// Tells the futures of `cut_off` of a reset that a read has taken from the transport.
     reset: OnceLock<Arc<OnceLock<u64>>>,
+    #[cfg(feature = "server")]
+    fuse: Option<(Arc<Valve>, u64)>,
 }
 
 impl RecvStream {
@@ -30,6 +34,8 @@ impl RecvStream {
             id,
             end: None,
             reset: OnceLock::new(),
+            #[cfg(feature = "server")]
+            fuse: None,
         }
     }
 
@@ -39,6 +45,12 @@ impl RecvStream {
 
     pub fn session(&self) -> &Session {
         &self.session
+    }
+
+    /// A read that finds `valve` shut stops the stream with `code`, and fails.
+    #[cfg(feature = "server")]
+    pub fn set_fuse(&mut self, valve: Arc<Valve>, code: u64) {
+        self.fuse = Some((valve, code));
     }
 
     /// Asks the peer to send no more, and discards what is unread.
@@ -88,11 +100,16 @@ impl RecvStream {
         cx: &mut Context<'_>,
         mut take: impl FnMut(&[u8]) -> usize,
     ) -> Poll<Result<Option<usize>, StreamError>> {
+        #[cfg(feature = "server")]
+        if let Some((_, code)) = self.fuse.take_if(|it| !it.0.is_open()) {
+            self.stop(code);
+        }
         let Self {
             session,
             id,
             end,
             reset,
+            ..
         } = self;
         session.poll(cx, Topic::Read(*id), &mut Ticket::POLL.into(), |state| {
             let connection = state.core.connection_mut(session.key);

@@ -3,8 +3,12 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+#[cfg(feature = "server")]
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
+#[cfg(feature = "server")]
+use homing_quic::Valve;
 use homing_quic::{Connection, StreamId, WriteError};
 use tokio::io::AsyncWrite;
 
@@ -20,6 +24,8 @@ pub struct SendStream {
     session: Session,
     id: StreamId,
     phase: Phase,
+    #[cfg(feature = "server")]
+    fuse: Option<(Arc<Valve>, u64)>,
     /// Set while a write waits for the session's valve.
     #[cfg(feature = "server")]
     held: Option<Pin<Box<tokio::time::Sleep>>>,
@@ -39,6 +45,8 @@ impl SendStream {
             session,
             id,
             phase: Phase::Open,
+            #[cfg(feature = "server")]
+            fuse: None,
             #[cfg(feature = "server")]
             held: None,
         }
@@ -67,6 +75,12 @@ impl SendStream {
 
     pub fn session(&self) -> &Session {
         &self.session
+    }
+
+    /// A write that finds `valve` shut resets the stream with `code`, and fails.
+    #[cfg(feature = "server")]
+    pub fn set_fuse(&mut self, valve: Arc<Valve>, code: u64) {
+        self.fuse = Some((valve, code));
     }
 
     /// Higher goes first; equals take turns. The default is 0. A fleet that is overloaded treats a
@@ -142,6 +156,10 @@ impl SendStream {
     ) -> Poll<Result<usize, StreamError>> {
         #[cfg(feature = "server")]
         std::task::ready!(self.poll_valve(cx));
+        #[cfg(feature = "server")]
+        if let Some((_, code)) = self.fuse.take_if(|it| !it.0.is_open()) {
+            self.reset(code);
+        }
         let Self {
             session, id, phase, ..
         } = self;

@@ -13,7 +13,7 @@ use rustls::pki_types::CertificateDer;
 
 use crate::hub::{Core, Hub, State};
 use crate::waiters::{Ticket, Topic};
-use crate::{RecvStream, SendStream};
+use crate::{Attendant, RecvStream, SendStream};
 
 /// One session, at either end. Clones share it.
 ///
@@ -250,11 +250,16 @@ impl Session {
         self.with_connection(|connection| connection.set_alarm(at));
     }
 
-    /// Names the memory that the session's task needs for every event, which is then loaded into
-    /// the CPU's cache ahead of the task. Only its address is kept, and nothing is read from it.
-    pub fn load_with_events<T>(&self, memory: &T) {
-        let len = size_of::<T>().try_into().unwrap_or(0);
-        self.lock().entry(self.key).companion = (std::ptr::from_ref(memory).addr(), len);
+    /// On a server, has the worker hand events straight to `attendant`, for as long as that lives.
+    /// It costs less than waking a task for each. [`poll_event`](Self::poll_event) still gives
+    /// `Closed`, and every event that comes while earlier ones wait there.
+    pub fn set_attendant<A: Attendant>(&self, attendant: &Arc<A>) {
+        let mut state = self.lock();
+        if state.core.calls_attendants() {
+            let entry = state.entry(self.key);
+            entry.attendant = Some(Arc::downgrade(attendant) as _);
+            entry.attendant_bytes = size_of::<A>().try_into().unwrap_or(0);
+        }
     }
 
     /// Acts on the connection itself; whatever that queues is sent. Leave its datagrams, timers and

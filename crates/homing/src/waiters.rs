@@ -77,9 +77,18 @@ impl Waiters {
 
     /// Moves the wakers of those that `event` concerns to `woken`.
     pub fn notify(&mut self, event: Event, woken: &mut Vec<Waker>) {
+        self.take(|topic| topic.is_met_by(event), woken);
+    }
+
+    /// The same for an event that `poll_event` will not give.
+    pub fn notify_handles(&mut self, event: Event, woken: &mut Vec<Waker>) {
+        self.take(|it| it != Topic::AnyEvent && it.is_met_by(event), woken);
+    }
+
+    fn take(&mut self, is_met: impl Fn(Topic) -> bool, woken: &mut Vec<Waker>) {
         let mut index = 0;
         while let Some((topic, _, waker)) = self.list.get(index) {
-            if topic.is_met_by(event) {
+            if is_met(*topic) {
                 prefetch_bytes(waker.data().cast(), TASK_BYTES);
                 woken.push(self.list.swap_remove(index).2);
             } else {

@@ -4,6 +4,9 @@
 //! this test has no harness, and its server is a second process. `.ci/steps/paths` runs it.
 
 #[allow(dead_code)]
+#[path = "library/handshakes.rs"]
+mod handshakes;
+#[allow(dead_code)]
 #[path = "library/rig.rs"]
 mod rig;
 

@@ -15,7 +15,7 @@ template:
     annotations:
       checksum/settings: {{ include (print $root.Template.BasePath "/settings.yaml") $root | sha256sum | quote }}
   spec:
-    terminationGracePeriodSeconds: {{ $root.Values.terminationGracePeriodSeconds }}
+    terminationGracePeriodSeconds: {{ add $root.Values.terminationGracePeriodSeconds ($own.drainSeconds | default 0) }}
     serviceAccountName: {{ $own.serviceAccountName | default "default" }}
     automountServiceAccountToken: false
     enableServiceLinks: false
@@ -45,7 +45,7 @@ template:
             - secret:
                 name: {{ quote $root.Values.secrets.certificate }}
                 items: [{ key: tls.crt, path: server.pem }, { key: tls.key, path: server.key }]
-            {{- if eq $role "backend" }}
+            {{- if and (eq $role "backend") $root.Values.secrets.backend }}
             - secret: { name: {{ quote $root.Values.secrets.backend }} }
             {{- end }}
     containers:
@@ -65,8 +65,14 @@ template:
     - --admin={{ $host }}:{{ $admin }}
     - --threads={{ $own.threads }}
     - --state=/var/lib/homing/{{ $role }}
+    {{- with $own.drainSeconds }}
+    - --set=backend.drain={{ int . }}s
+    {{- end }}
     {{- if ne $role "backend" }}
     - --listen={{ $host }}:4433
+    {{- end }}
+    {{- if and (eq $role "balancer") (not (contains "routes_to" $root.Values.settings)) }}
+    - --set=balancer.routes_to=["{{ contains ":" $root.Values.podNetwork | ternary "2001:db8::1" "198.51.100.1" }}"]
     {{- end }}
   env:
     - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }

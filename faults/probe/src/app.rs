@@ -58,6 +58,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
         roots: Some(std::fs::read_to_string(ca)?),
         identity: None,
         bridge: None,
+        keep_alive: None,
     };
     let networks = Arc::new(Networks::new(true));
     let (mut devices, mut courier) = (HashMap::new(), None::<Arc<Courier>>);
@@ -92,6 +93,7 @@ pub async fn run(address: &str, ca: &str, token: &str) -> Outcome<()> {
                     }
                 });
             }
+            ["watch", "always"] => held?.set_watching(homing_mobile::Watching::Always),
             ["charging"] => networks.set_charging(true),
             ["listen"] => {
                 let (updates, outcomes) = (held.clone()?, held?);

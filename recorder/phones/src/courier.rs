@@ -85,7 +85,12 @@ impl Phone {
                 sleep(0.5).await;
             }
             let head = String::from_utf8_lossy(update.split(|b| *b == b'\n').next().unwrap());
-            log!("shown", "phone": self.id, "driver": self.driver(), "run": *RUN, "head": head, "sha": sha(&update), "asked": asked);
+            let kind = if head.starts_with("topic ") {
+                "shown_topic"
+            } else {
+                "shown"
+            };
+            log!(kind, "phone": self.id, "driver": self.driver(), "run": *RUN, "head": head, "sha": sha(&update), "asked": asked);
             updates.confirm();
             log!("confirmed", "phone": self.id, "run": *RUN, "head": head);
             if self.id.is_multiple_of(9) && fastrand::u8(..8) == 0 && !QUIET.load(Relaxed) {

@@ -2,7 +2,6 @@
 //! standard input, and writes what each phone sent and got back as JSON lines, unbuffered. It judges nothing.
 
 mod courier;
-#[cfg(feature = "unreleased")]
 mod items;
 mod peek;
 mod probers;
@@ -33,7 +32,7 @@ static RUN: LazyLock<u32> = LazyLock::new(|| (now() * 10.0) as u32);
 
 #[macro_export]
 macro_rules! log {
-    ($kind:literal, $($rest:tt)*) => { $crate::write(serde_json::json!({"e": $kind, "t": $crate::now(), $($rest)*})) };
+    ($kind:expr, $($rest:tt)*) => { $crate::write(serde_json::json!({"e": $kind, "t": $crate::now(), $($rest)*})) };
 }
 
 fn write(line: serde_json::Value) {
@@ -94,7 +93,10 @@ impl Phone {
             .unwrap();
         let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + life;
         log!("token", "phone": self.id, "expiry": expiry);
-        keys[0].sign(&self.driver().parse().unwrap(), expiry)
+        let is_member = self.driver()[1..].parse::<u32>().unwrap() % 4 < 2;
+        let topic = std::env::var("TOPIC").ok().filter(|_| is_member);
+        let topics = Vec::from_iter(topic.and_then(|it| it.parse().ok()));
+        (keys[0].sign_with_topics(&self.driver().parse().unwrap(), expiry, &topics)).unwrap()
     }
 }
 
@@ -142,7 +144,6 @@ fn main() {
                 "uploader" => phone.uploader().await,
                 "racer" => phone.racer().await,
                 "twin" => std::mem::forget(phone.courier()),
-                #[cfg(feature = "unreleased")]
                 _ if SLOW_PHONES.contains(&id) => phone.item_queuer().await,
                 _ => phone.queuer().await,
             }

@@ -77,7 +77,6 @@ impl Phone {
                 let stormy = self.next_move(&mut storm).await;
                 if stormy && FADING.load(Relaxed) {
                     let is_warm = self.id % 20 < 10;
-                    #[cfg(feature = "unreleased")]
                     moving.set_standby_warm(is_warm);
                     let (active, (socket, new)) = (moving.active_path(), self.join(&mut network));
                     moving.set_standby(socket).unwrap();

@@ -43,8 +43,10 @@ pub fn config(
         state_dir: state_dir.into(),
         new_fleet_file: None,
         zone: None,
+        region: None,
         shared_address: false,
-        xdp: None,
+        known_as: None,
+        xdp: homing_balancer::XdpUse::Off,
     }
 }
 

@@ -30,7 +30,8 @@ impl Network {
              ip addr add 2001:db8::7/128 dev lo
              ip route add default via 10.1.0.2
              ip route add default via fd00::2
-             echo 1 > /proc/sys/net/ipv4/conf/arm/forwarding
+             ip link set lo up
+             echo 1 > /proc/sys/net/ipv4/conf/lo/forwarding
              echo 1 > /proc/sys/net/ipv6/conf/arm/forwarding",
             outside.path()
         ));
@@ -74,7 +75,8 @@ impl Network {
             self.range,
             self.state.path(),
         );
-        config.xdp = xdp.map(Into::into);
+        config.xdp = xdp.unwrap_or("off").into();
+        config.grading.routes_to = vec![[198, 51, 100, 1].into()];
         config.secrets = two_secrets();
         self.balancer.enter_to_bind(|| Balancer::start(config))
     }

@@ -30,9 +30,13 @@ pub struct StubWorker {
 
 impl StubWorker {
     pub fn start(address: SocketAddr, range: BackendRange, balancers: &[SocketAddr]) -> Self {
-        let socket = Arc::new(UdpSocket::bind(address).unwrap());
+        Self::start_with(WorkerConfig::new(address, range, balancers.to_vec()))
+    }
+
+    pub fn start_with(config: WorkerConfig) -> Self {
+        let socket = Arc::new(UdpSocket::bind(config.address).unwrap());
         let address = socket.local_addr().unwrap();
-        let mut worker = core(address, range, balancers);
+        let mut worker = core_with(WorkerConfig { address, ..config });
         let owner = worker.listener().issuer().owner();
         let (sender, packets) = mpsc::channel();
         let [stop, muted, silent] = [false; 3].map(|flag| Arc::new(AtomicBool::new(flag)));
@@ -96,6 +100,10 @@ fn kind(datagram: &[u8]) -> Option<Kind> {
 
 /// A worker with no certificate, which is enough to join the fleet.
 pub fn core(address: SocketAddr, range: BackendRange, balancers: &[SocketAddr]) -> Worker {
+    core_with(WorkerConfig::new(address, range, balancers.to_vec()))
+}
+
+fn core_with(config: WorkerConfig) -> Worker {
     let no_certificate = Arc::new(ResolvesServerCertUsingSni::new());
     let tls = rustls::ServerConfig::builder_with_provider(Arc::new(
         rustls::crypto::aws_lc_rs::default_provider(),
@@ -105,9 +113,6 @@ pub fn core(address: SocketAddr, range: BackendRange, balancers: &[SocketAddr]) 
     .with_no_client_auth()
     .with_cert_resolver(no_certificate);
     let server = homing_quic::ServerConfig::new(Arc::new(tls));
-    let config = WorkerConfig {
-        ..WorkerConfig::new(address, range, balancers.to_vec())
-    };
     let seed = std::array::from_fn(|_| fastrand::u8(..));
     Worker::new(Time::ZERO, config, server, super::secrets(), None, seed).unwrap()
 }

@@ -1,4 +1,4 @@
-//! WebSocket frames (RFC 6455 §5). Each binary one is a whole datagram.
+//! WebSocket frames (RFC 6455 §5). Each binary message is a whole datagram.
 
 use std::io::Cursor;
 
@@ -33,18 +33,33 @@ impl Masked<'_> {
     }
 }
 
+/// The start of a message that a proxy has cut into several frames (RFC 6455 §5.4).
+pub(super) struct Fragments {
+    is_binary: bool,
+    bytes: Vec<u8>,
+}
+
+/// The last frame of a message that came in several puts it in `whole`.
 #[inline]
-pub(super) fn parse(bytes: &[u8]) -> Parsed<Message<'_>> {
+pub(super) fn parse<'a>(
+    bytes: &'a [u8],
+    fragments: &mut Option<Box<Fragments>>,
+    whole: &'a mut Vec<u8>,
+) -> Parsed<Message<'a>> {
     let mut cursor = Cursor::new(bytes);
     let Some((header, len)) = FrameHeader::parse(&mut cursor).map_err(|_| Ending::Malformed)?
     else {
         return Ok(None);
     };
-    let is_plain = header.is_final && !(header.rsv1 || header.rsv2 || header.rsv3);
+    let is_plain = !(header.rsv1 || header.rsv2 || header.rsv3);
     let mask = header.mask.filter(|_| is_plain).ok_or(Ending::Malformed)?;
     let most = match header.opcode {
-        OpCode::Data(_) => MAX_DATAGRAM,
-        OpCode::Control(_) => MAX_CONTROL,
+        OpCode::Data(kind) if (kind == Data::Continue) != fragments.is_some() => {
+            return Err(Ending::Malformed);
+        }
+        OpCode::Data(_) => MAX_DATAGRAM - fragments.as_ref().map_or(0, |it| it.bytes.len()),
+        OpCode::Control(_) if header.is_final => MAX_CONTROL,
+        OpCode::Control(_) => return Err(Ending::Malformed),
     };
     if len > most as u64 {
         return Err(Ending::Oversized);
@@ -57,6 +72,28 @@ pub(super) fn parse(bytes: &[u8]) -> Parsed<Message<'_>> {
         return Ok(None);
     };
     let message = match header.opcode {
+        OpCode::Data(kind) if kind == Data::Continue || !header.is_final => {
+            let begun = fragments.get_or_insert_with(|| {
+                let (is_binary, bytes) = (kind == Data::Binary, Vec::with_capacity(MAX_DATAGRAM));
+                Box::new(Fragments { is_binary, bytes })
+            });
+            begun
+                .bytes
+                .extend(Masked { bytes, mask }.unmask(&mut [0; MAX_DATAGRAM]));
+            match fragments
+                .take_if(|_| header.is_final)
+                .filter(|it| it.is_binary)
+            {
+                Some(ended) => {
+                    *whole = ended.bytes;
+                    Message::Datagram(Masked {
+                        bytes: whole,
+                        mask: [0; 4],
+                    })
+                }
+                None => Message::Other,
+            }
+        }
         OpCode::Data(Data::Binary) => Message::Datagram(Masked { bytes, mask }),
         OpCode::Control(Control::Ping) => Message::Ping(Masked { bytes, mask }),
         OpCode::Data(Data::Text) | OpCode::Control(Control::Pong) => Message::Other,

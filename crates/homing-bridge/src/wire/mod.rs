@@ -1,4 +1,4 @@
-//! Reads what a client sends, but for TLS: a proxy's header, the request, and WebSocket frames.
+//! Reads what a client sends, but for TLS's records: a proxy's header, the request, and WebSocket frames.
 //!
 //! Nothing here does I/O, and a [`Reader`] holds memory only while something is half read.
 
@@ -9,6 +9,7 @@ mod request;
 pub use self::frame::{Masked, write_datagram, write_drain, write_pong};
 pub use self::proxy::{ProxyHeader, proxy_header};
 pub use self::request::Request;
+pub(crate) use self::request::last_address;
 
 /// The longest request, or header of the PROXY protocol. Proxies add fields of their own.
 pub const MAX_HEAD: usize = 4096;
@@ -36,7 +37,7 @@ pub enum Message<'a> {
     Request(Request),
     Datagram(Masked<'a>),
     Ping(Masked<'a>),
-    /// Text or a pong, which mean nothing here.
+    /// Text, a pong or a part of a message, which mean nothing here.
     Other,
 }
 
@@ -45,8 +46,11 @@ type Parsed<T> = Result<Option<(T, usize)>, Ending>;
 
 #[derive(Default)]
 pub struct Reader {
+    /// The request was for a bridge. Any other is meant for a service, and gets no answer in its place.
+    is_asked: bool,
     is_websocket: bool,
     partial: Vec<u8>,
+    fragments: Option<Box<frame::Fragments>>,
 }
 
 impl Reader {
@@ -71,18 +75,25 @@ impl Reader {
                 joined.extend_from_slice(more);
                 start = &joined;
             }
+            let mut whole = Vec::new();
             let parsed = match self.is_websocket {
-                true => frame::parse(start)?,
+                true => frame::parse(start, &mut self.fragments, &mut whole)?,
                 false => request::parse(start)?,
             };
             let Some((message, len)) = parsed else {
                 self.partial = start.to_vec();
                 break;
             };
+            self.is_asked = true;
             take(message)?;
             (self.is_websocket, bytes) = (true, &bytes[len - held..]);
         }
         Ok(())
+    }
+
+    /// Whether a request has asked for a bridge.
+    pub fn is_asked(&self) -> bool {
+        self.is_asked
     }
 
     /// The last bytes to send, which tell the client why it is refused.
@@ -90,15 +101,16 @@ impl Reader {
         let (status, code) = match ending {
             Ending::Left | Ending::Tls => (None, 1000),
             Ending::Full => (Some("503 Service Unavailable"), 1013),
-            Ending::Proxy | Ending::Malformed => (Some("400 Bad Request"), 1002),
-            Ending::Oversized => (Some("431 Request Header Fields Too Large"), 1009),
-            Ending::Silent => (Some("408 Request Timeout"), 1001),
-            Ending::Flooding => (Some("429 Too Many Requests"), 1008),
+            Ending::Proxy => (Some("400 Bad Request"), 1002),
+            Ending::Malformed => (None, 1002),
+            Ending::Oversized => (None, 1009),
+            Ending::Silent => (None, 1001),
+            Ending::Flooding => (None, 1008),
         };
         match status {
             _ if self.is_websocket => frame::write_close(code, out),
-            Some(status) => request::write_refusal(status, out),
-            None => {}
+            Some(status) if self.is_asked => request::write_refusal(status, out),
+            _ => {}
         }
     }
 }

@@ -51,14 +51,14 @@ pub(super) fn parse(bytes: &[u8]) -> Parsed<Message<'static>> {
     let key = items("Sec-WebSocket-Key").next().filter(|_| is_upgrade);
     let request = Request {
         accept_key: derive_accept_key(key.ok_or(Ending::Malformed)?),
-        forwarded_for: items("X-Forwarded-For").next_back().and_then(address),
+        forwarded_for: items("X-Forwarded-For").next_back().and_then(last_address),
     };
     Ok(Some((Message::Request(request), len)))
 }
 
-/// Some proxies add the port.
-fn address(text: &[u8]) -> Option<IpAddr> {
-    let text = str::from_utf8(text).ok()?;
+/// The last of a list of addresses. Some proxies add the port.
+pub(crate) fn last_address(list: &[u8]) -> Option<IpAddr> {
+    let text = str::from_utf8(list).ok()?.rsplit(',').next()?.trim_ascii();
     let with_port = || text.parse().ok().map(|it: SocketAddr| it.ip());
     text.parse().ok().or_else(with_port)
 }

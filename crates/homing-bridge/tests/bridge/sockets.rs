@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use homing_bridge::wire::Ending;
-use homing_bridge::{Admission, Bridge, Config};
+use homing_bridge::{Admission, Bridge, Config, Web};
 use homing_fleet::Secrets;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::sign::CertifiedKey;
@@ -58,6 +58,8 @@ impl Site {
             ..Admission::default()
         };
         let bridge = Bridge::start(Config {
+            region: None,
+            serves: None,
             listen: ([127, 0, 0, 1], 0).into(),
             tunnel: ([127, 0, 0, 1], 0).into(),
             threads: NonZeroUsize::MIN,
@@ -99,12 +101,17 @@ impl Site {
     }
 
     fn tls(&self, proxy_header: &str) -> Tls {
+        self.tls_offering(proxy_header, &["http/1.1"])
+    }
+
+    fn tls_offering(&self, proxy_header: &str, protocols: &[&str]) -> Tls {
         let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let config = ClientConfig::builder_with_provider(provider.into())
+        let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[self.version])
             .unwrap()
             .with_root_certificates(self.roots.clone())
             .with_no_client_auth();
+        config.alpn_protocols = protocols.iter().map(|&it| it.into()).collect();
         let tls = ClientConnection::new(config.into(), "localhost".try_into().unwrap());
         StreamOwned::new(tls.unwrap(), self.tcp(proxy_header.as_bytes()))
     }
@@ -228,6 +235,32 @@ fn only_a_stated_proxy_names_the_client_and_it_must() {
 }
 
 #[test]
+fn a_phone_is_served_beside_web_clients_however_its_request_is_cut() {
+    let mut site = Site::new();
+    site.admit(|it| {
+        it.web = Some(Web {
+            max_clients: 10,
+            memory: 1 << 20,
+            patience: PATIENCE,
+        })
+    });
+    let whole = request("");
+    for cut in [1, 20, whole.len() - 1] {
+        let mut tls = site.tls("");
+        tls.write_all(&whole[..cut]).unwrap();
+        tls.flush().unwrap();
+        assert_eq!(ask(&mut upgrade(tls, &whole[cut..]).unwrap(), "a"), "a");
+    }
+    // The bridge itself refuses a request that names no host.
+    let answer = upgrade(site.tls(""), b"GET /other HTTP/1.1\r\n\r\n").unwrap_err();
+    assert!(answer.contains(" 400 "), "{answer}");
+    let mut browser = site.tls_offering("", &["h2", "http/1.1"]);
+    browser.flush().unwrap();
+    browser.conn.complete_io(&mut browser.sock).unwrap();
+    assert_eq!(browser.conn.alpn_protocol(), Some(&b"h2"[..]));
+}
+
+#[test]
 fn one_address_cannot_fill_the_bridge() {
     let mut site = Site::new();
     site.admit(|it| {
@@ -246,11 +279,15 @@ fn one_address_cannot_fill_the_bridge() {
 }
 
 #[test]
-fn oversized_and_flooding_clients_are_told_why_they_are_refused() {
+fn oversized_and_flooding_clients_are_refused_and_only_phones_are_told_why() {
     let site = Site::new();
     let refusal = |bytes: &[u8]| upgrade(site.tls(""), bytes).unwrap_err();
-    assert!(refusal(&request(&format!("Cookie: {}\r\n", "x".repeat(5000)))).contains(" 431 "));
-    assert!(refusal(b"GET / HTTP/1.1\r\n\r\n").contains(" 400 "));
+    assert_eq!(
+        refusal(&request(&format!("Cookie: {}\r\n", "x".repeat(5000)))),
+        ""
+    );
+    assert_eq!(refusal(b"GET / HTTP/1.1\r\n\r\n"), "");
+    soon(|| [Ending::Oversized, Ending::Malformed].map(|it| site.closed(it)) == [1, 1]);
     for (frames, code) in [(frame(&[0; 1501]), 1009), (frame(b"-").repeat(257), 1008)] {
         let mut socket = upgrade(site.tls(""), &[request(""), frames].concat()).unwrap();
         assert!(

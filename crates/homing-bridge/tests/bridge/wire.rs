@@ -27,8 +27,56 @@ fn datagrams_come_out_whole_however_the_stream_is_cut() {
 }
 
 #[test]
+fn a_message_in_several_frames_is_one_datagram_whatever_comes_between() {
+    let with_first_byte = |first: u8, bytes: &[u8]| [&[first], &frame(bytes)[1..]].concat();
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let sent = Vec::from_iter((0..5 + 5 * seed).map(|_| rng.u8(..)));
+        let (start, rest) = sent.split_at(rng.usize(..=sent.len()));
+        let (middle, end) = rest.split_at(rng.usize(..=rest.len()));
+        let frames = [
+            (0x01, &b"some "[..]),
+            (0x80, b"text"),
+            (0x02, start),
+            (0x89, b"ping"),
+            (0x00, middle),
+            (0x80, end),
+            (0x82, b"next"),
+        ];
+        let frames = frames.map(|(first, bytes)| with_first_byte(first, bytes));
+        let (mut reader, mut got) = (Reader::default(), Vec::new());
+        for piece in [request(""), frames.concat()]
+            .concat()
+            .chunks(rng.usize(1..200))
+        {
+            let take = |message: Message<'_>| {
+                if let Message::Datagram(it) | Message::Ping(it) = message {
+                    got.push(it.unmask(&mut [0; MAX_DATAGRAM]).to_vec());
+                }
+                Ok(())
+            };
+            reader.read(piece, take).unwrap();
+        }
+        assert_eq!(got, [b"ping", &sent[..], b"next"], "seed {seed}");
+    }
+}
+
+#[test]
+fn only_a_request_for_a_bridge_is_ever_answered() {
+    let long = format!("GET / HTTP/1.1\r\nCookie: {}", "x".repeat(5000));
+    for sent in ["", "GET /", "GET /homing HTTP/1.1\r\n\r\n", "?\n", &long] {
+        let (mut reader, mut answer) = (Reader::default(), Vec::new());
+        _ = reader.read(sent.as_bytes(), |_| Ok(()));
+        for (_, ending) in Ending::NAMED {
+            reader.write_refusal(ending, &mut answer);
+        }
+        assert_eq!(answer, b"", "{sent}");
+    }
+}
+
+#[test]
 fn a_wrong_frame_is_refused_by_its_header() {
-    let cases: [(&[u8], _); 6] = [
+    let cases: [(&[u8], _); 9] = [
         (&[0x82, 0xfe, 0x05, 0xdd, 0, 0, 0, 0], Ending::Oversized),
         (
             &[
@@ -38,7 +86,18 @@ fn a_wrong_frame_is_refused_by_its_header() {
         ),
         (&[0x89, 0xfe, 0, 126, 0, 0, 0, 0], Ending::Oversized),
         (&[0x82, 0x01], Ending::Malformed),
-        (&[0x02, 0x81, 0, 0, 0, 0], Ending::Malformed),
+        (&[0x80, 0x81, 0, 0, 0, 0], Ending::Malformed),
+        (&[0x09, 0x81, 0, 0, 0, 0], Ending::Malformed),
+        (
+            &[0x02, 0x80, 0, 0, 0, 0, 0x82, 0x81, 0, 0, 0, 0],
+            Ending::Malformed,
+        ),
+        (
+            &[
+                0x02, 0x81, 0, 0, 0, 0, 7, 0x80, 0xfe, 0x05, 0xdc, 0, 0, 0, 0,
+            ],
+            Ending::Oversized,
+        ),
         (&[0xc2, 0x81, 0, 0, 0, 0], Ending::Malformed),
     ];
     for (header, ending) in cases {

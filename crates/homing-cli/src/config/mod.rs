@@ -1,10 +1,13 @@
 //! The settings in `homing.toml`, as `docs/configuration.md` lists them.
 
 mod bridge;
+#[cfg(feature = "courier")]
+mod courier;
 mod load;
 mod nested;
 mod resolve;
 mod services;
+mod sidecar;
 mod values;
 
 use std::net::SocketAddr;
@@ -16,10 +19,16 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 pub use bridge::Bridge;
+#[cfg(feature = "courier")]
+pub use courier::{Courier, Dispatch, Door};
 pub use load::{ConfigArgs, Origin, Override};
 pub use nested::Nested;
 pub use services::Services;
-pub use values::{HostPort, NatsServers, PortRange, parse_duration};
+pub use values::{HostPort, PortRange, parse_duration};
+
+/// A build without the courier reads neither table, so that its balancers can share any fleet's file.
+#[cfg(not(feature = "courier"))]
+use toml::{Table as Courier, Table as Dispatch};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +42,8 @@ pub struct Config {
     pub backend: Backend,
     #[serde(default)]
     pub bridge: Bridge,
+    #[serde(default)]
+    pub sidecar: sidecar::Sidecar,
     pub courier: Option<Courier>,
     pub dispatch: Option<Dispatch>,
     pub forward: Option<Forward>,
@@ -74,11 +85,16 @@ pub struct Node {
     pub state: Option<PathBuf>,
     pub admin: SocketAddr,
     pub zone: String,
+    pub region: String,
 }
 
 impl Node {
     pub fn zone(&self) -> Option<homing_fleet::Zone> {
         (!self.zone.is_empty()).then(|| homing_fleet::Zone::named(&self.zone))
+    }
+
+    pub fn region(&self) -> Option<homing_fleet::Region> {
+        (!self.region.is_empty()).then(|| homing_fleet::Region::named(&self.region))
     }
 }
 
@@ -88,6 +104,7 @@ impl Default for Node {
             state: None,
             admin: ([127, 0, 0, 1], 9464).into(),
             zone: String::new(),
+            region: String::new(),
         }
     }
 }
@@ -96,10 +113,11 @@ impl Default for Node {
 #[serde(default, deny_unknown_fields)]
 pub struct Balancer {
     pub listen: SocketAddr,
+    pub known_as: Option<SocketAddr>,
     pub tunnel: Option<SocketAddr>,
     pub threads: Option<NonZeroU16>,
     pub pin: Option<bool>,
-    pub xdp: Option<String>,
+    pub xdp: String,
     pub shared: bool,
     pub routes_to: Vec<std::net::IpAddr>,
     #[serde(deserialize_with = "values::some_duration")]
@@ -113,7 +131,8 @@ impl Default for Balancer {
             tunnel: None,
             threads: None,
             pin: None,
-            xdp: None,
+            known_as: None,
+            xdp: "auto".into(),
             shared: false,
             routes_to: Vec::new(),
             drain: None,
@@ -132,6 +151,8 @@ pub struct Backend {
     pub drain: Duration,
     #[serde(deserialize_with = "values::duration")]
     pub drain_limit: Duration,
+    #[serde(deserialize_with = "values::lease_term")]
+    pub lease_term: Duration,
     pub weight: u16,
     pub max_sessions: NonZeroU32,
     pub memory_mib: NonZeroU32,
@@ -139,6 +160,7 @@ pub struct Backend {
     #[serde(deserialize_with = "values::at_most_50_ms")]
     pub gather: Duration,
     pub direct_return: Vec<SocketAddr>,
+    pub serves: homing_fleet::Serves,
 }
 
 impl Default for Backend {
@@ -150,67 +172,16 @@ impl Default for Backend {
             key: "server.key".into(),
             drain: Duration::from_secs(30),
             drain_limit: Duration::from_secs(120),
+            lease_term: Duration::from_secs(300),
             weight: homing_fleet::DEFAULT_WEIGHT,
             max_sessions: const { NonZeroU32::new(1_000_000).unwrap() },
             memory_mib: const { NonZeroU32::new(512).unwrap() },
             always_retry: false,
-            gather: Duration::from_millis(4),
+            gather: Duration::from_millis(6),
             direct_return: Vec::new(),
+            serves: Default::default(),
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Courier {
-    pub token_key: PathBuf,
-    pub jwt: Option<crate::node::Jwt>,
-    pub photos: PathBuf,
-    pub s3: crate::photos::S3,
-    pub ledger: Option<crate::photos::LedgerUrl>,
-    pub quota_mib: Option<u64>,
-    pub daily_quota_mib: Option<u64>,
-    pub discard: bool,
-    pub load: Option<CourierLoad>,
-}
-
-/// Lets phones ask for made-up route updates, for load tests.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CourierLoad {
-    pub backend: u32,
-    pub hot_factor: f64,
-}
-
-impl Default for Courier {
-    fn default() -> Self {
-        Self {
-            jwt: None,
-            token_key: "token.key".into(),
-            photos: "photos".into(),
-            s3: Default::default(),
-            ledger: None,
-            quota_mib: None,
-            daily_quota_mib: None,
-            discard: false,
-            load: None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Dispatch {
-    pub nats: NatsServers,
-    #[serde(default)]
-    pub prefix: homing_dispatch::Prefix,
-    #[serde(default)]
-    pub streams: homing_dispatch::Streams,
-    pub credentials: Option<PathBuf>,
-    pub password_file: Option<PathBuf>,
-    pub ca: Option<PathBuf>,
-    pub certificate: Option<PathBuf>,
-    pub key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -240,8 +211,20 @@ fn default_client_ca() -> PathBuf {
 pub struct Http3 {
     pub to: HostPort,
     pub key_file: Option<PathBuf>,
+    pub probe: Option<String>,
+    pub identity: Option<services::Unsigned>,
     #[serde(default = "one_minute", deserialize_with = "values::at_least_a_second")]
     pub timeout: Duration,
+    #[serde(default)]
+    pub bearer: bool,
+    #[serde(default)]
+    pub items: bool,
+}
+
+impl Http3 {
+    pub fn takes_tokens(&self) -> bool {
+        self.bearer || self.items
+    }
 }
 
 fn one_minute() -> Duration {

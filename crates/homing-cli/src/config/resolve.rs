@@ -1,11 +1,11 @@
 //! What the settings stand for: files read, names looked up, ranges checked.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
-use homing_fleet::Secrets;
+use anyhow::{Context, Result, bail, ensure};
+use homing_fleet::{Secrets, WorkerConfig};
 use homing_host::SeedNames;
 use homing_route::BackendRange;
 
@@ -53,14 +53,37 @@ impl Config {
     pub fn tunnel(&self, role: Role) -> Result<SocketAddr> {
         let tunnel = match role {
             Role::Balancer => self.balancer.tunnel,
-            Role::Backend => self.backend.tunnel,
+            Role::Backend | Role::Sidecar => self.backend.tunnel,
             Role::Bridge => self.bridge.tunnel,
         };
         tunnel.with_context(|| {
-            let key = self.origin.at(&format!("{}.tunnel", role.name()));
+            let key = self.origin.at(&format!("{}.tunnel", role.table()));
             format!(
                 "{key} is not set: give this node's address inside the fleet, as --tunnel IP:PORT"
             )
+        })
+    }
+
+    /// Off loopback there must be one, or the balancer would stay ready with no route to phones.
+    pub fn routes_to(&self) -> Result<Vec<IpAddr>> {
+        let (listen, routes_to) = (self.balancer.listen, &self.balancer.routes_to);
+        ensure!(
+            listen.ip().to_canonical().is_loopback() || !routes_to.is_empty(),
+            "{}: a balancer on {listen} needs an address that stands for phones, so that it notices when its route to them is lost. To test the default route, set `routes_to = [\"198.51.100.1\"]` under `[balancer]`, or `[\"2001:db8::1\"]` for IPv6",
+            self.origin.at("balancer.routes_to"),
+        );
+        Ok(routes_to.clone())
+    }
+
+    /// A backend's place in the fleet, which a sidecar takes for its server.
+    pub fn worker(&self, seeds: Vec<SocketAddr>) -> Result<WorkerConfig> {
+        Ok(WorkerConfig {
+            weight: self.backend.weight,
+            zone: self.node.zone(),
+            region: self.node.region(),
+            serves: self.backend.serves.clone(),
+            direct_return: self.backend.direct_return.clone(),
+            ..WorkerConfig::new(self.tunnel(Role::Backend)?, self.range()?, seeds)
         })
     }
 
@@ -80,11 +103,18 @@ impl Config {
 
     /// The courier application is served when it is asked for, or when nothing else is.
     pub fn served_courier(&self) -> Option<Courier> {
-        let is_needed = self.dispatch.is_some() || !self.services.is_empty();
-        let by_default = !self.serves_others() || is_needed || Program::running().courier.is_some();
+        let is_needed = self.dispatch.is_some()
+            || !self.services.is_empty()
+            || self.http3.as_ref().is_some_and(|it| it.takes_tokens());
+        let by_default = !self.serves_others() || is_needed || Program::running().wants_courier();
         self.courier
             .clone()
             .or_else(|| by_default.then(Courier::default))
+    }
+
+    /// Whether clients' certificates must be checked against a ledger's revocations.
+    pub fn forwards_revocably(&self) -> bool {
+        (self.forward.as_ref()).is_some_and(|it| it.revocable && !it.anonymous)
     }
 
     /// Makes the node's state directory.

@@ -6,7 +6,6 @@ use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::time::Duration;
 
-use homing_dispatch::ServerAddr;
 use homing_route::{BackendRange, RangeError};
 use ipnet::IpNet;
 use serde::de::Error;
@@ -67,6 +66,13 @@ pub fn at_least_a_second<'de, D: Deserializer<'de>>(value: D) -> Result<Duration
     duration.ok_or_else(|| Error::custom("expected a duration of 1s or more"))
 }
 
+/// A term must outlast a slow renewal, and end while the ledger still remembers the lapse.
+pub fn lease_term<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
+    let allowed = Duration::from_secs(5)..=Duration::from_secs(3600);
+    let term = some_duration(value)?.filter(|it| allowed.contains(it));
+    term.ok_or_else(|| Error::custom("expected a duration from 5s to 1h"))
+}
+
 pub fn at_most_50_ms<'de, D: Deserializer<'de>>(value: D) -> Result<Duration, D::Error> {
     let duration = some_duration(value)?;
     let duration = duration.filter(|duration| *duration <= Duration::from_millis(50));
@@ -125,30 +131,6 @@ impl From<SocketAddr> for HostPort {
 impl fmt::Display for HostPort {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
-    }
-}
-
-/// One or more URLs, as a list or with commas between them.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(try_from = "toml::Value")]
-pub struct NatsServers(pub Vec<ServerAddr>);
-
-impl TryFrom<toml::Value> for NatsServers {
-    type Error = &'static str;
-
-    /// The error leaves out the value, which may hold a password.
-    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
-        const FORM: &str = "expected the URLs of NATS servers, such as nats://10.0.2.1:4222 or tls://nats.internal";
-        let items = value
-            .as_array()
-            .map_or(std::slice::from_ref(&value), Vec::as_slice);
-        let mut servers = Vec::new();
-        for item in items {
-            for url in item.as_str().ok_or(FORM)?.split(',') {
-                servers.push(url.trim().parse().or(Err(FORM))?);
-            }
-        }
-        (!servers.is_empty()).then_some(Self(servers)).ok_or(FORM)
     }
 }
 

@@ -13,6 +13,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use percent_encoding::percent_decode_str;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
@@ -30,6 +31,8 @@ pub trait Observed: Send + Sync + 'static {
     fn liveness(&self) -> Verdict;
     fn readiness(&self) -> Verdict;
     fn grade(&self) -> Verdict;
+    /// False if a new session that came to this public address would have no backend.
+    fn serves(&self, public: SocketAddr) -> bool;
     fn metrics(&self) -> Metrics;
 }
 
@@ -69,6 +72,24 @@ fn answer(request: &Request<Incoming>, node: &impl Observed) -> Response<Full<By
         Ok(word) => (StatusCode::OK, TEXT, format!("{word}\n")),
         Err(word) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{word}\n")),
     };
+    let pool = request
+        .uri()
+        .query()
+        .and_then(|it| it.strip_prefix("serves="));
+    let pool = pool.map(|it| {
+        percent_decode_str(it)
+            .decode_utf8_lossy()
+            .parse::<SocketAddr>()
+    });
+    let for_pool = |verdict: Verdict| match &pool {
+        Some(Err(_)) => (
+            StatusCode::BAD_REQUEST,
+            TEXT,
+            "use ?serves=IP:PORT\n".into(),
+        ),
+        Some(Ok(public)) if verdict.is_ok() && !node.serves(*public) => plainly(Err("unserved")),
+        _ => plainly(verdict),
+    };
     let (status, content_type, body) = match request.uri().path() {
         _ if ![Method::GET, Method::HEAD].contains(request.method()) => {
             (StatusCode::METHOD_NOT_ALLOWED, TEXT, "use GET\n".into())
@@ -79,9 +100,9 @@ fn answer(request: &Request<Incoming>, node: &impl Observed) -> Response<Full<By
             (Err(word), Some("draining=404")) if word == State::Draining.name() => {
                 (StatusCode::NOT_FOUND, TEXT, format!("{word}\n"))
             }
-            (verdict, _) => plainly(verdict),
+            (verdict, _) => for_pool(verdict),
         },
-        "/grade" => plainly(node.grade()),
+        "/grade" => for_pool(node.grade()),
         "/metrics" => (StatusCode::OK, OPEN_METRICS, node.metrics().into_text()),
         _ => (
             StatusCode::NOT_FOUND,

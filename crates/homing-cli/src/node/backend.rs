@@ -7,20 +7,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
+use futures_util::future::join_all;
 use homing::quic::DropReason;
 use homing::{FleetConfig, MOVE_BUCKETS, Server, ServerBuilder, ServerConfig, ServerStats};
 use homing_fleet::{Report, Secrets, State, WorkerConfig};
-use rustls::sign::SingleCertAndKey;
 use tokio::time::timeout;
 
-use super::access::Door;
+use super::access::Admission;
 use super::applications::Applications;
 use super::courier::CourierSlot;
 use super::identity::Identity;
 use super::metrics::{Histogram, Metrics};
 use super::tls::Tls;
-use super::token_keys::Entrance;
-use super::{NodeArgs, Role, Service, overload};
+use super::{Drain, NodeArgs, Role, Service, overload};
 use crate::config::{Config, Override};
 
 /// How long closing every session may take.
@@ -47,8 +46,8 @@ pub async fn run(args: BackendArgs) -> Result<()> {
 
 struct Backend {
     server: Arc<Server>,
-    courier: CourierSlot,
-    door: Door,
+    courier: Arc<CourierSlot>,
+    admission: Admission,
     offer: ArcSwap<Offer>,
     /// `backend.drain` and `backend.drain_limit`.
     drain_times: ArcSwap<(Duration, Duration)>,
@@ -65,10 +64,11 @@ struct Offer {
 impl Offer {
     fn load(
         config: &Config,
-        courier: &CourierSlot,
+        courier: &Arc<CourierSlot>,
         in_force: Option<&Self>,
     ) -> Result<(Self, Applications)> {
         let mut tls = Tls::load(config)?;
+        tls.server.time_provider = Arc::new(courier.clock());
         tls.identity.vet(in_force.map(|it| &it.identity))?;
         if let Some(path) = debug_output(config, config.log.tls_keys.as_ref(), "SSLKEYLOGFILE") {
             tls.log_keys_to(&path)
@@ -96,6 +96,11 @@ impl Offer {
     }
 }
 
+/// Where every session's qlog goes, if they are all written.
+pub(super) fn qlog_dir(config: &Config) -> Option<PathBuf> {
+    debug_output(config, config.log.qlog.as_ref(), "QLOGDIR")
+}
+
 /// A path from the settings, or else from the variable that other QUIC stacks use.
 fn debug_output(config: &Config, setting: Option<&PathBuf>, variable: &str) -> Option<PathBuf> {
     let conventional = || {
@@ -110,19 +115,15 @@ fn debug_output(config: &Config, setting: Option<&PathBuf>, variable: &str) -> O
 
 impl Service for Backend {
     const ROLE: Role = Role::Backend;
+    const RELOADS_POOLS: bool = true;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
-        let courier = CourierSlot::new(Entrance {
-            secrets: secrets.clone(),
-            seeds: seeds.clone(),
-        });
+        let courier = Arc::default();
         let (first, applications) = Offer::load(config, &courier, None)?;
         let worker = WorkerConfig {
             ticket_context: first.client_roots.clone(),
-            weight: config.backend.weight,
             sessions_a_worker: config.sessions_a_worker(),
-            zone: config.node.zone(),
-            ..WorkerConfig::new(config.tunnel(Self::ROLE)?, config.range()?, seeds)
+            ..config.worker(seeds)?
         };
         let fleet = FleetConfig {
             workers: config.workers(),
@@ -131,27 +132,24 @@ impl Service for Backend {
             drain_grace: config.backend.drain,
             ..FleetConfig::new(worker, secrets)
         };
-        let (offer, door) = (ArcSwap::from_pointee(first), Door::new(applications));
-        let entrance = door.clone();
+        let (offer, admission) = (ArcSwap::from_pointee(first), Admission::new(applications));
+        let entrance = admission.clone();
         let handler = move |session| {
             entrance.admit(session);
             std::future::ready(())
         };
-        let qlog = debug_output(config, config.log.qlog.as_ref(), "QLOGDIR");
         let server = ServerBuilder::new(offer.load().server.clone(), handler)
-            .qlog_dir(qlog.clone())
+            .qlog_dir(qlog_dir(config))
             .gather(config.backend.gather)
             .answer_until_exit()
             .join(fleet)?;
         server.set_drain_limit(config.backend.drain_limit);
         let server = Arc::new(server);
-        courier.attach(config, &server);
-        let traces = config.state_dir(Self::ROLE)?.join("qlog");
-        courier.answer_operators(server.clone(), qlog.is_none().then_some(traces));
+        (admission.applications().all.iter()).for_each(|it| it.attach(&server));
         Ok(Self {
             server,
             courier,
-            door,
+            admission,
             offer,
             drain_times: ArcSwap::from_pointee((config.backend.drain, config.backend.drain_limit)),
         })
@@ -165,8 +163,7 @@ impl Service for Backend {
         let has_room = |report: &Report| report.state != State::Full;
         self.reports().iter().any(has_room)
             && self.server.is_ready()
-            && self.courier.photos.is_ready()
-            && self.courier.is_dispatch_ready()
+            && (self.admission.applications().all.iter()).all(|it| it.is_ready())
     }
 
     fn is_alive(&self) -> bool {
@@ -180,19 +177,20 @@ impl Service for Backend {
         metrics.gauge("weight", "backend.weight times the workers", weight);
         add_packets(metrics, &stats);
         overload::add_metrics(metrics, &stats);
-        self.courier.add_metrics(metrics);
+        (self.admission.applications().all.iter()).for_each(|it| it.metrics(&mut metrics.0));
         self.offer.load().identity.add_metrics(metrics);
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {
         let (offer, applications) = Offer::load(config, &self.courier, Some(&self.offer.load()))?;
         let offer = Arc::new(offer);
-        self.door.set(applications);
+        self.admission.set(applications);
         self.offer.store(Arc::clone(&offer));
-        self.courier.attach(config, &self.server);
+        (self.admission.applications().all.iter()).for_each(|it| it.attach(&self.server));
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
         self.server.set_weight(config.backend.weight);
+        self.server.set_serves(&config.backend.serves);
         self.server.set_drain_grace(config.backend.drain);
         self.server.set_drain_limit(config.backend.drain_limit);
         (self.drain_times).store((config.backend.drain, config.backend.drain_limit).into());
@@ -206,7 +204,7 @@ impl Service for Backend {
     fn set_identity(&self, _: &Config, identity: Identity) -> Result<()> {
         let mut offer = Offer::clone(&self.offer.load());
         Arc::make_mut(&mut offer.server.tls).cert_resolver =
-            Arc::new(SingleCertAndKey::from(identity.certified.clone()));
+            homing::quic::last_resort::resolver(identity.certified.clone());
         offer.identity = identity;
         self.server.set_config(&offer.server);
         self.offer.store(offer.into());
@@ -216,21 +214,21 @@ impl Service for Backend {
     fn set_fleet(&self, secrets: Secrets, seeds: Vec<SocketAddr>) {
         self.server.set_secrets(&secrets);
         self.server.set_seeds(&seeds);
-        self.courier.fleet.send_replace(Entrance { secrets, seeds });
     }
 
-    /// The server drains by itself when an operator asks. However a drain began, its times count from then.
+    /// The server drains by itself when an operator asks.
     async fn dismissed(&self) -> Result<()> {
         self.server.stopped().await?;
-        if let (Some(dispatch), Some(began)) = (self.courier.dispatch(), self.server.drain_began())
-        {
-            dispatch.vacate();
-            let (grace, limit) = **self.drain_times.load();
-            let left = |time: Duration| time.saturating_sub(began.elapsed());
-            let _ = timeout(left(grace), dispatch.published()).await;
-            if !grace.is_zero() {
-                let _ = timeout(left(limit), dispatch.owes_nothing()).await;
-            }
+        if let Some(began) = self.server.drain_began() {
+            let ((grace, limit), applications) =
+                (**self.drain_times.load(), self.admission.applications());
+            let drain = Drain {
+                began,
+                grace,
+                limit,
+            };
+            let settled = join_all(applications.all.iter().map(|it| it.settle(drain)));
+            let _ = timeout(drain.left(), settled).await;
         }
         Ok(())
     }
@@ -243,7 +241,7 @@ impl Service for Backend {
     async fn stop(&self) -> Result<()> {
         self.server.drain(Duration::ZERO);
         let stopped = timeout(LAST_WORDS, self.server.stopped()).await;
-        self.courier.stop().await;
+        join_all(self.admission.applications().all.iter().map(|it| it.stop())).await;
         Ok(stopped.unwrap_or(Ok(()))?)
     }
 }

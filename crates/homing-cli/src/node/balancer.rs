@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use homing_balancer::{Balancer, Grading};
 use homing_fleet::{Report, Secrets};
+use prometheus_client::metrics::{family::Family, gauge::Gauge};
 
 use super::metrics::Metrics;
 use super::{Role, Service};
@@ -24,19 +25,21 @@ impl Service for Balancer {
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self> {
         Ok(Balancer::start(homing_balancer::Config {
             listen: config.balancer.listen,
+            known_as: config.balancer.known_as,
             tunnel: config.tunnel(Self::ROLE)?,
             threads: config.balancer.threads.unwrap_or_else(cores).into(),
             pin: config.balancer.pin,
             secrets,
             seeds,
-            grading: grading(config),
+            grading: grading(config)?,
             range: config.range()?,
             rotate_every: config.fleet.rotate_every,
             state_dir: config.state_dir(Self::ROLE)?,
             new_fleet_file: Some(config.origin.path(crate::init::NEW_FLEET)),
             zone: config.node.zone(),
+            region: config.node.region(),
             shared_address: config.balancer.shared,
-            xdp: config.balancer.xdp.clone(),
+            xdp: config.balancer.xdp.as_str().into(),
         })?)
     }
 
@@ -46,6 +49,10 @@ impl Service for Balancer {
 
     fn is_ready(&self) -> bool {
         Balancer::is_ready(self)
+    }
+
+    fn serves(&self, public: SocketAddr) -> bool {
+        self.view().can_place(public)
     }
 
     fn announced(&self) -> Option<homing_fleet::State> {
@@ -68,7 +75,16 @@ impl Service for Balancer {
         }
         metrics.counter("resets", "Stateless resets sent", count("stand_in_resets"));
         metrics.counter("doubts", "Packets answered with a doubt", count("doubts"));
-        let outcomes = ["to_backend", "to_phone", "passed", "no_next_hop"];
+        let watches = ["absorbed", "answered"].map(|it| (it, count(&format!("watches_{it}"))));
+        metrics.counters("watches", "Phones' watches", "outcome", watches);
+        let slowdown = self
+            .view()
+            .pace()
+            .stretch(Duration::from_secs(1))
+            .as_secs_f32();
+        let help = "How many times more seldom phones are told to watch, since the link is full";
+        metrics.gauge("watch_slowdown", help, slowdown.ceil() as i64);
+        let outcomes = ["to_backend", "to_phone", "watch", "passed", "no_next_hop"];
         let outcomes = outcomes.map(|it| (it, count(&format!("xdp_{it}_packets"))));
         metrics.counters("xdp_packets", "Packets that XDP saw", "outcome", outcomes);
         metrics.dropped(counters.dropped);
@@ -77,6 +93,17 @@ impl Service for Balancer {
             let percent = (share * 100.0).ceil() as i64;
             metrics.gauge(&format!("shed_{kind}_percent"), help, percent);
         }
+        let (view, served) = (self.view(), Family::<_, Gauge>::default());
+        for address in view.pools() {
+            let gauge = served.get_or_create_owned(&[("address", address.to_string())]);
+            gauge.set(view.can_place(address).into());
+        }
+        if view.pools().next().is_none() {
+            let gauge = served.get_or_create_owned(&[("address", "all".into())]);
+            gauge.set(view.can_place(self.public_addr()).into());
+        }
+        let help = "1 if a new session to this address would have a backend";
+        metrics.0.register("pool_served", help, served);
         let report = self.report();
         metrics.gauge(
             "grade",
@@ -108,7 +135,7 @@ impl Service for Balancer {
     }
 
     fn reconfigure(&self, config: &Config) -> Result<()> {
-        self.set_grading(grading(config));
+        self.set_grading(grading(config)?);
         Ok(())
     }
 
@@ -149,14 +176,14 @@ impl Service for Balancer {
     }
 }
 
-fn grading(config: &Config) -> Grading {
+fn grading(config: &Config) -> Result<Grading> {
     if config.fleet.quorum.is_none() {
         tracing::warn!(
             "`fleet.quorum` is not set, so no key is rotated, and stock clients of a silent backend get no reset"
         );
     }
-    Grading {
+    Ok(Grading {
         quorum: config.fleet.quorum,
-        routes_to: config.balancer.routes_to.clone(),
-    }
+        routes_to: config.routes_to()?,
+    })
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arc_swap::ArcSwapOption;
-use homing_bridge::Admission;
 use homing_bridge::wire::Ending;
+use homing_bridge::{Admission, Web};
 use homing_fleet::{Report, Secrets, State};
 
 use super::identity::Identity;
@@ -43,6 +43,8 @@ impl Service for Bridge {
             threads: config.bridge.threads.unwrap_or_else(cores).into(),
             secrets,
             seeds,
+            region: config.node.region(),
+            serves: (config.bridge.serves).or(config.backend.serves.named().first().copied()),
             admission: admission(config, identity.as_ref())?,
         })?;
         let phones = running.max_phones();
@@ -83,6 +85,10 @@ impl Service for Bridge {
         metrics.counter("bridge_opened", "WebSockets opened", counts.opened);
         let closed = Ending::NAMED.map(|(name, it)| (name, *counts.closed.get(&it).unwrap_or(&0)));
         metrics.counters("bridge_closed", "Connections closed", "reason", closed);
+        let help = "Open connections that are web clients'";
+        metrics.gauge("bridge_web_clients", help, self.running.web_clients());
+        let answers = std::iter::zip(["1xx", "2xx", "3xx", "4xx", "5xx"], counts.answers);
+        metrics.counters("bridge_answers", "Web clients' answers", "status", answers);
         if let homing_fleet::Role::Bridge { balancers } = report.role {
             metrics.gauge(
                 "bridge_balancers",
@@ -138,10 +144,16 @@ impl Service for Bridge {
 
 fn admission(config: &Config, identity: Option<&Identity>) -> Result<Admission> {
     let tls = identity.map(|it| homing_bridge::tls(it.certified.clone()));
+    let web = Web {
+        max_clients: config.bridge.max_web_clients,
+        memory: (config.bridge.web_memory_mib.get() as usize) << 20,
+        patience: config.bridge.web_timeout,
+    };
     Ok(Admission {
         tls: tls.transpose()?,
         proxy_protocol_from: config.bridge.proxy_protocol_from.clone(),
         forwarded_for_from: config.bridge.forwarded_for_from.clone(),
+        web: (config.http3.is_some() && web.max_clients > 0).then_some(web),
         max_phones: config.bridge.max_phones.get(),
     })
 }

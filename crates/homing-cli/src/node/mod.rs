@@ -2,23 +2,23 @@
 
 mod access;
 mod admin;
+mod application;
 mod applications;
 pub mod backend;
 mod balancer;
 pub mod bridge;
-mod courier;
-pub mod dispatch;
+#[cfg_attr(not(feature = "courier"), path = "no_courier.rs")]
+pub mod courier;
+mod gateways;
 mod identity;
 mod issuers;
-mod jwks;
 mod overload;
 mod panics;
 mod reload;
 mod renewal;
-mod services;
+pub mod sidecar;
+mod systemd;
 mod tls;
-mod token_keys;
-mod warden;
 
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -30,20 +30,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use homing_fleet::{Report, Secrets, State};
 use homing_host::metrics;
-use sd_notify::NotifyState;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
+pub use access::Pass;
 use admin::Verdict;
 pub use admin::is_ready;
-pub use courier::courier_settings;
+pub use application::{Application, Drain, Wait};
 pub use identity::Identity;
-pub use jwks::Jwt;
 pub use metrics::Metrics;
 use renewal::Renewal;
 pub use tls::Tls;
-pub use warden::{check_gateway_ledger, gateway_ledger};
 
 use crate::config::{Config, ConfigArgs, Override};
 use crate::host::{raise_file_limit, unix_time};
@@ -59,6 +57,7 @@ pub enum Role {
     Balancer,
     Backend,
     Bridge,
+    Sidecar,
 }
 
 impl Role {
@@ -67,6 +66,15 @@ impl Role {
             Self::Balancer => "balancer",
             Self::Backend => "backend",
             Self::Bridge => "bridge",
+            Self::Sidecar => "sidecar",
+        }
+    }
+
+    /// The table that has its address and its threads.
+    pub fn table(self) -> &'static str {
+        match self {
+            Self::Sidecar => "backend",
+            _ => self.name(),
         }
     }
 }
@@ -100,8 +108,8 @@ impl NodeArgs {
         } = self;
         let state = state.map(std::path::absolute).transpose()?;
         let options = [
-            tunnel.map(|address| Override::new(role.name(), "tunnel", address.to_string())),
-            threads.map(|threads| Override::new(role.name(), "threads", u32::from(threads.get()))),
+            tunnel.map(|address| Override::new(role.table(), "tunnel", address.to_string())),
+            threads.map(|threads| Override::new(role.table(), "threads", u32::from(threads.get()))),
             admin.map(|address| Override::new("node", "admin", address.to_string())),
             state.map(|dir| Override::new("node", "state", dir.display().to_string())),
         ];
@@ -132,11 +140,21 @@ impl PublicArgs {
 /// What the roles do differently.
 pub trait Service: Sized + Send + Sync + 'static {
     const ROLE: Role;
+    /// Whether `reconfigure` takes `backend.serves`.
+    const RELOADS_POOLS: bool = false;
 
     fn start(config: &Config, secrets: Secrets, seeds: Vec<SocketAddr>) -> Result<Self>;
     /// What it tells the fleet: one report, or one for each of a backend's workers.
     fn reports(&self) -> Vec<Report>;
     fn is_ready(&self) -> bool;
+    /// A service manager need not wait until it is ready.
+    fn has_started(&self) -> bool {
+        false
+    }
+    /// Whether a balancer has a backend for a new session that comes to this public address.
+    fn serves(&self, _public: SocketAddr) -> bool {
+        true
+    }
     /// What a router is told of a node that has grades.
     fn announced(&self) -> Option<State> {
         None
@@ -199,31 +217,21 @@ pub async fn run<S: Service>(args: ConfigArgs) -> Result<()> {
     tokio::spawn(admin::serve(listener, Arc::clone(&node)));
     tracing::info!(role = S::ROLE.name(), %tunnel, %admin, version = env!("CARGO_PKG_VERSION"), commit = env!("HOMING_COMMIT"), "started");
 
-    // Not tied to readiness: that waits on other nodes, which a service manager may start later.
-    let _ = sd_notify::notify(&[NotifyState::Ready]);
     tokio::select! {
         () = node.attend(&mut settings, &mut signals) => {}
         outcome = node.service.dismissed() => outcome?,
+        never = systemd::report(&*node, || node.service.has_started()) => match never {},
     }
-    let _ = sd_notify::notify(&[NotifyState::Stopping]);
     tracing::info!(%tunnel, "draining");
     let config = settings.config.clone();
     tokio::select! {
         () = node.service.drain(&config) => {}
         () = node.attend(&mut settings, &mut signals) => {}
-        () = put_off_the_stop_timeout() => {}
+        never = systemd::report_drain() => match never {},
     }
     node.service.stop().await?;
     tracing::info!(%tunnel, "stopped");
     Ok(())
-}
-
-/// Keeps systemd from killing a node whose drain is longer than its unit's `TimeoutStopSec`.
-async fn put_off_the_stop_timeout() {
-    loop {
-        let _ = sd_notify::notify(&[NotifyState::ExtendTimeoutUsec(10_000_000)]);
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
 }
 
 impl<S: Service> Node<S> {
@@ -293,6 +301,10 @@ impl<S: Service> admin::Observed for Node<S> {
     fn grade(&self) -> Verdict {
         let state = self.readiness()?;
         Ok(self.service.announced().map_or(state, State::name))
+    }
+
+    fn serves(&self, public: SocketAddr) -> bool {
+        self.service.serves(public)
     }
 
     fn readiness(&self) -> Verdict {

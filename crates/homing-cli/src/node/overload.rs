@@ -27,8 +27,26 @@ pub async fn return_free_memory() {
 
 pub fn add_metrics(metrics: &mut Metrics, server: &ServerStats) {
     let stats = &server.listener.overload;
-    let shed = "The largest share of senders that a worker's socket turns away";
-    metrics.gauge("shed_percent", shed, server.shed_percent);
+    let shed =
+        "The largest share of phones that a worker has its balancers, or its socket, turn away";
+    metrics.gauge(
+        "shed_percent",
+        shed,
+        server.shed_percent.max(stats.withheld_percent),
+    );
+    let refusals = stats.refusals;
+    metrics.counters(
+        "refused",
+        "What workers have refused for lack of CPU",
+        "kind",
+        [
+            ("message", refusals.messages),
+            ("move", refusals.moves),
+            ("handshake", refusals.newcomers),
+            ("upload", refusals.uploads),
+            ("unread", refusals.unread),
+        ],
+    );
     let deferred = "Times that a session waited before it sent anything";
     metrics.counter("sessions_deferred", deferred, stats.sessions_deferred);
     let load = "The most loaded worker's state: 0 normal, 1 uploads take turns, 2 full";

@@ -3,7 +3,7 @@
 use std::mem::replace;
 use std::net::SocketAddr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use homing_fleet::Secrets;
 
 use super::Service;
@@ -43,15 +43,27 @@ impl Settings {
     }
 
     /// Changes nothing unless all of it is good. The seeds stay until the next lookup.
-    pub fn reload(&mut self, service: &impl Service) -> Result<()> {
+    pub fn reload<S: Service>(&mut self, service: &S) -> Result<()> {
         let mut config = self.args.load()?;
         let secrets = config.secrets()?;
         for report in service.reports() {
             secrets.can_replace(report.secrets)?;
         }
         config.range()?;
-        let put_off = keep_what_is_fixed(&self.at_start, &mut config);
+        let mut at_start = self.at_start.clone();
+        if S::RELOADS_POOLS {
+            let new = &config.backend.serves;
+            let old = replace(&mut at_start.backend.serves, new.clone());
+            // Open sessions follow new settings, so one pool's clients would reach the other's service.
+            ensure!(
+                new.covers(&old) || old.covers(new),
+                "{}: a reload may add addresses or drop them, but a move to another pool takes a restart",
+                config.origin.at("backend.serves")
+            );
+        }
+        let put_off = keep_what_is_fixed(&at_start, &mut config);
         service.reconfigure(&config)?;
+        self.at_start = at_start;
 
         for key in put_off {
             tracing::warn!(key, "this change takes effect only at a restart");
@@ -84,7 +96,9 @@ fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
         node.state,
         node.admin,
         node.zone,
+        node.region,
         balancer.listen,
+        balancer.known_as,
         balancer.tunnel,
         balancer.threads,
         balancer.pin,
@@ -93,8 +107,12 @@ fn keep_what_is_fixed(old: &Config, new: &mut Config) -> Vec<&'static str> {
         backend.tunnel,
         backend.threads,
         backend.gather,
+        backend.lease_term,
         backend.direct_return,
+        backend.serves,
+        sidecar.ids,
         bridge.listen,
+        bridge.serves,
         bridge.tunnel,
         bridge.threads,
         log.format,

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use homing::quic::last_resort;
 use rustls::server::WebPkiClientVerifier;
-use rustls::sign::SingleCertAndKey;
 
 use super::issuers::Issuers;
 use super::{Identity, Role, applications};
@@ -48,10 +48,11 @@ impl Tls {
             client_roots = [&b"anonymous tickets\n"[..], &files::read(&path)?].concat();
         }
 
-        let mut server = rustls::ServerConfig::builder_with_provider(homing::tls::provider())
+        let provider = last_resort::provider(homing::quic::provider());
+        let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(clients)
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity.certified.clone())));
+            .with_cert_resolver(last_resort::resolver(identity.certified.clone()));
         server.alpn_protocols = protocols.into_iter().map(Vec::from).collect();
         server.send_tls13_tickets = 1;
         Ok(Self {

@@ -1,4 +1,4 @@
-//! `homing keys`: rotating the ID key, and replacing the fleet secret in an order that cannot go wrong.
+//! `homing keys`: rotating the ID key and replacing the fleet secret in an order that cannot go wrong.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use homing_fleet::{Secrets, State};
 use serde::Serialize;
 
 use super::NotYet;
+use super::census::Census;
 use super::link::Link;
-use super::roll::Roll;
 use crate::config::{Config, Nested};
 use crate::files;
 
@@ -30,12 +30,15 @@ pub enum KeysCommand {
     },
     /// Move the fleet to the next ID key. Exits with 1 if that has to wait.
     Rotate,
-    /// Begin replacing the fleet secret: add a new one to its file
+    /// Replace the fleet secret, step 1: add a new secret to its file
     NewSecret,
-    /// Go on replacing it: make the new one the one in use. Exits with 1 while a node lacks it.
+    /// Replace the fleet secret, step 2: put the new secret in use. Exits with 1 while a node lacks it.
     UseSecret,
-    /// Finish replacing it: remove the old one from the file. Exits with 1 while a node needs it.
+    /// Replace the fleet secret, step 3: remove the old secret from the file. Exits with 1 while a node needs it.
     RetireSecret,
+    #[cfg(feature = "courier")]
+    #[command(flatten)]
+    Signers(super::signers::Command),
 }
 
 pub async fn run(args: KeysArgs) -> Result<String> {
@@ -54,6 +57,8 @@ pub async fn run(args: KeysArgs) -> Result<String> {
             Ok(text)
         }
         KeysCommand::Rotate => rotate(&Link::open(&config).await?).await,
+        #[cfg(feature = "courier")]
+        KeysCommand::Signers(command) => super::signers::run(&config, command).await,
         KeysCommand::NewSecret => {
             let secrets = config.secrets()?.with_new(crate::host::random());
             let secrets = secrets.context(
@@ -170,7 +175,7 @@ struct KeyStatus {
 
 impl KeyStatus {
     async fn gather(link: &Link) -> Result<Self> {
-        let Roll { nodes, gaps, .. } = Roll::call(link).await?;
+        let Census { nodes, gaps, .. } = Census::take(link).await?;
         let report = link.balancer.report;
         let behind = (nodes.iter())
             .filter(|it| it.report.state != State::Stopped && it.report.epoch < report.epoch);

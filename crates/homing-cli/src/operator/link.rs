@@ -1,6 +1,6 @@
 //! Admin requests over UDP.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -89,12 +89,32 @@ impl Link {
         stream::iter(nodes).map(ask).buffer_unordered(AT_ONCE)
     }
 
+    /// The nodes that these balancers refuse, since they are older than cf46680e, and the pools that they remember.
+    pub async fn outdated_and_pools(
+        &self,
+        balancers: impl Iterator<Item = SocketAddr>,
+    ) -> [BTreeSet<SocketAddr>; 2] {
+        // No node comes after this address, so the page is short.
+        let after = Some((Ipv6Addr::from_bits(u128::MAX), u16::MAX).into());
+        let mut all = [BTreeSet::new(), BTreeSet::new()];
+        for answer in (self.ask_each(balancers, Request::Nodes { after }).await).into_values() {
+            if let Ok(Response::Nodes {
+                outdated, pools, ..
+            }) = answer
+            {
+                all[0].extend(outdated);
+                all[1].extend(pools);
+            }
+        }
+        all
+    }
+
     /// Every node that this balancer knows.
     pub async fn nodes_of(&self, balancer: SocketAddr) -> Result<Vec<NodeStatus>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
             let page = ask(&self.secrets, balancer, Request::Nodes { after }).await?;
-            let Response::Nodes { nodes, next } = page else {
+            let Response::Nodes { nodes, next, .. } = page else {
                 bail!("{balancer} is in fleet.balancers, but is not a balancer");
             };
             all.extend(nodes);

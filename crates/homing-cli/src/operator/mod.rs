@@ -1,14 +1,19 @@
 //! The commands that ask a running fleet, as any holder of its secret may.
 
+mod census;
 pub mod drain;
+#[cfg(feature = "courier")]
 pub mod driver;
+#[cfg(feature = "courier")]
+mod drops;
 pub mod id;
 pub mod keys;
 mod link;
-mod roll;
+mod pools;
+mod refusals;
+#[cfg(feature = "courier")]
+mod signers;
 pub mod status;
-
-pub use link::Link;
 
 /// The fleet understood a request, and it is not safe to carry out yet. The exit code is 1.
 #[derive(Debug, thiserror::Error)]

@@ -8,13 +8,14 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::StreamExt;
 use homing_fleet::admin::{NodeStatus, Request, Response};
-use homing_fleet::{Role, State};
+use homing_fleet::{Role, Serves, State};
 use serde::Serialize;
 use tokio::time::timeout;
 
 use super::NotYet;
+use super::census::{Census, heard_balancers};
 use super::link::Link;
-use super::roll::Roll;
+use super::pools::{self, Pool};
 use crate::config::ConfigArgs;
 use crate::node;
 
@@ -39,6 +40,7 @@ struct FleetStatus {
     epoch: u32,
     sessions: u64,
     nodes: Vec<Process>,
+    pools: Vec<Pool>,
 }
 
 /// A balancer, or a backend with its workers summed. Where they differ, the laggard shows.
@@ -57,14 +59,20 @@ struct Process {
     silent_ms: u32,
     /// With its commit, if the node itself has answered.
     version: Option<String>,
+    /// A backend's addresses, which are none if it serves all, or the one that a bridge stands for.
+    serves: Serves,
 }
 
-/// Fails, after printing, if a balancer is missing or does not answer, or less than the stated quorum is heard.
+/// Fails, after printing, if a balancer is missing or does not answer, less than the stated quorum is heard,
+/// a node is too old, a pool has no backend, or ready backends refuse phones.
 pub async fn run(args: StatusArgs) -> Result<()> {
     let config = args.config.load()?;
     let link = Link::open(&config).await?;
     let (seeds, unresolved) = config.look_up_seeds().await?;
-    let Roll { nodes, gaps, .. } = Roll::call(&link).await?;
+    let Census { nodes, gaps, .. } = Census::take(&link).await?;
+    let [outdated, pools] = link.outdated_and_pools(heard_balancers(&nodes)).await;
+    let pools = pools::list(&nodes, pools);
+    let refusals = pools::faults(&nodes, &pools);
     let (seen_by, nodes) = (link.balancer.address, processes(&link, &nodes, seeds).await);
     let backends = nodes.iter().filter(|it| it.role == node::Role::Backend);
     let status = FleetStatus {
@@ -72,6 +80,7 @@ pub async fn run(args: StatusArgs) -> Result<()> {
         epoch: link.balancer.report.epoch,
         sessions: backends.map(|it| it.sessions).sum(),
         nodes,
+        pools,
     };
     crate::print(match args.json {
         true => serde_json::to_string_pretty(&status)?,
@@ -91,7 +100,12 @@ pub async fn run(args: StatusArgs) -> Result<()> {
     }
     let missing = status.nodes.iter().filter(|node| node.state == MISSING);
     let missing = Vec::from_iter(missing.map(|it| it.address.to_string())).join(", ");
-    if !missing.is_empty() {
+    if !outdated.is_empty() {
+        let outdated = Vec::from_iter(outdated.iter().map(SocketAddr::to_string)).join(", ");
+        bail!(NotYet(format!(
+            "nodes that are older than release cf46680e: {outdated}; the fleet leaves them out, so stop or upgrade them"
+        )));
+    } else if !missing.is_empty() {
         bail!(NotYet(format!(
             "missing balancers: {missing}; one that is gone for good is listed for ten minutes, and while it is in `fleet.balancers`"
         )));
@@ -101,6 +115,8 @@ pub async fn run(args: StatusArgs) -> Result<()> {
         )));
     } else if !gaps.is_empty() {
         bail!(NotYet(gaps.join("\n  ")));
+    } else if !refusals.is_empty() {
+        bail!(NotYet(refusals.join("\n  ")));
     }
     unresolved.map_or(Ok(()), |fault| Err(fault.into()))
 }
@@ -149,6 +165,7 @@ impl Process {
             secret: "-".into(),
             silent_ms: 0,
             version: None,
+            serves: Serves::default(),
         }
     }
 
@@ -174,6 +191,7 @@ impl Process {
             secret: report.secrets.in_use().to_string(),
             silent_ms: node.silent_millis,
             version,
+            serves: node.details.serves.clone(),
         }
     }
 }
@@ -183,7 +201,14 @@ impl FleetStatus {
         let addresses = self.nodes.iter().map(|it| it.address.to_string().len());
         let width = addresses.fold(7, usize::max);
         let mut text = format!("ROLE      {:width$}  ", "ADDRESS");
-        text += "STATE         SESSIONS  WORKERS  EPOCH  SECRET    VERSION\n";
+        text += "STATE         SESSIONS  WORKERS  EPOCH  SECRET    VERSION";
+        let has_pools = !self.pools.is_empty();
+        let versions = self.nodes.iter().filter_map(|it| it.version.as_ref());
+        let version_width = versions.map(String::len).fold(7, usize::max);
+        if has_pools {
+            text += &format!("{:1$}  SERVES", "", version_width - 7);
+        }
+        text += "\n";
         for it in &self.nodes {
             let sessions = match it.role {
                 node::Role::Balancer => "-".into(),
@@ -191,9 +216,21 @@ impl FleetStatus {
             };
             let (role, version) = (it.role.name(), it.version.as_deref().unwrap_or("-"));
             text += &format!(
-                "{role:8}  {:width$}  {:12}  {sessions:>8}  {:7}  {:5}  {:8}  {version}\n",
+                "{role:8}  {:width$}  {:12}  {sessions:>8}  {:7}  {:5}  {:8}  ",
                 it.address, it.state, it.workers, it.epoch, it.secret
             );
+            let serves = match (it.role, it.serves.named()) {
+                (node::Role::Backend, []) => "all".into(),
+                (_, []) => "-".into(),
+                (_, named) => Vec::from_iter(named.iter().map(SocketAddr::to_string)).join(","),
+            };
+            text += &match has_pools {
+                true => format!("{version:version_width$}  {serves}\n"),
+                false => format!("{version}\n"),
+            };
+        }
+        if has_pools {
+            text += &format!("\n{}", pools::table(&self.pools));
         }
         let (sessions, epoch, seen_by) = (self.sessions, self.epoch, self.seen_by);
         format!("{text}\n{sessions} sessions in epoch {epoch}, as {seen_by} sees it")

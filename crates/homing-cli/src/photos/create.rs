@@ -4,10 +4,10 @@ use anyhow::{Context, Result, ensure};
 use homing_store::{Created, Location, PhotoStore};
 use humantime_serde::re::humantime;
 
-use super::settings;
+use super::{migrate, settings};
 use crate::config::Config;
 use crate::operator::NotYet;
-use crate::report;
+use crate::{report, token};
 
 pub async fn describe(store: &PhotoStore, created: &Created) -> Result<()> {
     // A store that holds photos must be accepted all the same.
@@ -43,10 +43,16 @@ pub async fn describe(store: &PhotoStore, created: &Created) -> Result<()> {
 pub async fn prepare(config: &Config, has_run: bool) -> Result<()> {
     let store = settings::store(config, 0)?;
     let prepared = async {
+        migrate::if_needed(store.ledger()).await?;
         if !has_run || store.awaits_migration().await? {
             store.create().await?;
         }
-        store.accept().await
+        store.accept().await?;
+        // With a folder's own ledger, all backends read the one file here, so none can have an older one.
+        match (config.courier.as_ref()).is_some_and(|it| it.ledger.is_some()) {
+            true => migrate::record(config, store.ledger()).await,
+            false => Ok(()),
+        }
     };
     (prepared.await).with_context(|| settings::fault(config, store.location()))
 }
@@ -62,14 +68,17 @@ pub async fn check(config: &Config) -> Result<([String; 2], Option<NotYet>)> {
     }
     store.accept().await.with_context(fault)?;
     store.check_rights().await.with_context(fault)?;
+    store.ledger().try_writes().await.with_context(fault)?;
     store.check_room().await.with_context(fault)?;
+    store.check_service().await.with_context(fault)?;
     let doubt = store.check_prefix().await.err();
+    let doubt = doubt.map(|it| NotYet(format!("courier.photos: {it}")));
+    let keys = token::compare(config, &token::keys(config)?, store.ledger()).await?;
+    // A key that is not listed does no harm, and the first step of a replacement adds one.
+    let lack = (keys.lacking > 0).then(|| keys.fault());
     let lines = [
         format!("photos        {}", store.location()),
         format!("ledger        {}", settings::ledger_places(&store)),
     ];
-    Ok((
-        lines,
-        doubt.map(|it| NotYet(format!("courier.photos: {it}"))),
-    ))
+    Ok((lines, lack.or(doubt)))
 }

@@ -13,7 +13,7 @@ use crate::report;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-struct Tally {
+struct ImportCounts {
     new: u64,
     present: u64,
     conflicts: u64,
@@ -32,17 +32,17 @@ pub async fn run(store: &PhotoStore, folders: &[PathBuf], is_final: bool) -> Res
             folder.display()
         );
     }
-    let mut tally = Tally::default();
+    let mut counts = ImportCounts::default();
     for folder in folders {
-        (import(store, folder, is_final, &mut tally).await)
-            .with_context(|| format!("stopped in {}, after {tally}", folder.display()))?;
+        (import(store, folder, is_final, &mut counts).await)
+            .with_context(|| format!("stopped in {}, after {counts}", folder.display()))?;
     }
-    crate::print(tally.to_string())?;
+    crate::print(counts.to_string())?;
     ensure!(
-        tally.failed == 0,
+        counts.failed == 0,
         "some files were not imported: mend the causes above, and run this again"
     );
-    if tally.conflicts > 0 {
+    if counts.conflicts > 0 {
         return Err(NotYet("some deliveries had two photos, and both are kept".into()).into());
     }
     Ok(())
@@ -52,27 +52,27 @@ async fn import(
     store: &PhotoStore,
     folder: &Path,
     is_final: bool,
-    tally: &mut Tally,
+    counts: &mut ImportCounts,
 ) -> Result<()> {
     let mut reported = Instant::now();
     let count = |file: PathBuf, outcome| {
         match outcome {
-            Ok(Imported::New) => tally.new += 1,
-            Ok(Imported::Present) => tally.present += 1,
-            Ok(Imported::Erased) => tally.erased += 1,
-            Ok(Imported::Revocation) => tally.revocations += 1,
-            Ok(Imported::SetAside) => tally.set_aside += 1,
+            Ok(Imported::New) => counts.new += 1,
+            Ok(Imported::Present) => counts.present += 1,
+            Ok(Imported::Erased) => counts.erased += 1,
+            Ok(Imported::Revocation) => counts.revocations += 1,
+            Ok(Imported::SetAside) => counts.set_aside += 1,
             Ok(Imported::Conflict(key)) => {
-                tally.conflicts += 1;
+                counts.conflicts += 1;
                 _ = crate::print(format!("conflict: {} is kept as {key}", file.display()));
             }
             Err(error) => {
-                tally.failed += 1;
+                counts.failed += 1;
                 report(format_args!("cannot import {}: {error}", file.display()));
             }
         }
         if reported.elapsed() >= REPORT_EVERY {
-            report(format_args!("in {}: {tally}", folder.display()));
+            report(format_args!("in {}: {counts}", folder.display()));
             reported = Instant::now();
         }
     };
@@ -82,7 +82,7 @@ async fn import(
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for ImportCounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,

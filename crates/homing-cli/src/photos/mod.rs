@@ -3,6 +3,7 @@
 mod create;
 mod import;
 mod keeper;
+pub mod migrate;
 pub mod settings;
 mod verify;
 
@@ -22,6 +23,7 @@ use time::format_description::well_known::Rfc3339;
 
 use crate::config::{self, Nested};
 use crate::operator::NotYet;
+use crate::token;
 pub use create::{check, prepare};
 pub use keeper::Keeper;
 pub use settings::{ID_FILE, LedgerUrl, S3, has_password};
@@ -32,6 +34,12 @@ pub type PhotosArgs = Nested<PhotosCommand>;
 pub enum PhotosCommand {
     /// Make the store and its ledger, migrate an earlier release's, or accept a copy as the store
     Create,
+    /// Add this release's tables to the ledger. The previous release's backends keep working.
+    Migrate {
+        /// Shut out the previous release's backends for good, once none of them runs
+        #[arg(long)]
+        finish: bool,
+    },
     /// Print a line of JSON for each photo or other item that has a receipt
     List {
         #[command(flatten)]
@@ -42,12 +50,16 @@ pub enum PhotosCommand {
     },
     /// Write a delivery's photo, or its item of this name, to standard output
     Read {
+        /// The driver's name
         driver: Name,
+        /// The delivery's ID
         delivery: Name,
+        /// The item's name [default: the photo, which has none]
         name: Option<Name>,
     },
     /// Copy into the store the photos and revocations of other stores' folders
     Import {
+        /// The folder of another store, or a backup of one
         #[arg(required = true, value_name = "FOLDER")]
         folders: Vec<PathBuf>,
         /// End a move: close each folder's own ledger for good, and take all that it holds
@@ -57,16 +69,16 @@ pub enum PhotosCommand {
     /// Erase photos, other items and unfinished uploads. Without --forget, no other body can take an erased one's place.
     #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
     Delete {
-        /// This driver's
+        /// Erase this driver's items
         #[arg(long, group = "which")]
         driver: Option<Name>,
-        /// Only this delivery's
+        /// Only the items of this delivery
         #[arg(long, requires = "driver")]
         delivery: Option<Name>,
         /// Only the items of this name, which is empty for a delivery's photo
         #[arg(long)]
         name: Option<String>,
-        /// Those from before a time, such as 2027-01-06T10:00:00Z, or older than 90d
+        /// Erase the items from before a time, such as 2027-01-06T10:00:00Z, or older than 90d
         #[arg(long, group = "which", value_name = "TIME", value_parser = parse_time)]
         before: Option<SystemTime>,
         /// Erase the receipts too, so that each delivery can get another
@@ -91,7 +103,7 @@ pub enum PhotosCommand {
 
 #[derive(clap::Args)]
 pub struct Recent {
-    /// Only this driver's
+    /// Only this driver's items
     #[arg(long)]
     driver: Option<Name>,
     /// Only those stored since a time, such as 2027-01-06T10:00:00Z, or in the last 2h
@@ -116,9 +128,14 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
     crate::logging::print_store_warnings();
     match args.command {
         PhotosCommand::Create => {
+            migrate::if_needed(store.ledger())
+                .await
+                .with_context(fault)?;
             let created = store.create().await.with_context(fault)?;
+            migrate::record(&config, store.ledger()).await?;
             create::describe(&store, &created).await
         }
+        PhotosCommand::Migrate { finish } => migrate::run(&config, &store, finish).await,
         PhotosCommand::List { photos, unfinished } => {
             let lines = match unfinished {
                 true => store
@@ -187,23 +204,30 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             clear_unclaimed,
         } => verify::run(&store, &photos.into(), clear_unclaimed).await,
         PhotosCommand::Recover { since } => {
+            migrate::if_needed(store.ledger())
+                .await
+                .with_context(fault)?;
             let created = store.recover().await.with_context(fault)?;
+            migrate::record(&config, store.ledger()).await?;
             create::describe(&store, &created).await?;
             if created.restored_to.is_none() {
                 crate::print(
                     "The ledger, or a part of it, had no receipt to date it by. If it is new or was restored, its small items, headers and events are lost, and you must repeat the revocations, lifts, deletions and kept updates of all time.".into(),
                 )?;
             }
-            verify::run(
-                &store,
-                &Recent {
-                    driver: None,
-                    since,
+            let driver = None;
+            let verified = verify::run(&store, &Recent { driver, since }.into(), false).await;
+            // The list may have gone back with the ledger, or this machine's file may be old. Only the operator knows.
+            if let Ok(keys) = token::keys(&config) {
+                let keys = token::compare(&config, &keys, store.ledger()).await?;
+                if keys.lacking + keys.unlisted > 0 {
+                    if verified.is_ok() {
+                        return Err(keys.fault().into());
+                    }
+                    crate::report(format_args!("{}", keys.fault().0));
                 }
-                .into(),
-                false,
-            )
-            .await
+            }
+            verified
         }
     }
 }

@@ -23,16 +23,19 @@ async fn refusal(dir: &Path, args: &[&str]) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
-/// Stands in for a NATS server, as far as a login.
+/// Stands in for a NATS server, whose user may log in and may not ask about streams.
 async fn admit_anyone(listener: TcpListener) {
     while let Ok((mut socket, _)) = listener.accept().await {
         let (reader, mut writer) = socket.split();
-        let info = b"INFO {\"headers\":true,\"max_payload\":1048576}\r\n";
+        let info = b"INFO {\"version\":\"99.0.0\",\"headers\":true,\"max_payload\":1048576}\r\n";
         let _ = writer.write_all(info).await;
         let mut lines = BufReader::new(reader).lines();
         while let Ok(Some(line)) = lines.next_line().await {
             if line == "PING" {
                 let _ = writer.write_all(b"PONG\r\n").await;
+            } else if line.starts_with("PUB $JS.") {
+                let denial = b"-ERR 'Permissions Violation for Publish to \"$JS.API\"'\r\n";
+                let _ = writer.write_all(denial).await;
             }
         }
     }
@@ -51,12 +54,57 @@ async fn only_their_owner_can_read_the_secrets_that_init_writes() {
         "ca.key",
         "server.key",
         "client.key",
+        "dispatcher.key",
     ] {
         let mode = fs::metadata(dir.path().join(name))
             .unwrap()
             .permissions()
             .mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn init_needs_a_service_for_a_gateway_and_takes_none_otherwise() {
+    let dir = TempDir::new().unwrap();
+    for args in [
+        &["init", "--for=tcp"][..],
+        &["init", "--for=http3"],
+        &["init", "--to=db:1"],
+    ] {
+        assert!(refusal(dir.path(), args).await.contains("--to"));
+    }
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_stock_backend_in_a_fleet_for_ones_own_server_says_why_it_wants_a_token_key() {
+    let dir = TempDir::new().unwrap();
+    assert!(
+        homing(dir.path(), &["init", "--for=own"])
+            .await
+            .status
+            .success()
+    );
+    let error = refusal(dir.path(), &["check"]).await;
+    assert!(error.contains("serves the courier unless"), "{error}");
+}
+
+#[tokio::test]
+async fn a_backend_may_name_eight_addresses_and_each_needs_a_port() {
+    let dir = initialised().await;
+    let set = |ports: std::ops::Range<u16>| {
+        let addresses = Vec::from_iter(ports.map(|it| format!("192.0.2.1:{it}")));
+        format!("--set=backend.serves={addresses:?}")
+    };
+    let checked = homing(dir.path(), &["check", &set(1..9)]).await;
+    assert!(checked.status.success(), "{checked:?}");
+    for (ports, cause) in [(1..10, "8 addresses at most"), (0..1, "needs the port")] {
+        let error = refusal(dir.path(), &["check", &set(ports)]).await;
+        assert!(
+            error.contains(cause) && error.contains("backend.serves"),
+            "{error}"
+        );
     }
 }
 

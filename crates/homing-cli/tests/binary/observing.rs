@@ -161,7 +161,10 @@ async fn the_alert_rules_and_the_runbook_name_only_real_metrics() {
         exported += &node.get("/metrics").await.unwrap().1;
     }
     let runbook = include_str!("../../../../docs/runbook.md");
-    let manual = include_str!("../../../../docs/metrics.md");
+    let manual = concat!(
+        include_str!("../../../../docs/metrics.md"),
+        include_str!("../../../../docs/courier-operations.md"),
+    );
     let names = |text: &str| -> Vec<String> {
         let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
         words

@@ -14,15 +14,23 @@ async fn another_fleets_files() -> TempDir {
     dir
 }
 
+/// The root follows the certificate, since a running node takes no new issuer that it is not shown.
+fn install_new_root(fleet: &Fleet, from: &TempDir) {
+    let read = |name| fs::read_to_string(from.path().join(name)).unwrap();
+    let chain = read("server.pem") + &read("ca.pem");
+    fs::write(fleet.dir().join("server.pem"), chain).unwrap();
+    for name in ["ca.pem", "server.key"] {
+        fs::write(fleet.dir().join(name), read(name)).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_reload_brings_in_a_new_certificate_and_keeps_sessions() {
     let fleet = Fleet::echoing(&[]).await;
     let trusts_the_old_root = stock::endpoint(&fleet);
     let session = stock::session(&fleet).await;
     let renewed = another_fleets_files().await;
-    for name in ["ca.pem", "server.pem", "server.key"] {
-        fs::copy(renewed.path().join(name), fleet.dir().join(name)).unwrap();
-    }
+    install_new_root(&fleet, &renewed);
     fleet.reload("reloaded").await;
     echo(&session, 100_000).await;
     stock::session(&fleet).await;
@@ -33,9 +41,7 @@ async fn a_reload_brings_in_a_new_certificate_and_keeps_sessions() {
 async fn a_renewed_certificate_is_loaded_with_no_signal() {
     let fleet = Fleet::echoing(&["--backends", "1", "--no-bridge"]).await;
     let (session, renewed) = (stock::session(&fleet).await, another_fleets_files().await);
-    for name in ["ca.pem", "server.pem", "server.key"] {
-        fs::copy(renewed.path().join(name), fleet.dir().join(name)).unwrap();
-    }
+    install_new_root(&fleet, &renewed);
     until("the renewal", async || {
         fleet.log().contains("loaded a new certificate")
     })

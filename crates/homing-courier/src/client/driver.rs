@@ -40,6 +40,7 @@ pub(super) enum Command {
     Folder(Vec<(u64, Change)>, Tray),
     Ping(Bytes, Reply),
     AwaitedPing(Bytes, Reply<PingOutcome>),
+    Latest(Name, Bytes, Reply),
     Stream(Name, Reply<Opened>),
     Token(String, Reply),
     /// Asks whether a photo that the application wants to queue is the driver's.
@@ -119,8 +120,6 @@ impl Driver {
             let deadlines = [self.phone.deadline_us(), self.stream_check_us()];
             let deadline = deadlines.into_iter().flatten().min();
             let deadline = deadline.map(|us| sleep_until(self.started + Duration::from_micros(us)));
-            let verdict_due =
-                (self.credentials.verdict_due()).filter(|_| !self.inquiries.is_empty());
             tokio::select! {
                 biased;
                 () = poll_fn(|cx| poll_abandoned(&mut self.uploads, cx)) => {}
@@ -129,7 +128,6 @@ impl Driver {
                 was_read = self.updates.emptied() => self.phone.finish_update(&mut self.links, was_read),
                 is_fresh = self.credentials.fetched() => if is_fresh { self.renew() },
                 () = when(deadline) => {}
-                () = when(verdict_due.map(sleep_until)) => {}
                 command = commands.recv() => match command {
                     Some(command) => self.obey(command),
                     None => return,
@@ -151,7 +149,9 @@ impl Driver {
                     self.follow_folder(number, change, &tray);
                 }
             }
-            Command::Ping(_, reply) if self.has_malformed_token() => {
+            Command::Ping(_, reply) | Command::Latest(_, _, reply)
+                if self.has_malformed_token() =>
+            {
                 _ = reply.send(Err(ClientError::MalformedToken));
             }
             Command::AwaitedPing(_, reply) if self.has_malformed_token() => {
@@ -166,6 +166,10 @@ impl Driver {
                     Ok(number) => self.pings.push_back((number, reply)),
                     Err(backlog) => _ = reply.send(Err(backlog.into())),
                 }
+            }
+            Command::Latest(key, value, reply) => {
+                let set = self.phone.set_latest(key, value);
+                _ = reply.send(set.map(drop).map_err(ClientError::from));
             }
             Command::Stream(service, reply) => {
                 self.openers.retain(|(_, reply)| !reply.is_closed());
@@ -303,14 +307,11 @@ impl Driver {
         };
         self.next_session = None;
         // A token that came after the hello may never have reached the backend.
-        if let Some(CloseReason::Application { code, reason }) = link.session.close_reason()
+        if let Some(CloseReason::Application { code, .. }) = link.session.close_reason()
             && let Some(fault @ (Fault::InvalidToken | Fault::ExpiredToken | Fault::Version)) =
                 Fault::from_code(code)
             && self.credentials.token() == Some(&link.token)
         {
-            if reason == Fault::OtherDriver.to_string() {
-                self.credentials.suspect();
-            }
             self.credentials.refuse(fault.into());
         }
     }
@@ -360,13 +361,7 @@ impl Driver {
 
     fn act_on(&mut self, event: PhoneEvent) {
         match event {
-            PhoneEvent::Session(number, Event::Welcomed(_)) => {
-                (self.links.get(number)).inspect(|link| self.credentials.welcome(&link.token));
-            }
-            PhoneEvent::Session(_, Event::TokenJudged(fingerprint, is_drivers)) => {
-                self.credentials.take_verdict(fingerprint, is_drivers)
-            }
-            PhoneEvent::Session(_, Event::NamingClaim(claim)) => self.credentials.take_claim(claim),
+            PhoneEvent::Session(_, Event::Welcomed(_)) => self.credentials.welcome(),
             PhoneEvent::Session(_, Event::TokenWanted) => {
                 self.credentials.fetch_after(Duration::ZERO)
             }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 
 use parking_lot::RwLock;
+use rustix::fs::{FlockOperation, flock};
 
 /// It holds the folder's lock, if there is a folder, for as long as any step may use it.
 #[derive(Debug)]
@@ -42,7 +43,7 @@ impl Gate {
         if let State::Open(lock) = std::mem::replace(&mut *state, State::Shut) {
             last();
             // Closing the file is not enough while a child process has a copy of it.
-            _ = lock.map(|lock| lock.unlock());
+            _ = lock.map(|lock| flock(lock, FlockOperation::Unlock));
         }
     }
 }

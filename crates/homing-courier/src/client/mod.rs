@@ -1,6 +1,5 @@
 //! The phone: it stays connected, and sends each item until it has a receipt.
 
-mod claims;
 mod credentials;
 mod driver;
 mod entry;
@@ -24,17 +23,17 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 
-use self::claims::Claims;
 pub use self::credentials::TokenSource;
-use self::credentials::{Credentials, Whose};
+use self::credentials::{Credentials, Stranger, Whose};
 use self::driver::{Command, Driver, Reply};
 use self::folder::Folder;
 use self::gate::Gate;
 use self::outcomes::{Outcomes, Reader};
-use self::owner::check_driver;
 pub use self::updates::Updates;
 use crate::protocol::{HandedOver, MAX_MESSAGE_BYTES, Phone};
-use crate::{Fault, Item, ItemId, Name, PingBacklog, PingOutcome, Progress, Refusal, token};
+use crate::{
+    Fault, Item, ItemId, LatestError, Name, PingBacklog, PingOutcome, Progress, Refusal, token,
+};
 
 const COMMAND_BACKLOG: usize = 64;
 
@@ -93,6 +92,11 @@ pub enum ClientError {
         "the token is not of the form v1.DRIVER.EXPIRY.MAC, nor a JWT of up to 8,192 bytes that names a driver"
     )]
     MalformedToken,
+    /// The JWT has the driver's name, but not in the claim that the application goes by.
+    #[error(
+        "the JWT has this driver's name in `{found}` and not in `{expected}`, so it counts as another driver's: if the fleet's `courier.jwt.claim` is `{found}`, give the app that claim too"
+    )]
+    OtherClaim { expected: String, found: String },
     /// TLS failed. A server that is only out of reach is waited for.
     #[error("cannot open a session: {0}")]
     Handshake(CloseReason),
@@ -103,6 +107,8 @@ pub enum ClientError {
     PingBacklog(#[from] PingBacklog),
     #[error("the fleet cannot pass this ping on")]
     PingRefused,
+    #[error(transparent)]
+    Latest(#[from] LatestError),
     #[error("cannot use the photo queue: {0}")]
     Queue(String),
     #[error("the client has closed, or its runtime has shut down")]
@@ -121,7 +127,7 @@ impl CourierClient {
     pub fn new(client: Client, token: &str) -> (Self, Updates) {
         Self::start(
             client,
-            Whose::Driver(None),
+            Whose::Driver(None, token::SUBJECT.into()),
             Some(token.to_owned()),
             None,
             None,
@@ -134,7 +140,7 @@ impl CourierClient {
     /// If the folder cannot be used, another client has it, it is not the token's driver's, or there
     /// is a folder and no token to say whose it is.
     pub fn with_options(client: Client, options: ClientOptions) -> io::Result<(Self, Updates)> {
-        Self::open(client, None, options)
+        Self::open(client, None, token::SUBJECT, options)
     }
 
     /// Like [`Self::with_options`], for an application that knows its driver before it has a token.
@@ -147,7 +153,18 @@ impl CourierClient {
         driver: Name,
         options: ClientOptions,
     ) -> io::Result<(Self, Updates)> {
-        Self::open(client, Some(driver), options)
+        Self::with_claim(client, driver, token::SUBJECT, options)
+    }
+
+    /// Like [`Self::for_driver`], for a fleet whose JWTs name their driver in another claim than `sub`.
+    /// `claim` is the fleet's `courier.jwt.claim`.
+    pub fn with_claim(
+        client: Client,
+        driver: Name,
+        claim: &str,
+        options: ClientOptions,
+    ) -> io::Result<(Self, Updates)> {
+        Self::open(client, Some(driver), claim, options)
     }
 
     /// For a program that only opens streams, and does not know which claim of a JWT names its driver.
@@ -274,6 +291,16 @@ impl CourierClient {
         self.ask(|reply| Command::AwaitedPing(ping, reply)).await
     }
 
+    /// Sets a value of which only the latest matters, such as a position. It replaces this key's value if
+    /// that has not been sent, passes every ping and item, and is sent again on each new session.
+    ///
+    /// # Errors
+    /// If it is over 1,024 bytes, its key would be the 17th, or the token is malformed.
+    pub async fn set_latest(&self, key: Name, value: &[u8]) -> Result<(), ClientError> {
+        let value = Bytes::copy_from_slice(value);
+        self.ask(|reply| Command::Latest(key, value, reply)).await
+    }
+
     /// Opens a stream that is one TCP connection to a service that the operator has named. It waits
     /// for a session that is heard and has under 64 such streams, but for no round trip. So a refusal
     /// comes as a [`ServiceCode`](crate::ServiceCode) on the stream. It is cancel-safe.
@@ -325,21 +352,16 @@ impl CourierClient {
     fn open(
         client: Client,
         driver: Option<Name>,
+        claim: &str,
         options: ClientOptions,
     ) -> io::Result<(Self, Updates)> {
         let (token, source) = (options.token, options.token_source);
-        let bearer = token
-            .as_deref()
-            .and_then(|it| token::prepare(it, driver.as_ref()))
-            .map(|(it, _)| it);
-        match (&driver, &bearer) {
-            (Some(driver), Some(bearer)) => check_driver(driver, bearer)?,
-            (Some(driver), None) if token.as_deref().is_some_and(token::may_name_a_driver) => {
-                return Err(owner::not_for(driver, credentials::SOMEONE_ELSE));
-            }
-            _ => {}
+        if let (Some(driver), Some(token)) = (&driver, &token)
+            && let Some(stranger) = Stranger::bearing(token, driver, claim)
+        {
+            return Err(stranger.turn_away(driver));
         }
-        let driver = driver.or(bearer);
+        let driver = driver.or_else(|| Some(token::prepare(token.as_ref()?, claim)?.0));
         // A later run could not tell whose the photos are: see journal/one-driver-for-each-courier.md.
         let unnamed = || {
             let text = "a folder needs its driver: give a well-formed token, or name the driver";
@@ -352,7 +374,7 @@ impl CourierClient {
         let folder = options.folder.map(open);
         Ok(Self::start(
             client,
-            Whose::Driver(driver),
+            Whose::Driver(driver, claim.into()),
             token,
             source,
             folder.transpose()?,
@@ -381,7 +403,7 @@ impl CourierClient {
         });
         let gate = (folder.as_ref()).map_or_else(|| Gate::new(None).into(), |it| it.gate.clone());
         let (updates, reader) = updates::channel(gate.clone(), folder.clone());
-        let credentials = Credentials::new(whose, token, source, Claims::new(folder.clone()));
+        let credentials = Credentials::new(whose, token, source);
         let hurry_source = credentials.hurry.clone();
         let task = Driver::new(client, (phone, instance), credentials, updates);
         let (rejection, progress) = (task.rejection.subscribe(), task.progress.subscribe());

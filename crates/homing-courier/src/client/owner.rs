@@ -44,7 +44,7 @@ pub(super) fn claim(layout: &Path, driver: &Name) -> io::Result<()> {
     rename_durably(&write_draft(&path, driver.as_bytes())?, &path)
 }
 
-pub(super) fn check_driver(owner: &Name, driver: &Name) -> io::Result<()> {
+fn check_driver(owner: &Name, driver: &Name) -> io::Result<()> {
     (owner == driver)
         .then_some(())
         .ok_or_else(|| not_for(owner, driver))

@@ -22,9 +22,13 @@ const CLOCK_SKEW_S: u64 = 60;
 const MAX_WITHDRAWN_KEYS: usize = 2;
 
 /// Says which JWTs are accepted. Whoever fetches the keys passes them to [`Self::set_keys`].
+///
+/// Until [`Self::begin_fetch`] or [`Self::wants_keys`] is called, the keys count as final, so a token
+/// that none of them fits is refused at once.
 #[derive(Debug)]
 pub struct JwtVerifier {
     validation: Validation,
+    audience: String,
     claim: String,
     /// Stands for the issuer, audience and claim.
     terms: KeyId,
@@ -32,6 +36,8 @@ pub struct JwtVerifier {
     keys: ArcSwapOption<Vec<Key>>,
     /// The last keys to have left the set.
     withdrawn: ArcSwap<Vec<Key>>,
+    /// The keys that an operator has withdrawn, whatever a set says.
+    barred: ArcSwap<Vec<KeyId>>,
     fetches: watch::Sender<Fetches>,
     wanted: Notify,
     pub(crate) debts: Debts,
@@ -47,6 +53,8 @@ struct Key {
     id: Option<String>,
     /// Stands for the key, and for the issuer, audience and claim that go with it.
     fingerprint: KeyId,
+    /// Stands for the key alone.
+    material: KeyId,
     algorithms: Vec<Algorithm>,
     key: DecodingKey,
 }
@@ -59,6 +67,8 @@ struct Fetches {
     succeeded: u64,
     /// The last to have ended has failed.
     is_failing: bool,
+    /// Some program fetches the keys, so a newer set may come.
+    are_made: bool,
 }
 
 impl JwtVerifier {
@@ -66,16 +76,18 @@ impl JwtVerifier {
     pub fn new(issuer: &str, audience: &str, claim: &str) -> Self {
         let mut validation = Validation::default();
         validation.set_issuer(&[issuer]);
-        validation.set_audience(&[audience]);
-        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
+        validation.validate_aud = false;
+        validation.set_required_spec_claims(&["exp", "iss"]);
         // The session's own clock judges the times.
         validation.validate_exp = false;
         Self {
             validation,
+            audience: audience.into(),
             claim: claim.into(),
             terms: fingerprint(&json!([issuer, audience, claim])),
             keys: ArcSwapOption::empty(),
             withdrawn: ArcSwap::default(),
+            barred: ArcSwap::default(),
             debts: Debts::default(),
             fetches: watch::Sender::default(),
             wanted: Notify::new(),
@@ -84,12 +96,14 @@ impl JwtVerifier {
 
     /// Returns once a token may have a key that is newer than the set.
     pub async fn wants_keys(&self) {
+        self.fetches.send_modify(|it| it.are_made = true);
         self.wanted.notified().await;
     }
 
     /// Call it before each fetch, so that only tokens from before then are refused for its outcome.
     pub fn begin_fetch(&self) {
-        self.fetches.send_modify(|it| it.begun += 1);
+        self.fetches
+            .send_modify(|it| (it.begun, it.are_made) = (it.begun + 1, true));
     }
 
     /// Call it after a fetch that brought no set, so that no phone waits for the next.
@@ -104,6 +118,13 @@ impl JwtVerifier {
     /// Replaces the keys with those of a JWKS, and gives how many it can use, which may be none.
     /// Then call [`Courier::review`](crate::Courier::review). After an error the old keys stay.
     pub fn set_keys(&self, jwks: &[u8]) -> serde_json::Result<usize> {
+        let count = self.set_saved_keys(jwks)?;
+        (self.fetches).send_modify(|it| (it.succeeded, it.is_failing) = (it.begun, false));
+        Ok(count)
+    }
+
+    /// The same, for a set from an earlier fetch. No token is refused only because that lacks its key.
+    pub fn set_saved_keys(&self, jwks: &[u8]) -> serde_json::Result<usize> {
         let set: KeySet = serde_json::from_slice(jwks)?;
         let keys = Vec::from_iter(set.keys.iter().filter_map(|it| Key::read(it, self.terms)));
         let count = keys.len();
@@ -114,8 +135,21 @@ impl JwtVerifier {
         let withdrawn = former.iter().chain(earlier.iter()).filter(has_left);
         let withdrawn = Vec::from_iter(withdrawn.take(MAX_WITHDRAWN_KEYS).cloned());
         self.withdrawn.store(withdrawn.into());
-        (self.fetches).send_modify(|it| (it.succeeded, it.is_failing) = (it.begun, false));
         Ok(count)
+    }
+
+    /// The `kid` and the fingerprint of each key in its set.
+    pub fn fingerprints(&self) -> Vec<(Option<String>, u64)> {
+        let keys = self.keys.load();
+        let keys = keys.iter().flat_map(|it| it.iter());
+        Vec::from_iter(keys.map(|it| (it.id.clone(), it.material.fingerprint())))
+    }
+
+    /// Refuses the keys with these [fingerprints](Self::fingerprints), and no others, in whatever set they come.
+    /// Then call [`Courier::review`](crate::Courier::review).
+    pub fn bar(&self, fingerprints: &[u64]) {
+        let barred = fingerprints.iter().map(|&it| KeyId::from_fingerprint(it));
+        self.barred.store(Arc::new(barred.collect()));
     }
 
     pub(crate) fn claim(&self) -> &str {
@@ -129,9 +163,10 @@ impl JwtVerifier {
 
     /// Whether the key is known to be no longer accepted.
     pub(crate) fn has_withdrawn(&self, key: KeyId) -> bool {
+        let barred = self.barred.load();
+        let is_other = |it: &Key| it.fingerprint != key || barred.contains(&it.material);
         !key.has_terms(self.terms)
-            || (self.keys.load().as_ref())
-                .is_some_and(|all| all.iter().all(|it| it.fingerprint != key))
+            || (self.keys.load().as_ref()).is_some_and(|all| all.iter().all(is_other))
     }
 
     #[cfg(test)]
@@ -158,15 +193,11 @@ impl JwtVerifier {
                 use ErrorKind::*;
                 is_signed |= matches!(
                     error.kind(),
-                    InvalidIssuer
-                        | InvalidAudience
-                        | MissingRequiredClaim(_)
-                        | InvalidClaimFormat(_)
-                        | Json(_)
+                    InvalidIssuer | MissingRequiredClaim(_) | InvalidClaimFormat(_) | Json(_)
                 );
                 tracing::debug!(%error, "refused a JWT")
             });
-            Some((decoded.ok()?.claims, key.fingerprint))
+            Some((decoded.ok()?.claims, key))
         });
         let Some((claims, key)) = signed else {
             let is_hopeless = is_signed
@@ -174,16 +205,22 @@ impl JwtVerifier {
                 || AlgorithmFamily::Hmac.algorithms().contains(&header.alg);
             // If no key would make it good, its phone should get another at once.
             let expiry_s = token::claims_of(jwt).and_then(|it| it["exp"].as_f64());
-            let (withdrawn, is_failing) = (self.withdrawn.load(), self.fetches.borrow().is_failing);
+            let (withdrawn, fetches) = (self.withdrawn.load(), *self.fetches.borrow());
             let mut former = withdrawn.iter().filter(is_named);
             return Err(match expiry_s.filter(|_| !is_hopeless) {
                 None => Fault::InvalidToken,
                 Some(expiry_s) if expiry_s as u64 <= now_s => Fault::ExpiredToken,
+                Some(_) if !fetches.are_made && keys.is_some() => Fault::InvalidToken,
                 // No newer set can be had, and the last one had withdrawn its key.
-                Some(_) if is_failing && former.any(|it| decode(it).is_ok()) => Fault::InvalidToken,
+                Some(_) if fetches.is_failing && former.any(|it| decode(it).is_ok()) => {
+                    Fault::InvalidToken
+                }
                 Some(_) => Fault::Busy,
             });
         };
+        if self.barred.load().contains(&key.material) || !self.is_audience_of(&claims) {
+            return Err(Fault::InvalidToken);
+        }
         let driver = token::name_in(&claims[&self.claim]).ok_or(Fault::InvalidToken)?;
         let time = |name: &str| match &claims[name] {
             Value::Null => Some(0.0),
@@ -199,8 +236,17 @@ impl JwtVerifier {
             return Err(Fault::OtherDriver);
         }
         (now_s < expiry_s as u64)
-            .then_some(((driver, expiry_s as u64), key))
+            .then_some(((driver, expiry_s as u64), key.fingerprint))
             .ok_or(Fault::ExpiredToken)
+    }
+
+    fn is_audience_of(&self, claims: &Value) -> bool {
+        match &claims["aud"] {
+            // Amazon Cognito's access tokens name their app in this way.
+            Value::Null => claims["token_use"] == "access" && claims["client_id"] == self.audience,
+            Value::Array(all) => all.iter().any(|it| *it == self.audience),
+            one => *one == self.audience,
+        }
     }
 
     /// Judges a token that no key fits by the first fetch that begins from now on. It gives
@@ -241,8 +287,10 @@ impl Key {
         ) && (listed["key_ops"].as_array())
             .is_none_or(|uses| uses.iter().any(|it| it == "verify" || it == "sign"));
         let is_usable = signs && key.family() != AlgorithmFamily::Hmac && !algorithms.is_empty();
+        let material = fingerprint(&json!(jwk.algorithm));
         is_usable.then_some(Self {
-            fingerprint: fingerprint(&json!(jwk.algorithm)).under(terms),
+            fingerprint: material.under(terms),
+            material,
             id: jwk.common.key_id,
             algorithms,
             key,
@@ -321,8 +369,9 @@ mod tests {
         let (verifier, (key, jwks)) = (JwtVerifier::new("login", "homing", "name"), new_key("a"));
         assert_eq!(verifier.set_keys(&jwks).unwrap(), 1);
         let (good, ann) = (sign(&key, "a", &json!({})), "ann".parse::<Name>().unwrap());
-        let sent = |driver: Option<&Name>| token::prepare(&good, driver).unwrap().1;
-        for token in [&good, &sent(Some(&ann))] {
+        let sent = |claim| token::prepare(&good, claim).unwrap().1;
+        let cognitos = json!({"aud": null, "token_use": "access", "client_id": "homing"});
+        for token in [&good, &sent("name"), &sign(&key, "a", &cognitos)] {
             assert_eq!(verifier.verify(token, 1999), Ok((ann.clone(), 2000)));
         }
         assert_eq!(verifier.verify(&good, 2000), Err(Fault::ExpiredToken));
@@ -332,6 +381,10 @@ mod tests {
             json!({"iss": null}),
             json!({"aud": "other"}),
             json!({"aud": null}),
+            json!({"aud": ["other", 1]}),
+            json!({"aud": null, "client_id": "homing"}),
+            json!({"aud": null, "token_use": "access", "client_id": "other"}),
+            json!({"aud": "other", "token_use": "access", "client_id": "homing"}),
             json!({"exp": null}),
             json!({"nbf": 1100}),
             json!({"nbf": "1100"}),
@@ -342,7 +395,7 @@ mod tests {
         ];
         let hmac = EncodingKey::from_secret(&[0; 32]).unwrap();
         let mut bad = Vec::from_iter(changed.iter().map(|it| sign(&key, "a", it)));
-        bad.extend([sign(&hmac, "a", &json!({})), sent(None)]);
+        bad.extend([sign(&hmac, "a", &json!({})), sent("sub")]);
         bad.push(good[..=good.rfind('.').unwrap()].into());
         for token in bad {
             let verdict = verifier.verify(&token, 1000).map_err(Fault::code);
@@ -400,11 +453,23 @@ mod tests {
     async fn a_new_key_under_an_old_id_starts_a_fetch() {
         let verifier = JwtVerifier::new("login", "homing", "sub");
         let [(_, old), (key, _)] = ["a", "a"].map(new_key);
-        verifier.set_keys(&old).unwrap();
+        fetch(&verifier, &old);
         let token = sign(&key, "a", &json!({}));
         assert!(answer(&mut visit(&verifier, &token)).is_pending());
         let wanted = tokio::time::timeout(Default::default(), verifier.wants_keys());
         assert!(wanted.await.is_ok());
+    }
+
+    #[test]
+    fn keys_that_nobody_fetches_are_final() {
+        let verifier = JwtVerifier::new("login", "homing", "sub");
+        let [(_, jwks), (forger, _)] = ["a", "a"].map(new_key);
+        let token = sign(&forger, "a", &json!({}));
+        assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
+        verifier.set_keys(&jwks).unwrap();
+        assert_eq!(verifier.verify(&token, 0), Err(Fault::InvalidToken));
+        verifier.begin_fetch();
+        assert_eq!(verifier.verify(&token, 0), Err(Fault::Busy));
     }
 
     #[test]
@@ -488,7 +553,7 @@ mod tests {
     fn no_damaged_token_panics_or_names_another_driver() {
         let (verifier, (key, jwks)) = (JwtVerifier::new("login", "homing", "sub"), new_key("a"));
         verifier.set_keys(&jwks).unwrap();
-        let (driver, good) = token::prepare(&sign(&key, "a", &json!({})), None).unwrap();
+        let (driver, good) = token::prepare(&sign(&key, "a", &json!({})), "sub").unwrap();
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..5000 {
             let (mut token, at) = (good.clone(), random.usize(..good.len()));

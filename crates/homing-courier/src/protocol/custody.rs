@@ -19,6 +19,8 @@ const RUN_PINGS: usize = 32;
 const RUN_BYTES: usize = 32 * 1024;
 /// A backend that has given pings back looks this often for room to ask for them again.
 const LOOK_US: u64 = 1_000_000;
+/// A phone that was asked, and goes on with new pings, may have had none left to repeat. It is asked again after this long.
+const ASK_AGAIN_US: u64 = 5_000_000;
 /// What a phone keeps at most. A backend takes no more than this from one that it has not answered.
 pub(super) const MAX_PINGS: usize = 1024;
 pub(super) const MAX_BYTES: usize = 512 * 1024;
@@ -96,6 +98,19 @@ impl Custody {
         }
     }
 
+    /// Has the phone asked without delay for the pings that were given back.
+    pub fn want_back(&mut self, now_us: u64) {
+        if let Some(back) = &mut self.given_back {
+            back.ask_at_us = now_us;
+        }
+    }
+
+    /// Whether this ping is the oldest that is neither settled nor given back.
+    pub fn leads(&self, number: u64) -> bool {
+        let first = self.held.iter().find(|it| it.outcome.is_none());
+        first.is_some_and(|it| it.number == number)
+    }
+
     /// Has the pings below this number answered as soon as they are settled.
     pub fn hurry(&mut self, below: u64) {
         self.awaited_below = self.awaited_below.max(below);
@@ -168,6 +183,7 @@ impl Custody {
                 bytes: 0,
             })
         });
+        back.ask_at_us = back.ask_at_us.min(now_us + ASK_AGAIN_US);
         back.pings = MAX_PINGS.min(back.pings + 1);
         back.bytes = MAX_BYTES.min(back.bytes + bytes);
     }
@@ -176,6 +192,20 @@ impl Custody {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wanted_ping_is_asked_for_at_once_and_only_its_repeat_leads() {
+        let mut custody = Custody::default();
+        assert!(custody.take(0, 1, 0) && custody.take(1, 1, 0));
+        assert!(custody.leads(0) && !custody.leads(1));
+        custody.give_back(0, 10);
+        custody.want_back(10);
+        assert!(!custody.leads(1) && custody.take_request(10, |_, _| true));
+        // Another session has settled both, so the phone repeats nothing.
+        assert!(!custody.take(2, 1, 20));
+        assert!(custody.take_request(20 + ASK_AGAIN_US, |_, _| true));
+        assert!(custody.take(2, 1, 30 + ASK_AGAIN_US) && custody.leads(2));
+    }
 
     /// The owner settles and gives back in any order, and the phone's numbers may be anything.
     #[test]

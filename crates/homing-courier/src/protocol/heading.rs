@@ -11,6 +11,8 @@ pub(super) const RECEIPT_BYTES: usize = 32;
 const LONG: u8 = 0;
 /// An empty long heading. A service's name follows it.
 const SERVICE: [u8; 3] = [LONG, 0, 0];
+/// That with a name which is no text. Latest values follow it, and a backend that knows none refuses just this stream.
+pub(super) const LATEST: [u8; 5] = [LONG, 0, 0, 1, 0xff];
 const MAX_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,7 +134,7 @@ impl Heading {
     }
 
     /// Names the driver, the item and its size, so that it cannot pass for another's.
-    pub(super) fn receipt(&self, driver: &Name) -> [u8; RECEIPT_BYTES] {
+    pub(crate) fn receipt(&self, driver: &Name) -> [u8; RECEIPT_BYTES] {
         let mut text = Vec::new();
         put_name(&mut text, Some(driver));
         text.extend(self.short());

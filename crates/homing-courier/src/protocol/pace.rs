@@ -26,6 +26,13 @@ struct Stretch {
 }
 
 impl Pace {
+    /// Takes bytes that came while the backend was busy. Their pace is its own doing, and a piece would add
+    /// a write and a commit just when it has none to spare.
+    pub fn pass(&mut self, bytes: u64) {
+        self.last_arrival_us = None;
+        self.since_piece.bytes += bytes;
+    }
+
     /// Counts bytes of an item of this `size`, and says whether a piece is due.
     pub fn count(&mut self, bytes: u64, size: u64, now_us: u64) -> bool {
         let last_us = self.last_arrival_us.replace(now_us).unwrap_or(now_us);
@@ -56,6 +63,18 @@ mod tests {
         arrivals
             .filter(|&at_us| pace.count(1000, size, at_us))
             .count()
+    }
+
+    #[test]
+    fn a_busy_time_makes_no_link_seem_slow_or_fast() {
+        // A packet comes each 100 ms while the backend is busy, and each `gap_us` after that.
+        let pieces = |gap_us: u64| {
+            let mut pace = Pace::default();
+            (0..150).for_each(|_| pace.pass(1000));
+            let arrivals = (0..100).map(|n| 15_000_000 + n * gap_us);
+            (arrivals.filter(|&at_us| pace.count(1000, 250_000, at_us))).count()
+        };
+        assert_eq!((pieces(4000), pieces(100_000)), (0, 7));
     }
 
     #[test]

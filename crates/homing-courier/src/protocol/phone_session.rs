@@ -66,10 +66,6 @@ pub enum Event {
     PingsWanted,
     /// The token will soon expire.
     TokenWanted,
-    /// Whether the fresh JWT with this fingerprint names the session's driver.
-    TokenJudged(u64, bool),
-    /// The claim of a JWT from which the backend reads the driver's name.
-    NamingClaim(String),
     /// The item is stored, and its receipt has been checked. Outcomes come in the order of their items,
     /// but for one that passes those of a lower rank.
     Confirmed(ItemId),
@@ -186,6 +182,10 @@ impl PhoneSession {
         self.send_message(session, kind::WAITS, report);
     }
 
+    pub fn send_history(&mut self, session: &mut Connection, history: &[u8]) {
+        self.send_message(session, kind::HISTORY, history);
+    }
+
     /// Where the last message ends in the control stream.
     pub fn written(&self) -> u64 {
         self.control.end()
@@ -263,6 +263,11 @@ impl PhoneSession {
     /// Whether the control stream has taken all that was written to it.
     pub fn has_room_for_pings(&self) -> bool {
         self.control.is_empty()
+    }
+
+    /// Whether the control and probe streams are open, so that another may be.
+    pub(super) fn has_first_streams(&self) -> bool {
+        self.opened == 2
     }
 
     /// Opens streams, and writes what is queued.
@@ -343,13 +348,6 @@ impl PhoneSession {
                         id.into_iter().for_each(|id| emit(Event::Saved(id, saved)));
                     }
                     kind::TOKEN_WANTED => emit(Event::TokenWanted),
-                    kind::TOKEN_JUDGED => emit(Event::TokenJudged(
-                        bytes.try_get_u64()?,
-                        bytes.try_get_u8()? == 1,
-                    )),
-                    kind::NAMING_CLAIM => {
-                        emit(Event::NamingClaim(String::from_utf8_lossy(bytes).into()))
-                    }
                     kind::STAMP => self.stamp_us = bytes.try_get_u64()?,
                     kind::TEST_UPDATE => {
                         if let Err(offset) = self.updates.check(bytes) {

@@ -37,8 +37,7 @@ impl Renewals {
     }
 
     pub fn charge(&mut self, now_us: u64, was_useful: bool) {
-        let cost_us = if was_useful { USEFUL_US } else { USELESS_US };
-        run_up(&mut self.paid_at_us, now_us, cost_us);
+        run_up(&mut self.paid_at_us, now_us, was_useful);
     }
 
     #[cfg(feature = "server")]
@@ -47,25 +46,26 @@ impl Renewals {
     }
 }
 
-fn run_up(paid_at_us: &mut u64, now_us: u64, cost_us: u64) {
+fn run_up(paid_at_us: &mut u64, now_us: u64, was_useful: bool) {
+    let cost_us = if was_useful { USEFUL_US } else { USELESS_US };
     *paid_at_us = (*paid_at_us).clamp(now_us, now_us + MOST_DEBT_US) + cost_us;
 }
 
-/// What each driver's useless tokens have run up. All of its sessions owe it, so more of them buy no more tries.
+/// What each driver's tokens have run up. All of its sessions owe it, so more of them buy no more tries.
 #[cfg(feature = "server")]
 #[derive(Debug, Default)]
 pub(crate) struct Debts(Mutex<HashMap<Name, u64>>);
 
 #[cfg(feature = "server")]
 impl Debts {
-    pub(super) fn charge(&self, driver: &Name, now_us: u64) {
+    pub(super) fn charge(&self, driver: &Name, now_us: u64, was_useful: bool) {
         let mut debts = self.0.lock();
         if debts.len() == debts.capacity() {
             debts.retain(|_, paid_at_us| *paid_at_us > now_us);
             let owing = debts.len();
             debts.reserve(owing);
         }
-        run_up(debts.entry(driver.clone()).or_default(), now_us, USELESS_US);
+        run_up(debts.entry(driver.clone()).or_default(), now_us, was_useful);
     }
 
     pub(super) fn lay_on(&self, driver: &Name, renewals: &mut Renewals) {
@@ -84,7 +84,7 @@ mod tests {
     fn a_drivers_debt_holds_up_only_its_own_tokens_and_ends_no_session() {
         let (debts, now_us) = (Debts::default(), 1 << 40);
         let [ann, bob] = ["ann", "bob"].map(|it| it.parse::<Name>().unwrap());
-        (0..7).for_each(|_| debts.charge(&ann, now_us));
+        (0..7).for_each(|_| debts.charge(&ann, now_us, false));
         let is_verified = |driver, now_us, needs_it| {
             let mut renewals = Renewals::default();
             renewals.offer(b"token");
@@ -95,6 +95,22 @@ mod tests {
         assert!(is_verified(&bob, now_us, false));
         assert!(is_verified(&ann, now_us, true));
         assert!(is_verified(&ann, now_us + USELESS_US, false));
+    }
+
+    #[cfg(feature = "server")]
+    #[test]
+    fn more_sessions_buy_a_driver_no_more_useful_tokens() {
+        let (debts, now_us, ann) = (Debts::default(), 1 << 40, Name::from(17));
+        let is_verified = |_: &u32| {
+            let mut renewals = Renewals::default();
+            renewals.offer(b"token");
+            debts.lay_on(&ann, &mut renewals);
+            let taken = renewals.take(now_us, false);
+            taken
+                .inspect(|_| debts.charge(&ann, now_us, true))
+                .is_some()
+        };
+        assert_eq!((0..1000).filter(is_verified).count(), 31);
     }
 
     #[test]

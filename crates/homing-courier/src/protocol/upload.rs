@@ -1,6 +1,6 @@
 //! The backend's side of one item's stream.
 
-use homing::quic::{Connection, ReadError, StreamId};
+use homing::quic::{Connection, Load, ReadError, StreamId};
 
 use super::backend::{Config, Desk};
 use super::heading::{self, Heading};
@@ -29,6 +29,8 @@ enum Stage {
     Confirming(Outbox),
     /// The item will come again, and those behind it have yet to be deferred.
     SetBack(Box<Cause>),
+    /// It is no item, and its session has yet to take it over.
+    Latest,
     Done,
 }
 
@@ -80,6 +82,15 @@ impl Upload {
 
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Done)
+    }
+
+    /// Whether it has just turned out to carry latest values. It is then done.
+    pub fn take_latest(&mut self) -> bool {
+        let is_latest = matches!(self.stage, Stage::Latest);
+        if is_latest {
+            self.stage = Stage::Done;
+        }
+        is_latest
     }
 
     pub fn progress(&self) -> Option<UploadProgress<'_>> {
@@ -228,6 +239,9 @@ impl Upload {
             let missing = Heading::length(bytes).ok_or(Refusal::Malformed)? - bytes.len();
             if !heading::may_name_service(bytes) {
                 session.mark_upload(self.stream);
+            } else if *bytes == heading::LATEST {
+                self.stage = Stage::Latest;
+                break;
             } else if let Some(service) = heading::decode_service(bytes) {
                 session.mark_lasting(self.stream);
                 session.set_priority(self.stream, priority::SERVICE);
@@ -293,6 +307,8 @@ impl Upload {
         sender: &Sender<'_>,
         now_us: u64,
     ) -> Result<(), Failure> {
+        let load = session.upload_advanced().map(|at| session.fleet_load(at));
+        let is_busy = load > Some(Load::Normal);
         while let Stage::Body(body) = &mut self.stage {
             match session.peek(self.stream) {
                 Ok(mut bytes @ [_, ..]) => {
@@ -311,8 +327,12 @@ impl Upload {
                     }
                     if body.kept {
                         desk.item_bytes(self.stream, bytes);
-                        let is_due = body.pace.count(length as u64, body.heading.size, now_us);
-                        if is_due && sender.resumes && body.missing_bytes > 0 {
+                        if is_busy {
+                            body.pace.pass(length as u64);
+                        } else if body.pace.count(length as u64, body.heading.size, now_us)
+                            && sender.resumes
+                            && body.missing_bytes > 0
+                        {
                             desk.save_piece(self.stream);
                         }
                     }

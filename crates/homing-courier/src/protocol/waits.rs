@@ -67,6 +67,11 @@ impl WaitKind {
         Self::Connect(Reason::Error),
     ];
 
+    pub(super) fn code(self) -> u8 {
+        let code = Self::ALL.iter().position(|it| *it == self);
+        code.expect("every kind is listed") as u8
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Message => "message",
@@ -111,8 +116,7 @@ impl Wait {
     pub fn encode_all(waits: impl IntoIterator<Item = Self>) -> Vec<u8> {
         let mut body = Vec::new();
         for wait in waits {
-            let code = WaitKind::ALL.iter().position(|it| *it == wait.kind);
-            body.put_u8(code.expect("every kind is listed") as u8);
+            body.put_u8(wait.kind.code());
             body.put_u8(wait.count);
             body.put_u32(wait.millis);
             body.put_u16(wait.ago_s);

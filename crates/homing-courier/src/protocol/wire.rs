@@ -14,7 +14,7 @@ pub const MAX_MESSAGE_BYTES: usize = 64 * 1024;
 
 const VERSION: u8 = 1;
 
-/// The phone's first two bidirectional streams. Each later one carries an item, or a connection to a service.
+/// The phone's first two bidirectional streams. Each later one carries an item, a connection to a service, or the latest values.
 pub const CONTROL_STREAM: StreamId = StreamId(0);
 pub const PROBE_STREAM: StreamId = StreamId(4);
 
@@ -25,6 +25,7 @@ pub(super) mod priority {
     pub const SERVICE: i8 = PHOTO;
     pub const MESSAGE: i8 = 1;
     pub const PROBE: i8 = 2;
+    pub const LATEST: i8 = 2;
 }
 
 pub const PROBE_BYTES: usize = 32;
@@ -62,6 +63,7 @@ pub(super) mod kind {
     pub const WAITS: u8 = 0x15;
     pub const TOKEN_JUDGED: u8 = 0x16;
     pub const NAMING_CLAIM: u8 = 0x17;
+    pub const HISTORY: u8 = 0x18;
     /// Is skipped. It only draws an acknowledgement from the phone's transport.
     pub const NUDGE: u8 = 0x20;
 }
@@ -307,8 +309,7 @@ impl Deframer {
             let [kind, length @ ..] = self.header;
             let length = u32::from_be_bytes(length);
             // Test messages and unknown kinds are never held whole, so they may have any length.
-            let streamed =
-                !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::NAMING_CLAIM);
+            let streamed = !matches!(kind, kind::HELLO..=kind::NETWORK | kind::STAMP..=kind::NAMING_CLAIM | kind::HISTORY);
             if !streamed && length as usize > MAX_MESSAGE_BYTES {
                 return Err(Fault::Malformed);
             }

@@ -90,6 +90,18 @@ pub enum Notice {
     Photo { driver: Name, delivery: Name },
 }
 
+impl ActivityKind {
+    pub(super) fn of_item(id: ItemId, bytes: u64) -> Self {
+        match id.name {
+            None => Self::Photo {
+                delivery: id.delivery,
+                bytes,
+            },
+            Some(_) => Self::Item { id, bytes },
+        }
+    }
+}
+
 impl Activity {
     pub(super) fn into_notice(self) -> Option<Notice> {
         let driver = self.driver;

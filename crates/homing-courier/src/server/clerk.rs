@@ -51,6 +51,10 @@ impl Clerk {
         }
     }
 
+    pub fn has_uploads(&self) -> bool {
+        !self.uploads.is_empty()
+    }
+
     pub fn poll(
         &mut self,
         cx: &mut Context<'_>,
@@ -127,7 +131,9 @@ impl Desk for Clerk {
         if self.met_revocation {
             return Err(Fault::InvalidToken);
         }
+        let is_closed = self.shared.roster.lock().is_closed;
         match &*self.shared.admission.load() {
+            _ if is_closed => Err(Fault::Busy),
             Some(admits) if !admits(driver) => Err(Fault::Busy),
             _ => Ok(()),
         }

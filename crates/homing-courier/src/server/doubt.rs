@@ -1,4 +1,4 @@
-//! Answers a hello whose token the keys and clocks at hand cannot judge.
+//! Answers a hello whose token the keys at hand cannot judge.
 //!
 //! A good token is never called bad, so such a phone is told to come again. It is first asked for a
 //! fresh token, since the one that it has may well be dead.
@@ -11,17 +11,17 @@ use homing::quic::Event;
 
 use super::Shared;
 use super::line::Line;
-use crate::Fault;
+use crate::{Fault, token};
 
 /// The fetch that is under way, the pause after it and the next may each take 5 s.
-const FETCH_PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const FETCH_PATIENCE: Duration = Duration::from_secs(15);
 /// The request for a fresh token has this long to arrive, since a close would drop it.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
-/// Closes a session whose hello has met `fault`, which a later fetch or another clock may overturn.
-pub(super) async fn refuse(shared: Arc<Shared>, line: Arc<Line>, token: Box<str>, fault: Fault) {
+/// Closes a session whose token no valid key at hand fits, though another key may.
+pub(super) async fn refuse(shared: Arc<Shared>, line: Arc<Line>, token: Box<str>) {
     (line.session).with_connection(|it| it.set_application_bytes(token.len()));
-    let verdict = judge(&shared, &line, &token, fault).await;
+    let verdict = judge(&shared, &line, &token).await;
     if verdict.is_none() {
         line.act(|protocol, session, _| protocol.ask_for_token(session));
         within(&line, LAST_WORDS, pending::<()>()).await;
@@ -30,28 +30,15 @@ pub(super) async fn refuse(shared: Arc<Shared>, line: Arc<Line>, token: Box<str>
 }
 
 /// Gives `None` if the backend cannot tell whether the token is good.
-async fn judge(shared: &Shared, line: &Line, token: &str, mut fault: Fault) -> Option<Fault> {
-    let (config, clock) = (shared.config.load_full(), &shared.wall_clock);
-    if let (Fault::Busy, Some(jwt)) = (fault, &config.jwt)
-        && jwt.has_keys()
-    {
-        let fetched = jwt.prove_after_fetch(token, clock.latest_us() / 1_000_000);
-        fault = match within(line, FETCH_PATIENCE, fetched).await? {
-            Ok(()) => Fault::Busy,
-            Err(Fault::Busy) => return None,
-            Err(fault) => fault,
-        };
+async fn judge(shared: &Shared, line: &Line, token: &str) -> Option<Fault> {
+    let jwt = shared.config.load().jwt.clone();
+    let jwt = jwt.filter(|it| it.has_keys() && token::claim(token).is_none())?;
+    let fetched = jwt.prove_after_fetch(token, shared.time.unix_us() / 1_000_000);
+    match within(line, FETCH_PATIENCE, fetched).await? {
+        Ok(()) => Some(Fault::Busy),
+        Err(Fault::Busy) => None,
+        Err(fault) => Some(fault),
     }
-    if fault != Fault::ExpiredToken {
-        return Some(fault);
-    }
-    // The session's time may also come from a clock that has been set since.
-    match config.check_token(token, clock.earliest_us()) {
-        Ok(()) => clock.note_lost_session(),
-        Err(Fault::ExpiredToken) => return Some(fault),
-        Err(_) => {}
-    }
-    None
 }
 
 /// Gives `None` once the time is up or the session has ended.

@@ -1,6 +1,7 @@
 //! The part of a session that both its task and the operator's code reach.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -12,8 +13,10 @@ use thin_vec::ThinVec;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::ledger_time::LedgerTime;
+use super::mailbox::{Fate, Mailbox, Slip};
 use super::observe::TimedUploads;
-use super::wall_clock::WallClock;
+use super::task::SessionTask;
 use super::{Courier, Departure, Presence, Visit};
 use crate::protocol::BackendSession;
 use crate::{Fault, UpdateError, UpdateId, UpdateLabel, UpdateOutcome};
@@ -22,6 +25,9 @@ pub(super) struct Line {
     pub session: Session,
     pub clock: Clock,
     pub state: Mutex<State>,
+    /// It lies here so that one load brings all of a session. It is locked before `state`.
+    pub task: Mutex<Option<SessionTask>>,
+    pub mailbox: Arc<Mailbox>,
     is_revoked: AtomicBool,
     needs_new_alarm: AtomicBool,
 }
@@ -30,10 +36,26 @@ pub(super) struct State {
     pub protocol: BackendSession,
     pub timed: TimedUploads,
     /// Those who wait for the phone's answers, in the order of their updates, and when each was sent.
-    waiting: ThinVec<(oneshot::Sender<UpdateOutcome>, u64)>,
+    waiting: ThinVec<(Waiter, u64)>,
     unheard: Option<Box<Unheard>>,
     /// Why this end closed the session.
     closed_for: Option<Box<Departure>>,
+}
+
+/// Whoever awaits an update's answer.
+pub(super) enum Waiter {
+    Caller(oneshot::Sender<UpdateOutcome>),
+    Slip(Slip),
+}
+
+impl Waiter {
+    fn tell(self, fate: Fate) {
+        match (self, fate) {
+            (Self::Caller(caller), Ok(outcome)) => _ = caller.send(outcome),
+            (Self::Caller(_), Err(_)) => {}
+            (Self::Slip(slip), fate) => slip.settle(fate),
+        }
+    }
 }
 
 /// The first try of an update that the phone has not been heard since.
@@ -82,7 +104,7 @@ impl Future for PendingUpdate {
 }
 
 impl Line {
-    pub fn new(session: Session, wall: &WallClock) -> Self {
+    pub fn new(session: Session, wall: &LedgerTime) -> Self {
         let clock = Clock::start(wall.unix_us());
         let state = Mutex::new(State {
             protocol: BackendSession::new(clock.now_us()),
@@ -95,6 +117,8 @@ impl Line {
             session,
             clock,
             state,
+            task: Mutex::new(None),
+            mailbox: Mailbox::of_this_worker(),
             is_revoked: false.into(),
             needs_new_alarm: false.into(),
         }
@@ -117,18 +141,32 @@ impl Line {
         self.needs_new_alarm.swap(false, Ordering::SeqCst)
     }
 
+    /// Sends an update from the caller's thread, behind those that have been posted.
+    pub fn send_update_now(
+        &self,
+        label: impl FnOnce() -> UpdateLabel,
+        update: &[u8],
+    ) -> Result<PendingUpdate, UpdateError> {
+        self.mailbox.serve(usize::MAX);
+        let (answer, outcome) = oneshot::channel();
+        let id = self.send_update(label, update, Waiter::Caller(answer))?;
+        Ok(PendingUpdate { id, outcome })
+    }
+
     /// `label` is called under the session's lock, so that IDs drawn from a counter go out in order.
     /// A try that finds no room still finds out whether the phone is silent.
     pub fn send_update(
         &self,
         label: impl FnOnce() -> UpdateLabel,
         update: &[u8],
-    ) -> Result<PendingUpdate, UpdateError> {
+        waiter: Waiter,
+    ) -> Result<UpdateId, UpdateError> {
         let state = &mut *self.state.lock();
-        let (label, now_us, heard) = (label(), self.clock.now_us(), self.bytes_heard());
-        let protocol = &mut state.protocol;
-        let sent =
-            (self.session).with_connection(|it| protocol.send_update(it, label, update, now_us));
+        let (label, now_us, protocol) = (label(), self.clock.now_us(), &mut state.protocol);
+        let (sent, heard) = self.session.with_connection(|it| {
+            let sent = protocol.send_update(it, label, update, now_us);
+            (sent, it.stats().bytes_received)
+        });
         if matches!(sent, Ok(_) | Err(UpdateError::Backlog))
             && (state.unheard.as_ref()).is_none_or(|it| it.bytes_heard != heard)
         {
@@ -141,12 +179,12 @@ impl Line {
                 is_announced: false,
             }));
         }
-        let (answer, outcome) = oneshot::channel();
-        state.waiting.extend(sent?.then_some((answer, now_us)));
-        Ok(PendingUpdate {
-            id: label.id,
-            outcome,
-        })
+        match sent {
+            Ok(true) => state.waiting.push((waiter, now_us)),
+            Ok(false) => {}
+            Err(error) => waiter.tell(Err(error)),
+        }
+        sent.map(|_| label.id)
     }
 
     /// Whether it will be silent unless the phone is heard soon.
@@ -181,7 +219,7 @@ impl Line {
     }
 
     fn bytes_heard(&self) -> u64 {
-        (self.session).with_connection(|session| session.stats().bytes_received)
+        self.session.stats().bytes_received
     }
 
     /// Returns how long the answer took.
@@ -195,22 +233,19 @@ impl Line {
             *unheard = None;
         }
         let (waiter, sent_us) = oldest?;
-        _ = waiter.send(answer?);
+        waiter.tell(Ok(answer?));
         Some(Duration::from_micros(self.clock.now_us() - sent_us))
     }
 
     /// Says whether that moves the protocol's deadline.
-    pub fn follow_wall_clock(&self, protocol: &mut BackendSession, wall: &WallClock) -> bool {
+    pub fn follow_wall_clock(&self, protocol: &mut BackendSession, wall: &LedgerTime) -> bool {
         // In this order, a pause between the readings passes for no step.
-        let least_us = match protocol.driver() {
-            None => wall.latest_us(),
-            Some(_) => wall.open_sessions_us(),
-        };
-        protocol.follow_wall_clock(self.clock.now_us(), [least_us, wall.latest_us()])
+        let least_us = wall.unix_us();
+        protocol.follow_wall_clock(self.clock.now_us(), [least_us, wall.unix_us()])
     }
 
     /// Judges its token again, by these settings and the wall clock.
-    pub fn review(&self, config: &crate::Config, wall: &WallClock) {
+    pub fn review(&self, config: &crate::Config, wall: &LedgerTime) {
         let mut state = self.state.lock();
         state.protocol.renew(config, self.clock.now_us());
         let verdict = state.protocol.check_key(config);
@@ -270,7 +305,7 @@ impl Line {
 /// Unix time, read once for each session, so that a step of the wall clock moves only its token's deadline.
 pub(super) struct Clock {
     unix_us: u64,
-    started: Instant,
+    pub started: Instant,
 }
 
 impl Clock {

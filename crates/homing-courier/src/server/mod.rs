@@ -1,19 +1,21 @@
 //! The backend: one task for each session, and none for a stream.
 
 mod activity;
+mod bearer;
 mod clerk;
 mod doubt;
+mod ledger_time;
 mod line;
+mod mailbox;
 mod observe;
 mod pings;
 mod roster;
 mod task;
 mod tunnels;
 mod vetting;
-mod wall_clock;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -21,21 +23,23 @@ use homing::Session;
 use homing::quic::Valve;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
-use tokio::time::Instant;
 
 pub use self::activity::{Activity, ActivityKind, Departure, Notice, Presence, Visit};
+pub use self::bearer::Bearer;
+pub use self::ledger_time::LedgerTime;
 use self::line::Line;
 pub use self::line::PendingUpdate;
+pub use self::mailbox::{Fate, Poster, Recipient};
 use self::observe::Records;
 pub use self::observe::inquiry;
 use self::pings::Outlet;
 pub use self::pings::{Ping, PingOwner, PingTicket};
 use self::roster::Roster;
-use self::task::SessionTask;
+use self::task::Serving;
 pub use self::tunnels::{Guard, Tunnel};
+pub use self::vetting::Permit;
 use self::vetting::Vetting;
-use self::wall_clock::WallClock;
-use crate::{Config, Name, PhotoStore, ServiceStream, UpdateError, UpdateId, UpdateLabel};
+use crate::{Config, Latest, Name, PhotoStore, ServiceStream, UpdateError, UpdateId, UpdateLabel};
 
 const NOTICE_BACKLOG: usize = 4096;
 
@@ -45,22 +49,23 @@ pub struct Courier(Arc<Shared>);
 
 type Observer = Box<dyn Fn(&Activity) + Send + Sync>;
 type Admission = Box<dyn Fn(&Name) -> bool + Send + Sync>;
+type LatestReader = Box<dyn Fn(&Name, &Visit, Latest) + Send + Sync>;
 type Services = Box<dyn Fn(ServiceStream) + Send + Sync>;
 
 struct Shared {
     config: ArcSwap<Config>,
-    are_keys_stale: AtomicBool,
     store: Option<PhotoStore>,
     observer: ArcSwapOption<Observer>,
     admission: ArcSwapOption<Admission>,
     outlet: ArcSwapOption<Outlet>,
+    latest_reader: ArcSwapOption<LatestReader>,
     services: ArcSwapOption<Services>,
     notices: broadcast::Sender<Notice>,
     roster: Mutex<Roster>,
     records: Records,
-    wall_clock: WallClock,
+    time: LedgerTime,
     vetting: Arc<Vetting>,
-    /// Shut while no driver is served. Some phones take an acknowledgement for a ping's outcome.
+    /// Shut while no traffic may pass to services and gateways.
     valve: Arc<Valve>,
     /// The sender and the next sequence number of the updates that this backend numbers itself.
     sender: u64,
@@ -79,21 +84,26 @@ impl Courier {
 
     /// Without a store, every photo is refused, except test photos that `config.load` discards.
     pub fn new(config: Config, store: Option<PhotoStore>) -> Self {
+        Self::with_time(config, store, LedgerTime::default())
+    }
+
+    /// Like [`Self::new`], but it judges tokens by this time, which its caller has follow a ledger.
+    pub fn with_time(config: Config, store: Option<PhotoStore>, time: LedgerTime) -> Self {
         let vetting = Arc::new(Vetting::new());
         Self(Arc::new(Shared {
             config: ArcSwap::from_pointee(config),
-            are_keys_stale: false.into(),
             store,
             observer: ArcSwapOption::empty(),
             admission: ArcSwapOption::empty(),
             outlet: ArcSwapOption::empty(),
+            latest_reader: ArcSwapOption::empty(),
             services: ArcSwapOption::empty(),
             notices: broadcast::Sender::new(NOTICE_BACKLOG),
             roster: Mutex::default(),
             records: Records::new(),
-            wall_clock: WallClock::new(),
+            time,
             vetting: vetting.clone(),
-            valve: Valve::new(move || vetting.is_serving()),
+            valve: Valve::new(move || vetting.passes_traffic()),
             sender: crate::random_number(),
             lease: 0.into(),
             next_sequence: AtomicU64::new(0),
@@ -108,21 +118,17 @@ impl Courier {
     }
 
     /// Judges every open session's token again. Call it when the keys of JWTs have changed, or the
-    /// wall clock has been stepped.
+    /// time has been stepped.
     pub fn review(&self) {
+        self.0.roster.lock().bearers.review();
         let lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
-        (lines.iter()).for_each(|line| line.review(&self.0.config.load(), &self.0.wall_clock));
+        (lines.iter()).for_each(|line| line.review(&self.0.config.load(), &self.0.time));
     }
 
-    /// Has its backend count as impaired, since its token keys are not the fleet's.
-    pub fn set_keys_stale(&self, are_stale: bool) {
-        self.0.are_keys_stale.store(are_stale, Ordering::Relaxed);
-    }
-
-    /// False while it is to accept JWTs, and has had no set of keys, or while its keys are stale.
+    /// False while it is to accept JWTs and has had no set of keys, or while it lacks a valid token key.
     pub fn has_keys(&self) -> bool {
-        !self.0.are_keys_stale.load(Ordering::Relaxed)
-            && self.0.config.load().jwt.iter().all(|it| it.has_keys())
+        let config = self.0.config.load();
+        !config.lacks_a_valid_key() && config.jwt.iter().all(|it| it.has_keys())
     }
 
     /// Has `observer` called with every activity from now on, in place of any earlier observer.
@@ -143,6 +149,12 @@ impl Courier {
         self.0.outlet.store(Some(Arc::new(Outlet::new(owner))));
     }
 
+    /// Has every latest value from now on handed to `read`, on the session's task, so it must not block.
+    /// One session's come in order, but each new session repeats them, and an older one's may come late.
+    pub fn set_latest_reader(&self, read: impl Fn(&Name, &Visit, Latest) + Send + Sync + 'static) {
+        self.0.latest_reader.store(Some(Arc::new(Box::new(read))));
+    }
+
     /// Has every stream that a driver opens to a service from now on handed to `serve`, on the
     /// session's task, so it must not block. The stream ends with its session, as at a revocation.
     pub fn set_services(&self, serve: impl Fn(ServiceStream) + Send + Sync + 'static) {
@@ -161,10 +173,29 @@ impl Courier {
         visits.map(|(name, visit)| (name.clone(), visit)).collect()
     }
 
+    /// The drivers whose latest token names the topic, on any session here. It looks at every session.
+    pub fn members(&self, topic: &Name) -> Vec<Name> {
+        let lines = Vec::from_iter(self.0.roster.lock().lines().cloned());
+        let member = |line: Arc<Line>| {
+            let protocol = &line.state.lock().protocol;
+            let is_member = protocol.topics().contains(topic) && !line.is_revoked();
+            protocol.driver().filter(|_| is_member).cloned()
+        };
+        let members =
+            std::collections::HashSet::<_>::from_iter(lines.into_iter().filter_map(member));
+        Vec::from_iter(members)
+    }
+
     /// The driver's session with this backend that updates go on. That is the newest which is not
     /// silent, or else the newest.
     pub fn visit(&self, driver: &Name) -> Option<Visit> {
         Some(self.session(driver)?.0)
+    }
+
+    /// The same session, for a [`Poster`].
+    pub fn recipient(&self, driver: &Name) -> Option<Recipient> {
+        let (visit, line) = self.session(driver)?;
+        Some(Recipient { visit, line })
     }
 
     /// Whether the driver has sessions here, and all of them are silent.
@@ -205,8 +236,7 @@ impl Courier {
             sender: self.0.sender,
             sequence: self.0.next_sequence.fetch_add(1, Ordering::Relaxed),
         };
-        self.served(self.session(driver))?
-            .send_update(|| id().into(), update)
+        self.line(driver)?.send_update_now(|| id().into(), update)
     }
 
     /// Like [`Self::send_update`], but under the caller's ID, so that it can be sent again safely.
@@ -216,8 +246,7 @@ impl Courier {
         id: UpdateId,
         update: &[u8],
     ) -> Result<PendingUpdate, UpdateError> {
-        self.served(self.session(driver))?
-            .send_update(|| id.into(), update)
+        self.line(driver)?.send_update_now(|| id.into(), update)
     }
 
     /// Like [`Self::send_numbered_update`], but on this session or none, and under any label.
@@ -231,7 +260,8 @@ impl Courier {
         let session = (self.0.roster.lock().sessions(driver).iter())
             .find(|it| it.0 == visit)
             .cloned();
-        self.served(session)?.send_update(|| label, update)
+        let (_, line) = session.ok_or(UpdateError::NoSession)?;
+        line.send_update_now(|| label, update)
     }
 
     /// Refuses the driver's tokens that expire at or before `until_s`, in Unix time, and closes the
@@ -252,38 +282,24 @@ impl Courier {
     }
 
     /// Has a session that proved a certificate obey the revocations, for as long as the result is kept.
-    /// It is closed as soon as one covers it, and held whenever drivers are not served.
+    /// It is closed as soon as one covers it, and a gateway's is held while no [traffic may pass](Self::passes_traffic).
     pub fn guard(&self, tunnel: Tunnel) -> Guard {
         Guard::new(self.clone(), tunnel)
     }
 
-    /// Says until when every revocation is sure to have been passed to [`Self::revoke`]. From then
-    /// until the next call, nothing that phones send is taken or confirmed, and updates get
-    /// `Backlog`. `None`, as at the start, sets no limit.
-    pub fn serve_until(&self, until: Option<Instant>) {
-        self.0.vetting.serve_until(until);
-    }
-
-    /// Whether sessions are served at present, as [`Self::serve_until`] has set.
-    pub fn is_serving(&self) -> bool {
-        self.0.vetting.is_serving()
-    }
-
-    /// Waits until sessions are served.
-    pub async fn serving(&self) {
-        self.0.vetting.clone().serving().await;
-    }
-
     /// Serves a session until it ends.
     pub fn serve(self, session: Session) -> impl Future<Output = ()> + Send + 'static {
-        // An `async fn` would keep its arguments beside the task, for as long as the session lasts.
-        let mut task = SessionTask::new(self.0, session);
-        std::future::poll_fn(move |cx| task.poll(cx))
+        Serving::new(self.0, session, false)
     }
 
-    fn served(&self, session: Option<(Visit, Arc<Line>)>) -> Result<Arc<Line>, UpdateError> {
-        let (_, line) = session.ok_or(UpdateError::NoSession)?;
-        (self.0.vetting.is_serving().then_some(line)).ok_or(UpdateError::Backlog)
+    /// Like spawning [`Self::serve`], but cheaper: the worker then calls the courier without waking
+    /// the task. Call it on the session's worker, as a server's handler is.
+    pub fn spawn(self, session: Session) {
+        tokio::spawn(Serving::new(self.0, session, true));
+    }
+
+    fn line(&self, driver: &Name) -> Result<Arc<Line>, UpdateError> {
+        Ok(self.session(driver).ok_or(UpdateError::NoSession)?.1)
     }
 
     fn session(&self, driver: &Name) -> Option<(Visit, Arc<Line>)> {

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use homing::quic::{Connection, ConnectionId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -45,6 +46,34 @@ impl PingTicket {
     pub(super) fn new(line: &Arc<Line>, number: u64) -> Self {
         let line = Arc::downgrade(line);
         Self { line, number }
+    }
+
+    /// The ping's session, and whether no earlier ping of it awaits an outcome. It is `None` if the phone
+    /// would not send the ping again.
+    pub fn place(&self) -> Option<(ConnectionId, bool)> {
+        let line = self.line.upgrade()?;
+        let leads = line.state.lock().protocol.ping_leads(self.number)?;
+        Some((line.session.id(), leads))
+    }
+
+    /// When the session's handshake began, or just before. The phone has answered since, so its app still ran then.
+    pub fn ran_at(&self) -> Option<Instant> {
+        let (now, line) = (Instant::now(), self.line.upgrade()?);
+        now.checked_sub(line.session.look(Connection::age))
+    }
+
+    /// As dropping it, but the phone is asked at once if no earlier ping awaits its outcome.
+    pub fn ask_again(mut self) {
+        if let Some(line) = std::mem::take(&mut self.line).upgrade() {
+            line.act(|protocol, _, now_us| {
+                let leads = protocol.ping_leads(self.number) == Some(true);
+                protocol.give_back_ping(self.number, now_us);
+                if leads {
+                    protocol.want_pings_back(now_us);
+                }
+            });
+            line.ask_for_new_alarm();
+        }
     }
 
     /// Tickets may be settled on any thread, and in any order.

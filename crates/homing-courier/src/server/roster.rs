@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::Visit;
+use super::bearer::Bearers;
 use super::line::Line;
 use super::tunnels::Tunnels;
 use crate::Name;
@@ -12,7 +13,10 @@ use crate::Name;
 pub(super) struct Roster {
     /// Each driver's sessions. The newest is last.
     present: HashMap<Name, Vec<(Visit, Arc<Line>)>>,
+    /// No session may be listed.
+    pub is_closed: bool,
     pub tunnels: Tunnels,
+    pub bearers: Bearers,
     /// A driver's tokens are refused if they expire at or before this Unix time.
     revoked: HashMap<Name, u64>,
 }
@@ -31,6 +35,11 @@ impl Roster {
         sessions.reserve_exact(1);
         sessions.push((visit, line.clone()));
         true
+    }
+
+    pub fn close_if_empty(&mut self) -> bool {
+        self.is_closed |= self.present.is_empty();
+        self.is_closed
     }
 
     /// Strikes a session off, and says whether it was the driver's last.
@@ -69,6 +78,7 @@ impl Roster {
             self.revoked.remove(driver);
         } else {
             self.revoked.insert(driver.clone(), until_s);
+            self.bearers.revoke(driver, until_s);
         }
     }
 }

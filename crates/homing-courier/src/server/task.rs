@@ -1,22 +1,67 @@
-//! The task that serves one session.
+//! Serves one session.
+//!
+//! Its worker calls it for each event of the steady state. A task polls it for all that waits or is
+//! rare: the hello, the store's progress, a backlog and the end.
 
 use std::num::NonZeroU64;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use homing::quic::Event;
-use homing::{PathEvent, Session, StreamId};
+use homing::{Attendant, PathEvent, Session, StreamId};
+use thin_vec::ThinVec;
 
 use super::clerk::{Clerk, Progress};
 use super::line::Line;
-use super::vetting::Wait;
+use super::vetting::{Vetting, Wait};
 use super::{Activity, ActivityKind, Departure, Ping, PingTicket, Shared, Visit, doubt};
 use crate::protocol::{CONTROL_STREAM, Report};
-use crate::{Fault, ItemId, Mark, Name, PingOutcome, ServiceCode, ServiceStream};
+use crate::{Fault, Mark, Name, PingOutcome, ServiceCode, ServiceStream};
 
 /// A token may last longer than a timer can count.
-const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
+pub(super) const LONGEST_SLEEP: Duration = Duration::from_secs(24 * 3600);
+
+/// Ready when the session has ended. Dropping it ends the service.
+pub(super) struct Serving(Arc<Line>);
+
+impl Serving {
+    /// Unless it `is_direct`, nothing happens but when this is polled.
+    pub fn new(shared: Arc<Shared>, session: Session, is_direct: bool) -> Self {
+        let line = Arc::new(Line::new(session, &shared.time));
+        *line.task.lock() = Some(SessionTask::new(shared, line.clone(), is_direct));
+        Self(line)
+    }
+}
+
+impl Future for Serving {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let mut task = self.0.task.lock();
+        let task = task.as_mut().expect("it lasts as long as this");
+        task.waker.clone_from(cx.waker());
+        task.poll(cx)
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        let task = self.0.task.lock().take();
+        drop(task);
+    }
+}
+
+impl Attendant for Line {
+    fn attend(&self, event: Event) -> bool {
+        (self.task.lock().as_mut()).is_some_and(|task| task.attend(event))
+    }
+
+    fn load(&self) {
+        (self.state.try_lock()).inspect(|state| state.protocol.prefetch());
+    }
+}
 
 pub(super) struct SessionTask {
     shared: Arc<Shared>,
@@ -26,7 +71,7 @@ pub(super) struct SessionTask {
     listed: Option<(Name, Visit)>,
     /// The deadline that the session's alarm is set for.
     armed_us: Option<NonZeroU64>,
-    /// All that the transport has taken came while the revocations were known.
+    /// The backend has held a lease.
     is_vetted: bool,
     /// It has let the worker's other tasks go first, with messages left to read.
     has_backlog: bool,
@@ -34,12 +79,18 @@ pub(super) struct SessionTask {
     is_doubted: bool,
     /// Set while the hello waits for the backend to learn who is revoked, or what to say of its token.
     held: Option<Wait<()>>,
+    /// Its worker is to call it, once it is on the roster.
+    is_direct: bool,
+    /// The task's.
+    waker: Waker,
+    /// What its worker brought while there was a backlog.
+    put_off: ThinVec<Event>,
+    /// What its worker's call found, for the task to close the session with.
+    fault: Option<Fault>,
 }
 
 impl SessionTask {
-    pub fn new(shared: Arc<Shared>, session: Session) -> Self {
-        let line = Arc::new(Line::new(session, &shared.wall_clock));
-        line.session.load_with_events(&*line);
+    fn new(shared: Arc<Shared>, line: Arc<Line>, is_direct: bool) -> Self {
         let mut task = Self {
             clerk: Clerk::new(shared.clone(), line.session.id()),
             line,
@@ -49,6 +100,10 @@ impl SessionTask {
             has_backlog: false,
             is_doubted: false,
             held: None,
+            is_direct,
+            waker: Waker::noop().clone(),
+            put_off: ThinVec::new(),
+            fault: None,
             shared,
         };
         _ = task.handle(Event::Connected);
@@ -56,21 +111,18 @@ impl SessionTask {
     }
 
     /// Ready when the session has ended.
-    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         if let (true, Some(refusal)) = (self.is_doubted, &mut self.held) {
             return refusal.as_mut().poll(cx);
         }
         if let Err(fault) = ready!(self.serve(cx)) {
             if let Some(token) = self.clerk.doubted_token.take() {
-                let refusal = doubt::refuse(self.shared.clone(), self.line.clone(), token, fault);
+                let refusal = doubt::refuse(self.shared.clone(), self.line.clone(), token);
                 self.held = Some(Box::pin(refusal));
                 self.is_doubted = true;
                 return self.poll(cx);
             }
-            let is_unsure = fault == Fault::ExpiredToken
-                && (self.shared.wall_clock).may_be_long_before(self.clerk.token_expiry_s);
-            self.line
-                .refuse(if is_unsure { Fault::Busy } else { fault });
+            self.line.refuse(fault);
             // A phone that keeps no pings has forgotten those that the transport acknowledged.
             if matches!(
                 fault,
@@ -84,77 +136,122 @@ impl SessionTask {
         Poll::Ready(())
     }
 
-    /// Holds a new session until the revocations are known. It has no welcome yet, so its phone
-    /// counts nothing as delivered. From then on the valve does the holding, and the task reads
-    /// whatever has been acknowledged.
+    /// Holds a new session until the backend has held a lease. It has no welcome yet, so its phone
+    /// counts nothing as delivered.
     fn vet(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        while !self.is_vetted {
-            if !self.shared.vetting.is_serving() {
-                let serving = || Box::pin(self.shared.vetting.clone().serving()) as _;
-                ready!(self.held.get_or_insert_with(serving).as_mut().poll(cx));
-            }
-            self.held = None;
-            let valve = self.shared.valve.clone();
-            self.line.session.with_connection(|it| it.set_valve(valve));
-            self.is_vetted = self.shared.vetting.is_serving();
+        let vetting = &self.shared.vetting;
+        if !self.is_vetted && !vetting.admits() {
+            let admitting = || Box::pin(vetting.clone().until(Vetting::admits)) as _;
+            ready!(self.held.get_or_insert_with(admitting).as_mut().poll(cx));
         }
+        (self.is_vetted, self.held) = (true, None);
         Poll::Ready(())
+    }
+
+    /// Says whether the rest is left to the task.
+    fn attend(&mut self, event: Event) -> bool {
+        if self.needs_its_task() {
+            self.put_off.push(event);
+        } else {
+            self.fault = self.take(event).and_then(|()| self.settle()).err();
+        }
+        let needs_its_task = self.needs_its_task();
+        if needs_its_task {
+            self.waker.wake_by_ref();
+        }
+        needs_its_task
+    }
+
+    fn needs_its_task(&self) -> bool {
+        self.has_backlog
+            || self.fault.is_some()
+            || self.line.is_revoked()
+            || !self.put_off.is_empty()
+    }
+
+    /// Does what the task would before it slept.
+    fn settle(&mut self) -> Result<(), Fault> {
+        if self.clerk.has_uploads() {
+            let waker = self.waker.clone();
+            while !self.needs_its_task() && self.follow_item(&mut Context::from_waker(&waker))? {}
+        }
+        self.set_alarm();
+        Ok(())
     }
 
     fn serve(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Fault>> {
         ready!(self.vet(cx));
-        loop {
-            if self.line.is_revoked() {
-                return Poll::Ready(Ok(()));
+        self.fault.map_or(Ok(()), Err)?;
+        while !self.line.is_revoked() {
+            match self.next_event(cx) {
+                Poll::Ready(Event::Closed) => return Poll::Ready(self.handle(Event::Closed)),
+                Poll::Ready(event) => self.take(event)?,
+                Poll::Pending if self.follow_item(cx)? => {}
+                Poll::Pending => {
+                    self.set_alarm();
+                    return Poll::Pending;
+                }
             }
-            let event = match std::mem::take(&mut self.has_backlog) {
-                true => Poll::Ready(Event::Readable(CONTROL_STREAM)),
-                false => self.line.session.poll_event(cx),
-            };
-            if let Poll::Ready(event) = event {
-                match event {
-                    Event::Closed => return Poll::Ready(self.handle(event)),
-                    Event::Path(PathEvent::Moved { took, .. }) => {
-                        self.shared.records.on_move(&self.line, took)
-                    }
-                    Event::Path(_) | Event::Finished(_) => {}
-                    Event::Alarm => {
-                        self.armed_us = None;
-                        let config = self.shared.config.load();
-                        self.clerk.token_expiry_s = self.line.act(|it, session, now_us| {
-                            it.handle_timeout(session, &config, now_us)
-                                .map(|()| it.expiry_s())
-                        })?;
-                        self.ask_for_pings();
-                    }
-                    _ => {
-                        if self.handle_part(event)?.is_some() {
-                            self.has_backlog = true;
-                            cx.waker().wake_by_ref();
-                            return Poll::Pending;
-                        }
-                    }
-                }
-            } else if let Poll::Ready((stream, progress)) = self.poll_items(cx) {
-                match progress {
-                    Progress::Room => self.handle(Event::Readable(stream))?,
-                    Progress::Saved(saved) => self
-                        .line
-                        .act(|it, session, now_us| it.piece_saved(session, stream, saved, now_us)),
-                    Progress::Done(outcome) => {
-                        (self.shared.records).on_outcome(&self.line, stream, outcome.is_ok());
-                        let reports = self.line.act(|protocol, session, _| {
-                            protocol.item_stored(session, &mut self.clerk, stream, outcome);
-                            protocol.take_reports()
-                        });
-                        self.pass_on(reports);
-                    }
-                }
-            } else {
-                self.set_alarm();
+            if self.has_backlog {
+                cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
         }
+        Poll::Ready(Ok(()))
+    }
+
+    fn next_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
+        if std::mem::take(&mut self.has_backlog) {
+            return Poll::Ready(Event::Readable(CONTROL_STREAM));
+        }
+        if self.put_off.is_empty() {
+            self.put_off.shrink_to_fit();
+            return self.line.session.poll_event(cx);
+        }
+        Poll::Ready(self.put_off.remove(0))
+    }
+
+    fn take(&mut self, event: Event) -> Result<(), Fault> {
+        match event {
+            Event::Path(PathEvent::Moved { took, .. }) => {
+                self.shared.records.on_move(&self.line, took)
+            }
+            Event::Path(_) | Event::Finished(_) => {}
+            Event::Alarm => {
+                self.armed_us = None;
+                let config = self.shared.config.load();
+                self.clerk.token_expiry_s = self.line.act(|it, session, now_us| {
+                    self.line.follow_wall_clock(it, &self.shared.time);
+                    it.handle_timeout(session, &config, now_us)
+                        .map(|()| it.expiry_s())
+                })?;
+                self.ask_for_pings();
+            }
+            _ => self.has_backlog = self.handle_part(event)?.is_some(),
+        }
+        Ok(())
+    }
+
+    /// Acts on one step of the store's, and says whether there was any.
+    fn follow_item(&mut self, cx: &mut Context<'_>) -> Result<bool, Fault> {
+        let Poll::Ready((stream, progress)) = self.poll_items(cx) else {
+            return Ok(false);
+        };
+        match progress {
+            Progress::Room => self.handle(Event::Readable(stream))?,
+            Progress::Saved(saved) => self
+                .line
+                .act(|it, session, now_us| it.piece_saved(session, stream, saved, now_us)),
+            Progress::Done(outcome) => {
+                (self.shared.records).on_outcome(&self.line, stream, outcome.is_ok());
+                let reports = self.line.act(|protocol, session, _| {
+                    protocol.item_stored(session, &mut self.clerk, stream, outcome);
+                    protocol.take_reports()
+                });
+                self.pass_on(reports);
+            }
+        }
+        Ok(true)
     }
 
     fn poll_items(&mut self, cx: &mut Context<'_>) -> Poll<(StreamId, Progress)> {
@@ -171,8 +268,7 @@ impl SessionTask {
     fn handle_part(&mut self, event: Event) -> Result<Option<Event>, Fault> {
         let config = self.shared.config.load();
         let (outcome, reports) = self.line.act(|protocol, session, now_us| {
-            self.line
-                .follow_wall_clock(protocol, &self.shared.wall_clock);
+            self.line.follow_wall_clock(protocol, &self.shared.time);
             let outcome = protocol.handle_part(session, &mut self.clerk, &config, event, now_us);
             self.clerk.token_expiry_s = protocol.expiry_s();
             (outcome, protocol.take_reports())
@@ -196,7 +292,13 @@ impl SessionTask {
         };
         for (stream, service) in std::mem::take(&mut self.clerk.service_streams) {
             let (mut send, mut recv) = self.line.session.handles(stream);
+            // Holding a stream would leave its bytes in the way of the session's others.
+            send.set_fuse(self.shared.valve.clone(), ServiceCode::Broken as u64);
+            recv.set_fuse(self.shared.valve.clone(), ServiceCode::Broken as u64);
             match &*self.shared.services.load() {
+                Some(_) if !self.shared.vetting.passes_traffic() => {
+                    ServiceCode::Unreachable.abort(&mut send, &mut recv)
+                }
                 Some(serve) => serve(ServiceStream {
                     driver: driver.clone(),
                     service,
@@ -209,6 +311,7 @@ impl SessionTask {
     }
 
     /// Puts the session on the roster, if its hello has been accepted.
+    #[cold]
     fn arrive(&mut self) -> Result<(), Fault> {
         let state = self.line.state.lock();
         let Some(driver) = state.protocol.driver().cloned() else {
@@ -221,16 +324,25 @@ impl SessionTask {
             since_us: self.line.clock.now_us(),
             origin,
         };
-        if !(self.shared.roster.lock()).admit(&driver, expiry_s, visit, &self.line) {
+        let mut roster = self.shared.roster.lock();
+        if roster.is_closed {
+            return Err(Fault::Busy);
+        }
+        let is_admitted = roster.admit(&driver, expiry_s, visit, &self.line);
+        drop(roster);
+        if !is_admitted {
             self.line.revoke();
             return Err(Fault::InvalidToken);
         }
         self.shared.records.on_arrival(&self.line, &driver);
         self.listed = Some((driver, visit));
+        if self.is_direct {
+            self.line.session.set_attendant(&self.line);
+        }
         self.announce(ActivityKind::Arrived);
         // A review of the roster may have passed since the token was verified.
         self.line
-            .review(&self.shared.config.load(), &self.shared.wall_clock);
+            .review(&self.shared.config.load(), &self.shared.time);
         Ok(())
     }
 
@@ -243,15 +355,15 @@ impl SessionTask {
                     }
                 }
                 Report::Waits(waits) => self.shared.records.on_waits(&self.line, &waits),
+                Report::Latest(latest) => {
+                    if let Some(read) = &*self.shared.latest_reader.load()
+                        && let Some((driver, visit)) = &self.listed
+                    {
+                        read(driver, visit, *latest);
+                    }
+                }
                 Report::Ping(ping, mark) => self.take_ping(ping, mark),
-                Report::Item(
-                    ItemId {
-                        delivery,
-                        name: None,
-                    },
-                    bytes,
-                ) => self.announce(ActivityKind::Photo { delivery, bytes }),
-                Report::Item(id, bytes) => self.announce(ActivityKind::Item { id, bytes }),
+                Report::Item(id, bytes) => self.announce(ActivityKind::of_item(id, bytes)),
             }
         }
     }

@@ -52,7 +52,11 @@ impl Guard {
     /// The tunnel is listed before it is judged, so that no revocation falls between the two.
     pub(super) fn new(courier: Courier, tunnel: Tunnel) -> Self {
         let (shared, tunnel) = (&courier.0, Arc::new(tunnel));
-        (tunnel.session).with_connection(|it| it.set_valve(shared.valve.clone()));
+        tunnel.session.with_connection(|it| {
+            if it.alpn() != crate::ALPN {
+                it.set_valve(shared.valve.clone());
+            }
+        });
         for driver in &tunnel.drivers {
             shared.records.traces.follow(driver, &tunnel.session);
             let Tunnels(tunnels) = &mut shared.roster.lock().tunnels;

@@ -1,127 +1,152 @@
-//! Whether the backend knows who is revoked. While it does not, it acts for no driver.
+//! What a backend may do for drivers. Its lease is the only thing that decides this.
 
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use homing::Server;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Courier;
 
+/// One renewal may be slow, but new phones should go elsewhere well before the lease lapses.
+const IN_TOUCH: Duration = Duration::from_secs(5);
+
 pub(super) type Wait<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
-pub(super) struct Vetting {
-    serves: Limit,
-    in_touch: Limit,
-    read: Limit,
-    renewed: Notify,
-    server: OnceLock<Weak<Server>>,
+/// What its lease lets a backend do. See [`Courier::set_permit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permit {
+    /// Everything, since it follows no ledger.
+    Unlimited,
+    /// Nothing, since it has never held a lease and does not know who is revoked.
+    Pending,
+    /// It serves sessions, and until its term ends it also passes traffic to services and gateways.
+    Leased {
+        term_ends: Instant,
+        /// When it last read an open ledger.
+        read_at: Instant,
+    },
 }
 
-/// A time until which something holds, or none.
-struct Limit {
-    born: Instant,
-    /// In microseconds since `born`.
-    until_us: AtomicU64,
-}
+impl Permit {
+    fn admits(self) -> bool {
+        self != Self::Pending
+    }
 
-impl Limit {
-    fn none() -> Self {
-        Self {
-            born: Instant::now(),
-            until_us: AtomicU64::new(u64::MAX),
+    fn passes_traffic(self) -> bool {
+        match self {
+            Self::Leased { term_ends, .. } => Instant::now() < term_ends,
+            _ => self.admits(),
         }
     }
 
-    /// True if that changes it.
-    fn set(&self, until: Option<Instant>) -> bool {
-        let until_us = until.map_or(u64::MAX, |it| (it - self.born).as_micros() as u64);
-        self.until_us.swap(until_us, Ordering::AcqRel) != until_us
+    fn is_in_touch(self) -> bool {
+        match self {
+            Self::Leased { read_at, .. } => read_at.elapsed() < IN_TOUCH,
+            _ => self.admits(),
+        }
     }
+}
 
-    fn holds(&self) -> bool {
-        let until_us = self.until_us.load(Ordering::Acquire);
-        until_us == u64::MAX || (self.born.elapsed().as_micros() as u64) < until_us
-    }
+pub(super) struct Vetting {
+    permit: ArcSwap<Permit>,
+    changed: Notify,
+    server: OnceLock<Weak<Server>>,
 }
 
 impl Vetting {
     pub fn new() -> Self {
         Self {
-            serves: Limit::none(),
-            in_touch: Limit::none(),
-            read: Limit::none(),
-            renewed: Notify::new(),
+            permit: ArcSwap::from_pointee(Permit::Unlimited),
+            changed: Notify::new(),
             server: OnceLock::new(),
         }
     }
 
-    pub fn serve_until(&self, until: Option<Instant>) {
-        self.serves.set(until);
-        if self.is_serving() {
-            self.renewed.notify_waiters();
+    pub fn admits(&self) -> bool {
+        self.permit.load().admits()
+    }
+
+    pub fn passes_traffic(&self) -> bool {
+        self.permit.load().passes_traffic()
+    }
+
+    pub async fn until(self: Arc<Self>, holds: fn(&Self) -> bool) {
+        loop {
+            let changed = pin!(self.changed.notified());
+            if holds(&self) {
+                return;
+            }
+            changed.await;
         }
     }
 
     fn server(&self) -> Option<Arc<Server>> {
         self.server.get()?.upgrade()
     }
-
-    pub fn is_serving(&self) -> bool {
-        self.serves.holds()
-    }
-
-    pub async fn serving(self: Arc<Self>) {
-        loop {
-            let renewed = pin!(self.renewed.notified());
-            if self.is_serving() {
-                return;
-            }
-            renewed.await;
-        }
-    }
 }
 
-/// By these, whoever follows the ledger tells its outage from a cut of this backend alone.
 impl Courier {
     /// Names the server whose sessions it serves.
     pub fn attach(&self, server: &Arc<Server>) {
         self.0.vetting.server.get_or_init(|| Arc::downgrade(server));
     }
 
-    /// The fingerprints of its fleet's secrets, by which backends of two regions tell each other apart.
-    pub fn fleet_fingerprints(&self) -> Vec<[u8; 4]> {
-        let report = self.0.vetting.server().and_then(|it| it.reports().pop());
-        let secrets = report
-            .into_iter()
-            .flat_map(|it| it.secrets.new.into_iter().chain([it.secrets.old]));
-        secrets.map(|it| it.0).collect()
-    }
-
-    /// As [`Server::ledger_unread_for`].
-    pub fn ledger_unread_for(&self) -> Option<Duration> {
-        self.0.vetting.server()?.ledger_unread_for()
-    }
-
-    /// Says until when this backend counts as reading the ledger. `None`, as at the start, sets no limit.
-    pub fn set_in_touch_until(&self, until: Option<Instant>) {
-        self.0.vetting.in_touch.set(until);
-    }
-
-    /// As [`Server::note_ledger_read`], but a repeat costs nothing.
-    pub fn note_ledger_read(&self, at: Instant) {
-        if self.0.vetting.read.set(Some(at))
-            && let Some(server) = self.0.vetting.server()
-        {
-            server.note_ledger_read(at.into_std());
+    /// Says what this backend may do, which at the start is everything. First pass every revocation
+    /// that the lease has brought to [`Self::revoke`].
+    pub fn set_permit(&self, permit: Permit) {
+        let vetting = &self.0.vetting;
+        if *vetting.permit.swap(Arc::new(permit)) == permit {
+            return;
         }
+        vetting.changed.notify_waiters();
+        // A backend of cf46680e that is cut off holds its traffic only if it is told of these reads.
+        if let (Permit::Leased { read_at, .. }, Some(server)) = (permit, vetting.server()) {
+            server.set_note(read_at.into_std());
+        }
+    }
+
+    /// Whether new sessions are served. Until then they wait, with no welcome.
+    pub fn admits(&self) -> bool {
+        self.0.vetting.admits()
+    }
+
+    pub async fn admitting(&self) {
+        self.0.vetting.clone().until(Vetting::admits).await;
+    }
+
+    /// While this is false, streams to services fail and [guarded](Self::guard) gateways' sessions are held.
+    pub fn passes_traffic(&self) -> bool {
+        self.0.vetting.passes_traffic()
+    }
+
+    pub async fn passing_traffic(&self) {
+        self.0.vetting.clone().until(Vetting::passes_traffic).await;
+    }
+
+    /// If no driver has a session, refuses each as [`Busy`](crate::Fault::Busy) until [`Self::reopen`], and says so.
+    pub fn close_if_empty(&self) -> bool {
+        self.0.roster.lock().close_if_empty()
+    }
+
+    pub fn reopen(&self) {
+        self.0.roster.lock().is_closed = false;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.roster.lock().is_closed
+    }
+
+    /// As [`Server::has_stand_in`].
+    pub fn has_stand_in(&self) -> bool {
+        self.0.vetting.server().is_some_and(|it| it.has_stand_in())
     }
 
     /// While this is false its server should be impaired, so that new sessions go elsewhere.
     pub fn is_in_touch(&self) -> bool {
-        self.0.vetting.in_touch.holds()
+        self.0.vetting.permit.load().is_in_touch()
     }
 }

@@ -1,6 +1,7 @@
 //! The phone's work across drains, deaths and second sessions, on a virtual clock.
 
 mod items;
+mod latest;
 mod shelf;
 mod waits;
 mod world;
@@ -434,6 +435,7 @@ fn an_awaited_outcome_takes_one_round_trip_and_the_others_seldom_take_a_packet()
     // The phone's datagrams for 60 pings, ten seconds apart.
     let cost = |ping: Option<Contents>, has_updates: bool| {
         let mut world = connected(16);
+        world.dialer.set_watching(homing::Watching::Never);
         world.seen.datagrams = 0;
         for number in 0..60 {
             _ = ping.clone().map(|it| world.phone.send_ping(it).unwrap());

@@ -15,7 +15,7 @@ use homing_courier::protocol::{
     BackendSession, Contents, Outgoing, Phone, PhoneEvent, Report, Wait, test_photo,
 };
 use homing_courier::{
-    ALPN, Config, Fault, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
+    ALPN, Config, Fault, Latest, Mark, Name, PingOutcome, Refusal, TokenKey, UpdateError, UpdateId,
     UpdateOutcome,
 };
 
@@ -38,6 +38,8 @@ pub struct World {
     pub uplink_bits_per_s: u64,
     pub loss_percent: u64,
     pub is_reading: bool,
+    /// The transport sends what it can before the app hears its events, as it does under a real driver.
+    pub is_app_late: bool,
     /// Every backend's store fails these deliveries.
     pub unstorable: Vec<Name>,
     pub seen: Seen,
@@ -61,6 +63,8 @@ pub struct Seen {
     pub ping_outcomes: Vec<(u64, PingOutcome)>,
     pub shelf: Shelf,
     pub waits: Vec<Wait>,
+    /// Each with the microsecond at which a backend read it.
+    pub latest: Vec<(u64, Latest)>,
     pub faults: Vec<Fault>,
     /// How many the phone has sent.
     pub datagrams: u64,
@@ -142,6 +146,7 @@ impl World {
             uplink_bits_per_s: 5_000_000,
             loss_percent: 0,
             is_reading: true,
+            is_app_late: false,
             unstorable: Vec::new(),
             seen: Seen::default(),
             pings_settled: 0,
@@ -280,6 +285,10 @@ impl World {
             };
             _ = dialer.receive(now, route, Ecn::NotEct, &mut datagram);
         }
+        if self.is_app_late {
+            self.transmit();
+        }
+        let dialer = &mut self.dialer;
         if dialer.next_timeout().is_some_and(|at| at <= now) {
             dialer.handle_timeout(now);
         }
@@ -322,6 +331,11 @@ impl World {
             }
             self.seen.events.push((now, event));
         }
+        self.transmit();
+    }
+
+    fn transmit(&mut self) {
+        let (now, dialer) = (self.now, &mut self.dialer);
         let mut buffer = [0; MAX_DATAGRAM];
         while let Some((_, sent)) = dialer.poll_transmit(now, &mut buffer) {
             self.seen.datagrams += 1;
@@ -435,6 +449,7 @@ impl Backend {
                     seen.outcomes.push((id, answer.unwrap()));
                 }
                 Report::Waits(waits) => seen.waits.extend(waits),
+                Report::Latest(latest) => seen.latest.push((now_us, *latest)),
                 Report::Item(..) => {}
             }
         }

@@ -13,6 +13,8 @@ use tokio::sync::watch;
 pub struct Depot {
     /// While it is true, the sessions' tasks get no turn, though the transport does.
     pub is_lagging: watch::Sender<bool>,
+    /// Only a session that is served by its task alone can lag.
+    may_lag: bool,
     pub root: TempDir,
     pub store: PhotoStore,
     pub courier: Courier,
@@ -50,6 +52,14 @@ pub async fn soon<T>(future: impl Future<Output = T>) -> T {
 
 impl Depot {
     pub async fn start(config: Config) -> (Self, Server) {
+        Self::start_as(config, false).await
+    }
+
+    pub async fn start_able_to_lag(config: Config) -> (Self, Server) {
+        Self::start_as(config, true).await
+    }
+
+    async fn start_as(config: Config, may_lag: bool) -> (Self, Server) {
         let root = tempfile::tempdir().unwrap();
         let store = PhotoStore::open(root.path()).unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -59,6 +69,7 @@ impl Depot {
             address: socket.local_addr().unwrap(),
             switch: watch::Sender::default(),
             is_lagging: watch::Sender::default(),
+            may_lag,
             root,
             store,
         };
@@ -73,7 +84,17 @@ impl Depot {
         let config =
             homing::tls::server_config(vec![self.identity.cert.der().clone()], key, ALPN).unwrap();
         let (courier, is_lagging) = (self.courier.clone(), self.is_lagging.subscribe());
-        let serve = move |session| lag(courier.clone().serve(session), is_lagging.clone());
+        let may_lag = self.may_lag;
+        let serve = move |session| {
+            match may_lag {
+                true => drop(tokio::spawn(lag(
+                    courier.clone().serve(session),
+                    is_lagging.clone(),
+                ))),
+                false => courier.clone().spawn(session),
+            }
+            async {}
+        };
         let server = Server::bind(([127, 0, 0, 1], 0).into(), config, serve).unwrap();
         self.switch
             .send_modify(|switch| switch.backends.push(server.local_addr()));

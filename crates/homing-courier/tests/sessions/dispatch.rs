@@ -1,8 +1,8 @@
 //! What the operator's code is told of drivers and of its updates.
 
 use homing_courier::{
-    Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault, Ping,
-    PingOutcome, PingOwner, TokenKey, UpdateError, UpdateId, UpdateOutcome,
+    Activity, ActivityKind, ClientError, Config, Courier, CourierClient, Departure, Fault, Permit,
+    Ping, PingOutcome, PingOwner, Poster, TokenKey, UpdateError, UpdateId, UpdateOutcome,
 };
 use tokio::sync::mpsc;
 
@@ -80,6 +80,48 @@ async fn an_update_is_read_only_when_the_application_takes_it() {
 }
 
 #[tokio::test]
+async fn posted_updates_go_out_in_order_and_each_has_one_fate() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
+    soon(courier.upload(1.into(), vec![0])).await.unwrap();
+    let (mut poster, recipient) = (Poster::default(), depot.courier.recipient(&driver()));
+    let mut post = |tag: u64, update: Vec<u8>| {
+        let update = (id(tag).into(), update.into());
+        poster.post(recipient.as_ref().unwrap(), update, (tag, true));
+    };
+    (0..100).for_each(|tag| post(tag, vec![tag as u8]));
+    // No worker has been woken, and yet this one must not overtake them.
+    let direct = (depot.courier).send_numbered_update(&driver(), id(100), &[100]);
+    (101..200).for_each(|tag| post(tag, vec![tag as u8]));
+    post(200, vec![0; 1 << 20]);
+    post(201, b"never confirmed".into());
+    poster.flush();
+    drop(recipient);
+    for tag in 0..200 {
+        assert_eq!(soon(updates.recv()).await, Some(vec![tag]));
+        updates.confirm();
+    }
+    assert_eq!(soon(direct.unwrap()).await, UpdateOutcome::Read);
+
+    let mut fates = Vec::new();
+    let mut gather = async |count| {
+        while fates.len() < count {
+            soon(poster.rung()).await;
+            poster.take_fates(&mut fates);
+        }
+    };
+    gather(200).await;
+    drop(courier);
+    gather(201).await;
+    fates.sort_by_key(|it| it.0);
+    let read = (0..100).chain(101..200);
+    let mut expected = Vec::from_iter(read.map(|tag| (tag, Ok(UpdateOutcome::Read))));
+    expected.push((200, Err(UpdateError::TooLarge)));
+    expected.push((201, Ok(UpdateOutcome::Unknown)));
+    assert_eq!(fates, expected);
+}
+
+#[tokio::test]
 async fn an_update_whose_session_ends_is_unknown_and_the_next_finds_no_session() {
     let (depot, _server) = Depot::start(config()).await;
     let (courier, _unread) = CourierClient::new(depot.client(), &token(u64::MAX));
@@ -119,59 +161,54 @@ async fn a_revoked_driver_is_closed_and_kept_out_until_a_later_token() {
 }
 
 #[tokio::test]
-async fn what_a_driver_sends_waits_unconfirmed_while_the_backend_cannot_tell_who_is_revoked() {
+async fn a_driver_waits_unconfirmed_until_the_backend_has_held_a_lease() {
     for is_revoked in [false, true] {
         let (depot, _server) = Depot::start(config()).await;
-        let mut activities = observe(&depot.courier);
+        let activities = observe(&depot.courier);
+        depot.courier.set_permit(Permit::Pending);
         let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
-        soon(courier.ping_confirmed(b"before")).await.unwrap();
-        for _ in ["arrival", "ping"] {
-            next(&mut activities).await;
-        }
-        depot.courier.serve_until(Some(tokio::time::Instant::now()));
         let mut confirmed = std::pin::pin!(courier.ping_confirmed(b"meanwhile"));
         let early = tokio::time::timeout(std::time::Duration::from_millis(500), &mut confirmed);
         assert!(early.await.is_err() && activities.is_empty());
-        let sent = depot.courier.send_update(&driver(), b"route");
-        assert_eq!(sent, Err(UpdateError::Backlog));
         if is_revoked {
             depot.courier.revoke(&driver(), u64::MAX);
         }
-        depot.courier.serve_until(None);
-        let is_ping = matches!(next(&mut activities).await, ActivityKind::Ping { .. });
-        assert_eq!(is_ping, !is_revoked);
-        if !is_revoked {
+        // Its term has ended at once, which holds no ping.
+        let now = tokio::time::Instant::now();
+        depot.courier.set_permit(Permit::Leased {
+            term_ends: now,
+            read_at: now,
+        });
+        if is_revoked {
+            let late = tokio::time::timeout(std::time::Duration::from_millis(500), confirmed);
+            assert!(!matches!(late.await, Ok(Ok(_))) && activities.is_empty());
+        } else {
             soon(confirmed).await.unwrap();
         }
     }
 }
 
 #[tokio::test]
-async fn an_acknowledged_ping_is_read_though_the_backend_then_stops_serving_or_drops_the_key() {
-    for drops_key in [false, true] {
-        let (depot, _server) = Depot::start(config()).await;
-        let (mut activities, client) = (observe(&depot.courier), depot.client());
-        let (courier, _) = CourierClient::new(client.clone(), &token(u64::MAX));
-        assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
-        depot.is_lagging.send_replace(true);
-        courier.ping(&[0; 1000]).await.unwrap();
-        // A phone that keeps no pings would now forget this one.
-        let session = client.session().await.unwrap();
-        let outstanding = || session.with_connection(|it| it.watch_delivery(homing::StreamId(0)));
-        soon(async {
-            while outstanding().is_none_or(|it| it.start < 1000 || !it.is_empty()) {
-                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-            }
-        })
-        .await;
-        match drops_key {
-            true => (depot.courier).set_config(Config::new(TokenKey::new(&[2; 32]))),
-            false => depot.courier.serve_until(Some(tokio::time::Instant::now())),
+async fn an_acknowledged_ping_is_read_though_the_backend_then_drops_the_key() {
+    let (depot, _server) = Depot::start_able_to_lag(config()).await;
+    let (mut activities, client) = (observe(&depot.courier), depot.client());
+    let (courier, _) = CourierClient::new(client.clone(), &token(u64::MAX));
+    assert_eq!(next(&mut activities).await, ActivityKind::Arrived);
+    depot.is_lagging.send_replace(true);
+    courier.ping(&[0; 1000]).await.unwrap();
+    // A phone that keeps no pings would now forget this one.
+    let session = client.session().await.unwrap();
+    let outstanding = || session.with_connection(|it| it.watch_delivery(homing::StreamId(0)));
+    soon(async {
+        while outstanding().is_none_or(|it| it.start < 1000 || !it.is_empty()) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
-        depot.is_lagging.send_replace(false);
-        let heard = next(&mut activities).await;
-        assert!(matches!(heard, ActivityKind::Ping { .. }), "{heard:?}");
-    }
+    })
+    .await;
+    (depot.courier).set_config(Config::new(TokenKey::new(&[2; 32])));
+    depot.is_lagging.send_replace(false);
+    let heard = next(&mut activities).await;
+    assert!(matches!(heard, ActivityKind::Ping { .. }), "{heard:?}");
 }
 
 struct Owner(mpsc::UnboundedSender<Ping>);

@@ -1,7 +1,7 @@
 //! Streams to named services, beside the courier's own work.
 
 use homing::{RecvStream, SendStream, StreamError};
-use homing_courier::{CourierClient, ServiceCode, ServiceStream};
+use homing_courier::{CourierClient, Permit, ServiceCode, ServiceStream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::depot::{Depot, config, soon, token};
@@ -41,6 +41,36 @@ async fn a_backend_with_no_services_says_so() {
         soon(recv.cut_off()).await,
         StreamError::Reset(ServiceCode::Unknown as u64)
     );
+}
+
+#[tokio::test]
+async fn after_the_term_no_stream_reaches_a_service_and_pings_go_on() {
+    let (depot, _server) = Depot::start(config()).await;
+    let (handed, mut streams) = tokio::sync::mpsc::unbounded_channel();
+    depot
+        .courier
+        .set_services(move |it| handed.send(it).unwrap());
+    let (courier, _) = CourierClient::new(depot.client(), &token(u64::MAX));
+    let (mut send, recv) = open(&courier).await;
+    send.write_all(b"ab").await.unwrap();
+    let mut served = soon(streams.recv()).await.unwrap();
+    assert_eq!(soon(served.recv.read_u8()).await.unwrap(), b'a');
+
+    let now = tokio::time::Instant::now();
+    depot.courier.set_permit(Permit::Leased {
+        term_ends: now,
+        read_at: now,
+    });
+    assert!(served.recv.read_u8().await.is_err() && served.send.write_all(b"c").await.is_err());
+    let reset = |code: ServiceCode| StreamError::Reset(code as u64);
+    assert_eq!(soon(recv.cut_off()).await, reset(ServiceCode::Broken));
+    let (_send, recv) = open(&courier).await;
+    assert_eq!(soon(recv.cut_off()).await, reset(ServiceCode::Unreachable));
+    soon(courier.ping_confirmed(b"here")).await.unwrap();
+
+    depot.courier.set_permit(Permit::Unlimited);
+    depot.courier.set_services(echo);
+    assert_echoes(&mut open(&courier).await, 1).await;
 }
 
 #[tokio::test]

@@ -6,14 +6,22 @@ use std::time::Duration;
 use homing_ledger::Revocation;
 
 use super::PAGE;
+use super::roster::SHARDS;
 use crate::message::{BackendId, Message, Purpose, Push};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How much longer a call that tells of a commit waits for the roll. That ledger is only slow.
 const ROLL_PATIENCE: Duration = Duration::from_secs(3);
-/// Calls are this far apart for each backend, so a caller gets at most 1,000 answers a second.
-const GAP_PER_BACKEND: Duration = Duration::from_millis(1);
+/// A call that no request waits for comes so many gaps after the last. Some phone is always silent.
+const IDLE_GAPS: u32 = 16;
 const MAX_HELD_BYTES: usize = 32 << 20;
+
+/// The least time between one backend's calls. It then gets at most 1,000 answers a second, and no backend of a fleet
+/// of 16 or more hears over 250 calls a second from the keepers.
+fn gap(backends: usize) -> Duration {
+    let keepers = backends.min(SHARDS);
+    Duration::from_millis(backends.max(keepers * (keepers / 4).min(4)) as u64)
+}
 
 #[derive(Default)]
 pub struct Calls {
@@ -21,7 +29,8 @@ pub struct Calls {
     planned: VecDeque<Call>,
     open: VecDeque<Call>,
     made: u64,
-    next_at: Duration,
+    /// When the next may be made if a request waits for it, and if none does.
+    next_at: [Duration; 2],
     held_bytes: usize,
 }
 
@@ -36,6 +45,7 @@ pub struct Call {
     /// Only a roll that the ledger has read since this time says whose answers are needed.
     pub roll_since: Duration,
     pub answered: BTreeSet<BackendId>,
+    is_awaited: bool,
     expires: Duration,
     made_at: Duration,
 }
@@ -59,8 +69,7 @@ impl Calls {
 
     /// Has the next call ask where a driver is, though no update waits.
     pub fn ask(&mut self, driver: String) {
-        let call = self.with_room(Duration::ZERO);
-        call.pushes.entry(driver).or_default();
+        self.last_with_room().pushes.entry(driver).or_default();
     }
 
     /// Has a call carry a revocation that is committed, and gives that call's number.
@@ -101,9 +110,10 @@ impl Calls {
 
     /// The next call to send to everyone, if one is due.
     pub fn make(&mut self, now: Duration, backends: usize) -> Option<Message> {
-        let mut call = self.planned.pop_front_if(|_| now >= self.next_at)?;
+        self.due_at().filter(|&it| now >= it)?;
+        let mut call = self.planned.pop_front()?;
         self.made += 1;
-        self.next_at = now + GAP_PER_BACKEND * backends as u32;
+        self.next_at = [1, IDLE_GAPS].map(|gaps| now + gap(backends) * gaps);
         (call.made_at, call.expires) = (now, now + PATIENCE);
         let message = Message::Call {
             number: call.number,
@@ -145,9 +155,13 @@ impl Calls {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        let next = self.planned.front().map(|_| self.next_at);
         let expiry = self.open.iter().map(|call| call.expires).min();
-        next.into_iter().chain(expiry).min()
+        self.due_at().into_iter().chain(expiry).min()
+    }
+
+    fn due_at(&self) -> Option<Duration> {
+        let is_idle = !self.planned.front()?.is_awaited && self.planned.len() == 1;
+        Some(self.next_at[usize::from(is_idle)])
     }
 
     pub fn made(&self) -> u64 {
@@ -161,6 +175,12 @@ impl Calls {
     }
 
     fn with_room(&mut self, roll_since: Duration) -> &mut Call {
+        let call = self.last_with_room();
+        (call.roll_since, call.is_awaited) = (call.roll_since.max(roll_since), true);
+        call
+    }
+
+    fn last_with_room(&mut self) -> &mut Call {
         let is_full =
             |call: &Call| call.pushes.len() + call.revocations.len() + call.kept.len() >= PAGE;
         if self.planned.back().is_none_or(is_full) {
@@ -169,8 +189,6 @@ impl Calls {
                 ..Call::default()
             });
         }
-        let call = self.planned.back_mut().expect("one was just added");
-        call.roll_since = call.roll_since.max(roll_since);
-        call
+        self.planned.back_mut().expect("one was just added")
     }
 }

@@ -1,12 +1,11 @@
 //! Whether what an agent reads may have waited for it through a pause of its process.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use crate::backlog;
 
 /// An agent that has not run for this long was paused.
-const PAUSE: Duration = Duration::from_millis(450);
+pub const PAUSE: Duration = Duration::from_millis(450);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -14,8 +13,6 @@ pub struct Pauses {
     /// When it woke, until NATS has brought back a heartbeat that it sent since.
     woke_at: Option<Duration>,
     clear_at: Duration,
-    /// From the start of the last pause until what waited in the process's sockets has been read.
-    unread: Range<Duration>,
 }
 
 impl Pauses {
@@ -24,7 +21,6 @@ impl Pauses {
         let ran_at = std::mem::replace(&mut self.ran_at, now);
         let has_woken = now > ran_at + PAUSE;
         if has_woken {
-            self.unread = ran_at..now + PAUSE;
             self.woke_at = Some(now);
         }
         has_woken
@@ -34,14 +30,6 @@ impl Pauses {
     pub fn hear_echo(&mut self, now: Duration, sent_at: Duration) {
         if self.woke_at.take_if(|woke| *woke <= sent_at).is_some() {
             self.clear_at = now + backlog::STALE;
-        }
-    }
-
-    /// The earliest that something may have come which the process read at this time.
-    pub fn earliest(&self, read_at: Duration) -> Duration {
-        match self.unread.contains(&read_at) {
-            true => self.unread.start,
-            false => read_at,
         }
     }
 

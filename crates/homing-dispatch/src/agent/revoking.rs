@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use homing_ledger::{Announced, Renewed, Revocation, Revoke, Revoked};
 
-use super::calls::Call;
 use super::{Agent, Host};
 use crate::lease::{Outcome, Query};
 use crate::message::{Answer, BackendId, Message, Verdict};
@@ -32,8 +31,6 @@ struct Committed {
     at: Duration,
     /// The roll call that carries it.
     call: u64,
-    /// The backends with no lease that answered that call, and so have it whatever else they lack.
-    told: Vec<BackendId>,
 }
 
 impl<H: Host> Agent<H> {
@@ -67,7 +64,6 @@ impl<H: Host> Agent<H> {
         match outcome {
             Outcome::Renewed(renewed) => self.renewed(now, renewed),
             Outcome::Changed => self.lease.renew_soon(),
-            Outcome::SaidGoodbye(backend) => self.leaseless.forget(backend),
             Outcome::Mended(revoked) => {
                 let news = self.lease.mended(now, revoked);
                 news.iter().for_each(|it| self.host.enforce(it));
@@ -94,17 +90,8 @@ impl<H: Host> Agent<H> {
     }
 
     /// Every backend of the roll has answered this call. Those of `lapsed` have not.
-    pub(super) fn confirm_call(&mut self, call: u64, lapsed: &[BackendId]) {
-        self.confirm(|it| it.call == call, lapsed);
-    }
-
-    /// A backend that answered a call has its revocations, whoever else did not answer.
-    pub(super) fn note_told(&mut self, call: &Call) {
-        let members = &self.lease.last_roll().members;
-        let told = (call.answered.iter()).filter(|it| !members.contains_key(&it.0));
-        for it in (self.revoking.committed.iter_mut()).filter(|it| it.call == call.number) {
-            it.told.extend(told.clone());
-        }
+    pub(super) fn confirm_call(&mut self, now: Duration, call: u64, lapsed: &[BackendId]) {
+        self.confirm(now, |it| it.call == call, lapsed);
     }
 
     pub(super) fn expire_revocations(&mut self, now: Duration) {
@@ -118,6 +105,9 @@ impl<H: Host> Agent<H> {
     fn renewed(&mut self, now: Duration, renewed: Option<Renewed>) {
         let news = self.lease.renewed(now, renewed);
         news.to_enforce.iter().for_each(|it| self.host.enforce(it));
+        if news.reopens {
+            self.host.reopen();
+        }
         if let Some(lease) = news.granted {
             self.host.announce_again(lease);
         }
@@ -129,15 +119,14 @@ impl<H: Host> Agent<H> {
         (news.to_announce.iter()).for_each(|it| self.host.announce_end(it));
         self.conclude_calls(now);
         if let Some(roll) = self.lease.recent_roll(now) {
-            for backend in self.leaseless.take_lost(now, roll) {
-                self.host.query(Query::Vanished(backend));
-            }
-            let (lapsed, applied) = (self.beyond(roll, |_| false), self.lease.least_applied());
+            let lapsed = Vec::from_iter(roll.lapsed.keys().copied().map(BackendId));
+            let applied = self.lease.least_applied();
             let read = self.revoking.committed.iter().map(|it| it.at);
             let read_by = read
                 .take_while(|&at| self.lease.roll_since(at).is_some())
                 .last();
             self.confirm(
+                now,
                 |it| Some(it.at) <= read_by && it.revision <= applied,
                 &lapsed,
             );
@@ -165,30 +154,24 @@ impl<H: Host> Agent<H> {
             revision: revoked.revision,
             at: now,
             call,
-            told: Vec::new(),
         }));
     }
 
-    /// Whether a backend with no lease would serve on with an older list if the ledger failed now.
-    /// Its last word came through NATS, so no later than it was heard.
-    fn would_serve_on(&self, backend: BackendId) -> bool {
-        let heard_at = (self.roster).heard_without(backend, self.lease.revocations.digest());
-        heard_at.is_some_and(|at| !self.lease.has_outlasted_word(at))
-    }
-
-    fn confirm(&mut self, is_enforced: impl Fn(&Committed) -> bool, lapsed: &[BackendId]) {
-        let behind = Vec::from_iter(lapsed.iter().filter(|&&it| self.would_serve_on(it)));
-        let is_enforced =
-            |it: &Committed| is_enforced(it) && behind.iter().all(|id| it.told.contains(id));
-        // A backend that is cut off takes a slow ledger for an outage, and serves on.
-        let do_others_hold = lapsed.is_empty() || self.lease.reads_promptly();
+    fn confirm(
+        &mut self,
+        now: Duration,
+        is_enforced: impl Fn(&Committed) -> bool,
+        lapsed: &[BackendId],
+    ) {
+        let terms_end_in = self.lease.terms_end_within(now, lapsed);
         for it in self.revoking.committed.extract_if(.., |it| is_enforced(it)) {
             // Another request may have overridden it meanwhile. A retry then learns which stands.
             let in_force = self.lease.revocations.get(&it.revocation.driver);
             let stands = in_force.is_some_and(|own| own.until_s == it.revocation.until_s);
-            let answer = match stands && do_others_hold {
+            let answer = match stands {
                 true => Answer {
                     lapsed: lapsed.to_vec(),
+                    terms_end_in,
                     ..Answer::numbered(Verdict::Revoked, Some(it.revocation.sequence))
                 },
                 false => Verdict::Unknown.into(),

@@ -1,7 +1,6 @@
 //! The backends that are heard over NATS, and which of them keeps each shard of the directory.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use crate::message::{BackendId, Heartbeat, hash, mix};
@@ -10,8 +9,6 @@ use crate::message::{BackendId, Heartbeat, hash, mix};
 pub const SHARDS: usize = 64;
 /// A silent backend keeps its place for this long. By then NATS has given up a route that was only slow.
 const SILENCE: Duration = Duration::from_millis(4500);
-/// How long the last heartbeat of each is remembered. Revocations need it for well over a term.
-const MEMORY: Duration = Duration::from_secs(30);
 /// A backend is silent once two of its heartbeats are this late.
 const LATENESS: Duration = Duration::from_millis(1500);
 
@@ -26,17 +23,14 @@ pub struct Roster {
     /// their shards and drivers, since to move those would add to the load that may be the cause.
     late: BTreeMap<BackendId, Member>,
     keepers: [BackendId; SHARDS],
-    /// When each was last heard, if lately, and the digest of its revocations then.
-    last_heard: BTreeMap<BackendId, (Duration, u64)>,
 }
 
 struct Member {
+    /// A time before its latest heartbeat was sent, or zero.
+    heard_at: Duration,
     expires: Duration,
     leaving: bool,
     has_roll: bool,
-    old_server: Option<u64>,
-    /// From its first heartbeat to its latest.
-    heard: Range<Duration>,
 }
 
 impl Roster {
@@ -46,19 +40,16 @@ impl Roster {
             members: BTreeMap::new(),
             late: BTreeMap::new(),
             keepers: [own; SHARDS],
-            last_heard: BTreeMap::new(),
         }
     }
 
     /// Says whether the backend is new.
     pub fn hear(&mut self, now: Duration, id: BackendId, heartbeat: &Heartbeat) -> bool {
-        self.last_heard.insert(id, (now, heartbeat.revocations));
         let member = Member {
+            heard_at: self.heard_at(id),
             expires: now + Duration::from_millis(heartbeat.every_ms.into()) * 2 + LATENESS,
             leaving: heartbeat.leaving,
             has_roll: heartbeat.has_roll,
-            old_server: heartbeat.old_server,
-            heard: self.members.get(&id).map_or(now, |it| it.heard.start)..now,
         };
         let before = self.members.insert(id, member).or(self.late.remove(&id));
         let before = before.map(|old| old.leaving);
@@ -84,7 +75,6 @@ impl Roster {
 
     /// `is_alive` says whether the ledger vouches for a backend.
     pub fn expire(&mut self, now: Duration, is_alive: impl Fn(BackendId) -> bool) {
-        self.last_heard.retain(|_, (at, _)| now < *at + MEMORY);
         let before = self.members.len() + self.late.len();
         (self.late).extend(self.members.extract_if(.., |_, it| now >= it.expires));
         (self.late).retain(|&id, it| is_alive(id) && now < it.expires + SILENCE);
@@ -118,18 +108,21 @@ impl Roster {
         (self.members.iter()).any(|(&id, it)| id != self.own && it.has_roll)
     }
 
-    /// When the backend was last heard, if that was lately and its revocations were not these.
-    pub fn heard_without(&self, id: BackendId, revocations: u64) -> Option<Duration> {
-        let &(at, digest) = self.last_heard.get(&id)?;
-        (digest != revocations).then_some(at)
-    }
-
     pub fn keepers(&self) -> [BackendId; SHARDS] {
         self.keepers
     }
 
     pub fn contains(&self, id: BackendId) -> bool {
         self.members.contains_key(&id)
+    }
+
+    pub fn set_heard_at(&mut self, id: BackendId, time: Duration) {
+        self.members.entry(id).and_modify(|it| it.heard_at = time);
+    }
+
+    /// It is zero for a backend that is not heard.
+    pub fn heard_at(&self, id: BackendId) -> Duration {
+        (self.members.get(&id)).map_or(Duration::ZERO, |it| it.heard_at)
     }
 
     pub fn late_keepers(&self) -> Vec<BackendId> {
@@ -141,25 +134,9 @@ impl Roster {
         )
     }
 
-    /// The late backends on this old server, of whose hearers there this backend is the first.
-    pub fn late_beside(&self, server: u64) -> impl Iterator<Item = BackendId> {
-        let is_there = move |it: &(&BackendId, &Member)| it.1.old_server == Some(server);
-        let is_own = move |late: &Member| {
-            let mut before = self.members.range(..self.own).filter(is_there);
-            before.all(|it| it.1.heard.start >= late.heard.end)
-        };
-        let late = self.late.iter().filter(is_there);
-        late.filter_map(move |(&id, it)| is_own(it).then_some(id))
-    }
-
     /// Whether a message to the backend may arrive, however late.
     pub fn may_reach(&self, id: BackendId) -> bool {
         self.contains(id) || self.late.contains_key(&id)
-    }
-
-    /// Each of those, with this one.
-    pub fn reachable(&self) -> impl Iterator<Item = BackendId> {
-        self.members.keys().chain(self.late.keys()).copied()
     }
 
     /// The other backends that are not leaving.

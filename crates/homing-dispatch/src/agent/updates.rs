@@ -15,6 +15,8 @@ use crate::message::{
 pub const MAX_MISSES: u8 = 4;
 /// A dispatcher takes an app that has gone unheard for longer to be dead.
 const LIVING: Duration = Duration::from_secs(25);
+/// A backend turns to keepers for slow phones once in this time, for each so many backends that it hears.
+const SEARCH_GAP: (Duration, usize) = (Duration::from_millis(40), 32);
 
 impl<H: Host> Agent<H> {
     /// Takes an update from a dispatcher.
@@ -24,7 +26,6 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update whose driver this backend keeps.
     pub fn route(&mut self, now: Duration, mut push: Push) {
-        self.keeping.keys.recall(&mut push);
         let places = self.hints.places(&push.driver);
         push.others = places.filter(|&id| self.roster.may_reach(id)).collect();
         if let Some(newest) = push.others.pop() {
@@ -45,14 +46,11 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update for a driver who may be here.
     pub fn deliver(&mut self, now: Duration, mut push: Push) {
-        self.keeping.keys.recall(&mut push);
         if push.direct && self.outranked.contains_key(&push.driver) {
             push.direct = false;
             return self.push(now, push);
         }
-        let fresh = self
-            .unless_stale(now, push)
-            .and_then(|it| self.trace(now, it));
+        let fresh = self.unless_stale(now, push);
         if let Some(push) = fresh.and_then(|it| self.check(now, it)) {
             self.hand_over(now, push);
         }
@@ -65,11 +63,6 @@ impl<H: Host> Agent<H> {
             Purpose::Presence => return self.sight(now, push),
             Purpose::KeptUpdate { .. } if self.would_overtake(now, &mut push) => {
                 return self.delivered(now, push, Verdict::BackedUp);
-            }
-            Purpose::KeptUpdate { .. }
-                if !push.sent && self.keeping.mailboxes.has_refused(&push) =>
-            {
-                return self.tell(&push, Verdict::Superseded);
             }
             _ => {}
         }
@@ -114,17 +107,25 @@ impl<H: Host> Agent<H> {
 
     /// Takes what became of an update here. `Offline` means only that there was no session.
     pub fn delivered(&mut self, now: Duration, mut push: Push, verdict: Verdict) {
+        if let Some(number) = push.spread {
+            return self.spread_to(number, push, verdict);
+        }
+        if push.direct
+            && matches!(verdict, Verdict::BackedUp | Verdict::Unknown)
+            && !self.outranked.contains_key(&push.driver)
+            && !self.detours.take(now, self.search_gap())
+        {
+            push.direct = false;
+            push.sent |= verdict == Verdict::Unknown;
+            return self.deliver(now, push);
+        }
         // Only a session's end removes its hint, since a phone that is slow is still the driver's.
         let news = match verdict {
             Verdict::Offline => Some(Message::Gone(push.driver.clone())),
-            Verdict::BackedUp | Verdict::Unknown => {
-                (push.others.is_empty()).then(|| Message::Unanswered(push.driver.clone()))
-            }
+            Verdict::BackedUp | Verdict::Unknown => (push.others.is_empty()
+                && self.reports.take(now, self.search_gap()))
+            .then(|| Message::Unanswered(push.driver.clone())),
             Verdict::Read => return self.retire(now, push),
-            Verdict::Superseded if push.purpose == Purpose::Update && !push.sent => {
-                self.keeping.mailboxes.refuse(&push);
-                return self.tell(&push, verdict);
-            }
             _ => return self.answer(&push, verdict),
         };
         if let Some(news) = news {
@@ -143,6 +144,12 @@ impl<H: Host> Agent<H> {
             push.misses += 1;
             self.push(now, push);
         }
+    }
+
+    /// A keeper may know another session of a silent phone's driver. But if many are silent, that is not the cause,
+    /// and to take each of them to NATS would add to the load that may be.
+    fn search_gap(&self) -> Duration {
+        SEARCH_GAP.0 * self.roster.count().div_ceil(SEARCH_GAP.1).max(1) as u32
     }
 
     /// Tells the keeper that a session of the driver's has begun or ended here.

@@ -6,16 +6,16 @@ use std::time::Duration;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::jetstream::{ANSWER_LIMIT, Api, LOSES, REQUESTS, Unanswered, loses};
-use super::message::Kind;
+use super::jetstream::{ANSWER_LIMIT, Api, CREATE, REQUESTS, Unanswered};
+use super::message::{Feed, Kind};
 use super::streams::Streams;
-use crate::nats::{Access, Client, ServerAddr};
+use crate::nats::{Access, ServerAddr};
 use crate::subject::Prefix;
 
 /// Where there is no stream, nothing may answer at all.
 const GLANCE: Duration = Duration::from_secs(1);
 /// Only NATS's system account can read `sync_interval`.
-const SYNC_ADVICE: &str = "NATS can lose what it has acknowledged in a power cut, unless each server has sync_interval: always, which NATS 2.9 lacks and which cannot be read from here";
+const SYNC_ADVICE: &str = "NATS can lose what it has acknowledged in a power cut, unless each server has sync_interval: always, which cannot be read from here";
 
 #[derive(Debug, Default)]
 pub struct StreamReport {
@@ -45,30 +45,19 @@ impl Streams {
         access: Access,
         prefix: &Prefix,
     ) -> StreamReport {
-        let client = Client::default();
-        let run = (client.clone()).run(servers, access, "homing check".into(), |_| ());
-        let api = Api {
-            client: &client,
-            prefix,
-            domain: self.domain(),
-        };
-        tokio::select! {
-            never = run => match never {},
-            report = self.ask(api) => report,
-        }
+        let ask = async |api: Api<'_>| self.ask(api).await;
+        self.visit((servers, access), prefix, ask).await
     }
 
     async fn ask(&self, api: Api<'_>) -> StreamReport {
         let mut report = StreamReport::default();
-        for (name, kinds) in self.kinds_by_name() {
-            match name {
-                Some(name) => self.judge(&api, name, &kinds, &mut report).await,
-                None => report.lines.extend(describe_unkept(&api, &kinds).await),
-            }
+        for (name, feeds) in self.feeds_by_name() {
+            self.judge(&api, name, &feeds, &mut report).await;
         }
-        if Kind::ALL.iter().any(|&it| self.of(it).is_some()) {
-            report.lines.push(SYNC_ADVICE.into());
+        if self.of(Kind::Ping).is_none() && self.pack_parts() == 0 {
+            report.lines.extend(describe_unkept_pings(&api).await);
         }
+        report.lines.push(SYNC_ADVICE.into());
         for domain in BTreeSet::from(["", api.domain]) {
             for fault in intrusions(Api { domain, ..api }).await {
                 if !report.faults.contains(&fault) {
@@ -79,29 +68,30 @@ impl Streams {
         report
     }
 
-    async fn judge(&self, api: &Api<'_>, name: &str, kinds: &[Kind], report: &mut StreamReport) {
+    async fn judge(&self, api: &Api<'_>, name: &str, feeds: &[Feed], report: &mut StreamReport) {
         let config = match api.describe(name).await {
             Ok(config) => config,
             Err(Unanswered::NoSuchStream) => {
-                return report.faults.push(format!("there is no stream {name}"));
+                return report
+                    .faults
+                    .push(format!("there is no stream {name}: {CREATE}"));
             }
             Err(Unanswered::Error(error)) => return report.doubts.push(format!("{name}: {error}")),
             Err(Unanswered::Denied(subject)) => {
-                (report.faults).extend(loses(None, api.client).then(|| format!("{name} {LOSES}")));
                 return (report.lines).push(format!(
                     "{name} is not checked, since this user may not publish to {subject}"
                 ));
             }
             Err(Unanswered::Silence) => {
                 return report.doubts.push(match api.domain {
-                    "" => format!("JetStream gives no answer about {name}"),
+                    "" => format!("JetStream gives no answer about {name}: turn it on in NATS, or mend the way there"),
                     domain => format!(
                         "JetStream gives no answer about {name} from the domain {domain:?}: mend the way there, or set dispatch.streams.domain to the stream's own"
                     ),
                 });
             }
         };
-        let faults = config.faults(kinds, api.prefix).into_iter();
+        let faults = config.faults(feeds, api.prefix).into_iter();
         (report.faults).extend(faults.map(|fault| format!("{name} {fault}")));
         if let Ok(Account { domain }) = api.ask("INFO", "", ANSWER_LIMIT).await
             && domain != self.domain()
@@ -110,14 +100,14 @@ impl Streams {
                 "{name} is in the domain {domain:?}: set dispatch.streams.domain to that"
             ));
         }
-        (report.lines).push(format!("{name} keeps {}", list(kinds)));
+        (report.lines).push(format!("{name} keeps {}", list(feeds)));
         let risks = config.risks().into_iter();
         (report.lines).extend(risks.map(|risk| format!("{name} {risk}")));
     }
 }
 
 /// The streams that have any of these subjects.
-async fn streams_on(api: &Api<'_>, subject: &str) -> Option<Vec<String>> {
+pub(super) async fn streams_on(api: &Api<'_>, subject: &str) -> Option<Vec<String>> {
     let question = json!({"subject": subject}).to_string();
     let names: Names = api.ask("STREAM.NAMES", &question, GLANCE).await.ok()?;
     Some(names.streams.unwrap_or_default())
@@ -143,24 +133,17 @@ async fn intrusions(api: Api<'_>) -> Vec<String> {
     faults
 }
 
-async fn describe_unkept(api: &Api<'_>, kinds: &[Kind]) -> Vec<String> {
-    let mut lines = vec![format!(
-        "none is named for {}, so those events are sent, and not saved",
-        list(kinds)
-    )];
-    for &kind in kinds {
-        let (subject, key) = (kind.subjects(api.prefix), kind.name());
-        let Some(streams) = streams_on(api, &subject).await else {
-            break;
-        };
-        lines.extend(streams.into_iter().map(|name| {
-            let name = name.escape_debug();
-            format!("{name} can miss events of {subject}: name it in dispatch.streams.{key}")
-        }));
-    }
+async fn describe_unkept_pings(api: &Api<'_>) -> Vec<String> {
+    let subject = Feed::from(Kind::Ping).subjects(api.prefix);
+    let unnamed = streams_on(api, &subject).await.into_iter().flatten();
+    let mut lines = vec!["pings have none, so they are sent, and not saved".into()];
+    lines.extend(unnamed.map(|name| {
+        let name = name.escape_debug();
+        format!("{name} can miss events of {subject}: name it in dispatch.streams.ping")
+    }));
     lines
 }
 
-fn list(kinds: &[Kind]) -> String {
-    Vec::from_iter(kinds.iter().map(|it| it.name())).join(", ")
+pub(super) fn list(feeds: &[Feed]) -> String {
+    Vec::from_iter(feeds.iter().map(Feed::to_string)).join(", ")
 }

@@ -1,4 +1,4 @@
-//! What JetStream says of a stream, and how that is judged. Backends and `homing check` share it.
+//! What JetStream says of a stream, and how that is judged. Backends and commands share it.
 
 use std::time::Duration;
 
@@ -7,21 +7,24 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::message::Kind;
-use super::streams;
-use crate::nats::{Client, Outgoing};
+use super::message::Feed;
+use super::streams::{self, Streams};
+use crate::nats::{Access, Client, Outgoing, ServerAddr};
 use crate::subject::{Prefix, covers, overlaps};
 
 /// JetStream itself waits 4 s for a stream that has no leader.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+pub const CREATE: &str = "run `homing streams create`";
 const NO_SUCH_STREAM: u32 = 10059;
 /// A phone that has lost its session repeats pings that are about a minute old.
 const LEAST_DUPLICATE_WINDOW: Duration = Duration::from_secs(120);
 
 /// A stream on one of these would answer requests in the fleet's place.
-pub const REQUESTS: [&str; 8] = [
+pub const REQUESTS: [&str; 10] = [
     "update.>",
     "updates",
+    "topic.>",
+    "doors",
     "via.>",
     "presence.>",
     "revoke.>",
@@ -29,13 +32,20 @@ pub const REQUESTS: [&str; 8] = [
     "photos",
     "fleet.>",
 ];
-pub const LOSES: &str = "can lose what it has acknowledged if it is replicated on NATS 2.9 or older, so its events are only sent, and not saved: upgrade NATS";
 
 #[derive(Deserialize)]
 struct Info {
     config: Option<Config>,
     cluster: Option<Cluster>,
+    #[serde(default)]
+    state: State,
     error: Option<streams::Error>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct State {
+    last_seq: u64,
 }
 
 #[derive(Deserialize)]
@@ -43,7 +53,7 @@ struct Cluster {
     leader: Option<String>,
 }
 
-#[derive(Default, PartialEq, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Config {
     subjects: Vec<String>,
@@ -56,10 +66,11 @@ pub struct Config {
     sealed: bool,
     persist_mode: String,
     max_msg_size: i64,
-    /// Every server since 2.10 gives this. The stream's may be another than the one that was asked.
-    compression: Option<String>,
     #[serde(skip)]
     pub has_leader: bool,
+    /// That of its latest message.
+    #[serde(skip)]
+    pub last_number: u64,
 }
 
 pub enum Unanswered {
@@ -72,19 +83,24 @@ pub enum Unanswered {
 
 impl Config {
     /// Why events would wait or be lost, or requests be answered falsely.
-    pub fn faults(&self, kinds: &[Kind], prefix: &Prefix) -> Vec<String> {
-        let subjects = kinds.iter().map(|kind| kind.subjects(prefix));
-        let lacking = subjects.filter(|it| !self.subjects.iter().any(|own| covers(own, it)));
-        let mut faults = Vec::from_iter(lacking.map(|it| format!("lacks the subject {it}")));
+    pub fn faults(&self, feeds: &[Feed], prefix: &Prefix) -> Vec<String> {
+        let lacking = self.lacking(feeds, prefix).into_iter();
+        let mut faults =
+            Vec::from_iter(lacking.map(|it| format!("lacks the subject {it}: {CREATE}")));
         faults.extend((self.no_ack).then(|| "acknowledges nothing: turn no_ack off".into()));
         faults.extend((self.sealed).then(|| "is sealed, and takes no message".into()));
         faults.extend(self.intrusion(prefix));
-        faults.extend(self.loses().then(|| LOSES.into()));
-        let largest = kinds.iter().filter_map(|it| it.most_bytes()).max();
+        let largest = feeds.iter().filter_map(|it| it.kind.most_bytes()).max();
         faults.extend(largest.filter(|&it| self.refuses(it)).map(|bytes| {
             format!("cannot take every event: make its max_msg_size {bytes} or more")
         }));
         faults
+    }
+
+    /// The subjects of these feeds that it does not keep.
+    pub fn lacking(&self, feeds: &[Feed], prefix: &Prefix) -> Vec<String> {
+        let subjects = feeds.iter().map(|it| it.subjects(prefix));
+        Vec::from_iter(subjects.filter(|it| !self.subjects.iter().any(|own| covers(own, it))))
     }
 
     pub fn intrusion(&self, prefix: &Prefix) -> Option<String> {
@@ -97,10 +113,6 @@ impl Config {
 
     pub fn refuses(&self, bytes: usize) -> bool {
         (1..bytes as i64).contains(&self.max_msg_size)
-    }
-
-    fn loses(&self) -> bool {
-        self.num_replicas > 1 && self.compression.is_none()
     }
 
     pub fn risks(&self) -> Vec<&'static str> {
@@ -134,17 +146,34 @@ impl Config {
     }
 }
 
-/// Whether a stream's acknowledgement is known to be unsafe. One that cannot be asked goes by the client's server.
-pub fn loses(config: Option<&Config>, client: &Client) -> bool {
-    config.map_or_else(|| client.is_in_old_cluster(), Config::loses)
-}
-
 #[derive(Clone, Copy)]
 pub struct Api<'a> {
     pub client: &'a Client,
     pub prefix: &'a Prefix,
     /// If it is empty, the nearest JetStream answers.
     pub domain: &'a str,
+}
+
+impl Streams {
+    /// Does a command's work over a connection of its own.
+    pub(super) async fn visit<T>(
+        &self,
+        (servers, access): (Vec<ServerAddr>, Access),
+        prefix: &Prefix,
+        work: impl AsyncFnOnce(Api<'_>) -> T,
+    ) -> T {
+        let client = Client::default();
+        let run = (client.clone()).run(servers, access, "homing command".into(), |_| ());
+        let api = Api {
+            client: &client,
+            prefix,
+            domain: self.domain(),
+        };
+        tokio::select! {
+            never = run => match never {},
+            outcome = work(api) => outcome,
+        }
+    }
 }
 
 impl Api<'_> {
@@ -156,6 +185,7 @@ impl Api<'_> {
         match (info.config, info.error.unwrap_or_default()) {
             (Some(config), _) => Ok(Config {
                 has_leader,
+                last_number: info.state.last_seq,
                 ..config
             }),
             (None, error) if error.err_code == NO_SUCH_STREAM => Err(Unanswered::NoSuchStream),
@@ -193,4 +223,19 @@ impl Api<'_> {
         };
         (timeout(limit, exchange).await).unwrap_or(Err(Unanswered::Silence))
     }
+}
+
+#[test]
+fn a_stream_intrudes_only_on_the_subjects_of_requests() {
+    let intrudes = |subject: &str| {
+        let stream = Config {
+            subjects: vec![format!("homing.{subject}")],
+            ..Config::default()
+        };
+        stream.intrusion(&Prefix::default()).is_some()
+    };
+    assert_eq!(
+        ["update.*", "topic.north", "doors", "ping.*"].map(intrudes),
+        [true, true, true, false]
+    );
 }

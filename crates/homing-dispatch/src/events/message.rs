@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use homing_courier::{Mark, Name};
+use parking_lot::Mutex;
 
+use super::fence::{self, Fence};
 use crate::nats::Headers;
 use crate::subject::{Prefix, escape};
 
 /// No stream can have this name, so every stream refuses a message that expects it.
 pub const EARLY_HEADER: &str = "Nats-Expected-Stream: not.yet\r\n";
 
-/// The kinds of event. Each has its own subjects, and may have a stream.
+/// A session's pings share one, and may outlive the session.
+pub type SharedFence = Arc<Mutex<Fence>>;
+
+/// The kinds of event. Each has its own subjects, and may have its own stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Kind {
     Ping,
@@ -21,6 +26,47 @@ pub enum Kind {
     Gone,
     /// A phone has fallen silent with an update waiting.
     Quiet,
+    /// Many drivers' pings. Its [part](super::packer) takes the driver's place in the subject.
+    Pack,
+}
+
+/// What goes to one stream: a kind of event, or one part of the packs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Feed {
+    pub kind: Kind,
+    pub part: usize,
+}
+
+impl From<Kind> for Feed {
+    fn from(kind: Kind) -> Self {
+        Self { kind, part: 0 }
+    }
+}
+
+impl Feed {
+    pub fn subjects(self, prefix: &Prefix) -> String {
+        match self.kind {
+            Kind::Pack => prefix.join(self),
+            kind => prefix.join(format_args!("{}.*", kind.name())),
+        }
+    }
+
+    /// Its key in `dispatch.streams`.
+    pub fn setting(self) -> &'static str {
+        match self.kind {
+            Kind::Pack => "packs",
+            kind => kind.name(),
+        }
+    }
+}
+
+impl std::fmt::Display for Feed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.kind {
+            Kind::Pack => write!(f, "{}.{}", self.kind.name(), self.part),
+            kind => f.write_str(kind.name()),
+        }
+    }
 }
 
 /// Events of one class and one driver stay in order. No class waits for another, or takes its room.
@@ -38,34 +84,33 @@ pub struct Message {
     pub driver: Name,
     pub headers: Headers,
     pub body: Arc<[u8]>,
-    /// A ping's mark, if it has one, and the Unix time at which a backend got it.
-    pub mark: Option<Mark>,
-    pub time_ms: u64,
+    /// Set for a ping that its phone would send again, and whose stream keeps the order.
+    pub fence: Option<SharedFence>,
 }
 
 impl Kind {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Ping,
         Self::Arrived,
         Self::Departed,
         Self::Photo,
         Self::Gone,
         Self::Quiet,
+        Self::Pack,
     ];
 
-    /// Its word in a subject, and its key in `dispatch.streams`.
+    /// Its word in a subject.
     pub fn name(self) -> &'static str {
-        ["ping", "arrived", "departed", "photo", "gone", "quiet"][self as usize]
-    }
-
-    pub fn subjects(self, prefix: &Prefix) -> String {
-        prefix.join(format_args!("{}.*", self.name()))
+        [
+            "ping", "arrived", "departed", "photo", "gone", "quiet", "pings",
+        ][self as usize]
     }
 
     /// What its stream must take. A ping has no such size, since a phone can be told of a refusal.
     pub fn most_bytes(self) -> Option<usize> {
         match self {
             Self::Ping => None,
+            Self::Pack => Some(super::packer::MAX_BYTES + 1024),
             Self::Photo => Some(16 << 10),
             _ => Some(2 << 10),
         }
@@ -73,7 +118,7 @@ impl Kind {
 
     pub fn class(self) -> Class {
         match self {
-            Self::Ping => Class::Pings,
+            Self::Ping | Self::Pack => Class::Pings,
             Self::Arrived | Self::Departed | Self::Gone => Class::Sessions,
             Self::Quiet => Class::Silences,
             Self::Photo => Class::Photos,
@@ -104,14 +149,12 @@ impl Message {
             driver,
             headers,
             body,
-            mark: None,
-            time_ms: 0,
+            fence: None,
         }
     }
 
     /// A ping is named by its mark, or else by the ID that its backend gave it.
     pub fn ping(driver: Name, name: Result<Mark, String>, time_ms: u64, body: Arc<[u8]>) -> Self {
-        let mark = name.as_ref().ok().copied();
         let marked = |it: Mark| {
             format!(
                 "{}.{:x}.{}",
@@ -123,10 +166,15 @@ impl Message {
         let id = name.map_or_else(|given| given, marked);
         let mut ping = Self::new(Kind::Ping, driver, id, body);
         ping.headers.add("Homing-Time-Ms", time_ms);
-        Self {
-            mark,
-            time_ms,
-            ..ping
+        ping
+    }
+
+    pub fn feed(&self) -> Feed {
+        let part = (self.kind == Kind::Pack).then(|| self.driver.as_str().parse());
+        let part = part.and_then(Result::ok).unwrap_or(0);
+        Feed {
+            kind: self.kind,
+            part,
         }
     }
 
@@ -135,9 +183,15 @@ impl Message {
         prefix.join(format_args!("{kind}.{driver}"))
     }
 
+    /// The ping that it must name as its subject's last.
+    pub fn expected(&self) -> Option<u64> {
+        Some(self.fence.as_ref()?.lock().expected())
+    }
+
     /// What NATS holds against its `max_payload`.
     pub fn size(&self) -> usize {
-        self.headers.size() + self.body.len()
+        let fence_bytes = self.fence.as_ref().map_or(0, |_| fence::HEADER_BYTES);
+        self.headers.size() + fence_bytes + self.body.len()
     }
 
     /// About how much memory it takes while it is kept.

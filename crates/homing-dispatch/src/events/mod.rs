@@ -1,20 +1,27 @@
 //! The events that a dispatcher can follow. Each stays with its source until its next owner has
-//! acknowledged it: a ping on its phone, a photo's event in the ledger, and any other here.
+//! acknowledged it: a ping on its phone, a photo's event in the ledger, and any other here. An arrival
+//! or departure that has to wait also gets a copy in the ledger.
 //!
 //! [`queue`] has the rules, and `docs/events.md` says what they promise.
 
 mod allowance;
 mod check;
-mod holds;
+mod create;
+mod deposits;
+mod fence;
 mod jetstream;
 mod message;
+mod packer;
+mod packs;
 mod photos;
 mod publisher;
 mod queue;
+mod silences;
 mod streams;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,18 +32,24 @@ use homing_courier::{
     Presence, Visit,
 };
 use homing_ledger::{Announced, EventCursor, Lease};
+use homing_quic::ConnectionId;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 pub use self::check::StreamReport;
-use self::holds::Holds;
-use self::message::{Class, Kind, Message};
+pub use self::create::StreamShape;
+use self::deposits::Owed;
+use self::fence::{Fence, Progress};
+use self::message::{Class, Kind, Message, SharedFence};
+use self::packer::{Pack, Packer};
 use self::photos::Standstill;
 use self::queue::{Fate, Queue};
+use self::silences::Silences;
 pub use self::streams::Streams;
 use self::survey::Survey;
+use self::turns::Turns;
 use crate::message::BackendId;
 use crate::nats::Client;
 use crate::subject::Prefix;
@@ -49,45 +62,69 @@ pub struct Events {
     started: Instant,
     state: Mutex<State>,
     added: Notify,
+    /// A pack has its first ping.
+    opened: Notify,
     /// Events that had to wait for others may now go.
     unblocked: Notify,
     /// This backend has given a receipt, so the ledger has an event.
     receipted: Notify,
+    /// A lease has ended, or a batch of abandoned events has been settled.
+    relayed: Notify,
     /// The backend is about to exit. A receiver is held until its relays have done.
     finishing: watch::Sender<bool>,
 }
 
 struct State {
     queue: Queue<Source>,
-    holds: Holds,
+    packer: Packer<Source>,
+    /// Of the sessions that have sent a ping, until they depart.
+    fences: HashMap<ConnectionId, SharedFence>,
+    progress: Progress,
+    turns: Turns,
+    silences: Silences,
     survey: Survey,
     /// The last number that this backend gave to each kind.
     numbers: [u64; Kind::ALL.len()],
     /// How many events have had each fate.
-    fates: [u64; 3],
+    fates: [u64; 4],
+    saved_pings: u64,
     declined_pings: u64,
     /// The photos' events that have been settled, by part and number, until their relay takes them.
     published: Vec<(usize, u64)>,
     standstills: HashMap<usize, Standstill>,
+    owed: Owed,
+    /// How many of other backends' deposits are in the queue.
+    relaying: usize,
+    /// The ends of leases that wait for their deposits to be published.
+    ends: Vec<Lease>,
     /// The ends of leases that have been settled, until the agent takes them.
     announced: Vec<Announced>,
     /// The number of this backend's latest lease, or 0.
     lease: u64,
-    /// When each session's arrival was last sent with no stream to save it, until its departure is.
-    sent_arrivals: HashMap<Visit, Duration>,
 }
 
 /// Who is told of an event's fate.
 enum Source {
     Phone(PingTicket),
-    /// It is a copy of a ping that another backend has too.
-    Backend,
-    Session(Kind, Visit),
+    Pack(Pack<Source>),
+    /// An arrival or departure, and its number among those that are owed.
+    Session(u64),
+    Silence,
+    Deposit,
     /// A part of the ledger, and the event's number there.
     Ledger(usize, u64),
     Roll(Announced),
     #[cfg(test)]
     Simulated(tokio::sync::oneshot::Sender<Fate>),
+}
+
+/// Where a ping stands, if its phone would send it again.
+struct Place {
+    session: ConnectionId,
+    /// No earlier ping of that session awaits an outcome.
+    leads: bool,
+    /// A moment at which its app is known to have run.
+    ran_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -96,24 +133,33 @@ pub struct EventStats {
     /// How long the oldest event has waited.
     pub oldest: Duration,
     /// Events by what became of them.
-    pub outcomes: [(&'static str, u64); 4],
+    pub outcomes: [(&'static str, u64); 5],
     pub repeats: u64,
+    /// Saved pings, by how they went.
+    pub pings: [(&'static str, u64); 1],
 }
 
 impl Events {
     pub fn new(backend: BackendId, prefix: Prefix, streams: Streams, client: Client) -> Arc<Self> {
         let state = State {
-            queue: Queue::new(|kind| streams.of(kind).is_some()),
-            holds: Holds::default(),
-            survey: Survey::of(streams.kinds_by_name().into_keys().flatten()),
+            queue: Queue::new(streams.of(Kind::Ping).is_some()),
+            packer: Packer::new(streams.pack_parts()),
+            fences: HashMap::new(),
+            progress: Progress::default(),
+            turns: Turns::default(),
+            silences: Silences::default(),
+            survey: Survey::of(streams.feeds_by_name().into_keys()),
             numbers: Default::default(),
             fates: Default::default(),
+            saved_pings: 0,
             declined_pings: 0,
             published: Vec::new(),
             standstills: HashMap::new(),
+            owed: Owed::default(),
+            relaying: 0,
+            ends: Vec::new(),
             announced: Vec::new(),
             lease: 0,
-            sent_arrivals: HashMap::new(),
         };
         Arc::new(Self {
             backend,
@@ -123,8 +169,10 @@ impl Events {
             started: Instant::now(),
             state: Mutex::new(state),
             added: Notify::new(),
+            opened: Notify::new(),
             unblocked: Notify::new(),
             receipted: Notify::new(),
+            relayed: Notify::new(),
             finishing: watch::Sender::new(false),
         })
     }
@@ -147,8 +195,14 @@ impl Events {
     /// Runs on a session's own thread, and never waits for NATS.
     pub fn observe(&self, activity: &Activity) {
         let (kind, body) = match &activity.kind {
-            ActivityKind::Arrived => (Kind::Arrived, json!({})),
+            ActivityKind::Arrived => {
+                self.state.lock().silences.sessions += 1;
+                (Kind::Arrived, json!({}))
+            }
             ActivityKind::Departed { cause, .. } => {
+                let state = &mut *self.state.lock();
+                state.fences.remove(&activity.visit.session);
+                state.silences.sessions = state.silences.sessions.saturating_sub(1);
                 (Kind::Departed, json!({"cause": cause.to_string()}))
             }
             ActivityKind::Photo { .. } | ActivityKind::Item { .. } => {
@@ -165,35 +219,32 @@ impl Events {
         // While this is held, no session that is present can announce its departure.
         let state = &mut self.state.lock();
         state.lease = lease;
-        self.repeat(state, courier.present());
-    }
-
-    /// The same for those that NATS may have lost within this time.
-    pub fn repeat_arrivals(&self, courier: &Courier, within: Duration) {
-        let (state, since) = (&mut self.state.lock(), self.now().saturating_sub(within));
-        let mut sessions = courier.present();
-        sessions.retain(|(_, visit)| state.sent_arrivals.get(visit) >= Some(&since));
-        self.repeat(state, sessions);
-    }
-
-    fn repeat(&self, state: &mut State, sessions: Vec<(Name, Visit)>) {
-        for (driver, visit) in sessions {
+        for (driver, visit) in courier.present() {
             let is_coming = state.queue.has_untried(Kind::Arrived, &driver);
             if !is_coming || state.queue.has_room_for(Class::Sessions, &driver) {
-                state.sent_arrivals.remove(&visit);
                 let body = json!({"again": true});
                 self.announce(state, Kind::Arrived, (&driver, &visit), body);
             }
         }
     }
 
-    /// Announces each silence of a driver's phone once, if there is room.
+    /// Announces each silence of a driver's phone once, in its turn and if there is room.
     pub fn announce_silence(&self, courier: &Courier, driver: &Name) {
-        if self.has_room_for(Class::Silences, driver)
-            && let Some(presence) = courier.take_new_silence(driver)
-        {
-            let (state, body) = (&mut self.state.lock(), self.describe(&presence));
-            self.announce(state, Kind::Quiet, (driver, &presence.visit), body);
+        self.state.lock().silences.add(driver);
+        self.announce_silences(courier);
+    }
+
+    /// Announces those whose turn has come.
+    pub fn announce_silences(&self, courier: &Courier) {
+        let next = || self.state.lock().silences.next(self.now());
+        while let Some(driver) = next() {
+            if self.has_room_for(Class::Silences, &driver)
+                && let Some(presence) = courier.take_new_silence(&driver)
+            {
+                let (state, body) = (&mut self.state.lock(), self.describe(&presence));
+                state.silences.announced(self.now());
+                self.announce(state, Kind::Quiet, (&driver, &presence.visit), body);
+            }
         }
     }
 
@@ -207,8 +258,14 @@ impl Events {
         })
     }
 
-    /// Announces that a lease has ended with events unpublished. Other backends may do the same.
+    /// Announces that a lease has ended with events unpublished, after those that it has deposited. Other
+    /// backends may do the same.
     pub fn gone(&self, lease: &Lease) {
+        self.state.lock().ends.push(lease.clone());
+        self.relayed.notify_one();
+    }
+
+    fn announce_gone(&self, lease: &Lease) {
         let backend = BackendId(lease.backend).to_string();
         tracing::warn!(backend, name = lease.name, "a backend is gone");
         let body = json!({
@@ -227,9 +284,14 @@ impl Events {
         std::mem::take(&mut self.state.lock().announced)
     }
 
-    /// Whether it holds an event that has no other source.
+    /// Whether NATS has yet to take one of its arrivals or departures.
     pub fn owes_any(&self) -> bool {
-        self.state.lock().queue.count(Class::Sessions) > 0
+        self.state.lock().owed.count() > 0
+    }
+
+    /// Whether the ledger lacks one of those too.
+    pub fn has_an_only_copy(&self) -> bool {
+        self.state.lock().owed.uncopied() > 0
     }
 
     /// The lock is held from the numbering to the queueing, which keeps the numbers in order.
@@ -242,18 +304,20 @@ impl Events {
         body["time_ms"] = (unix_micros() / 1000).into();
         let number = state.next_number(kind);
         body["number"] = number.into();
-        let id = format_args!("{}-{}-{number}", self.backend, kind.name());
+        let id = event_id(self.backend, kind, number);
         let message = Message::new(kind, driver.clone(), id, body.to_string().as_bytes().into());
-        state
-            .queue
-            .add(self.now(), message, Source::Session(kind, *visit));
+        let source = match kind {
+            Kind::Quiet => Source::Silence,
+            _ => Source::Session(state.owed.add(self.now(), &message)),
+        };
+        state.queue.add(self.now(), message, source);
         self.added.notify_one();
     }
 
     /// Whether every event so far has been settled.
     pub fn is_empty(&self) -> bool {
         let state = self.state.lock();
-        state.queue.oldest().is_none() && state.holds.bytes == 0
+        state.queue.oldest().is_none() && !state.packer.has_open()
     }
 
     /// Waits until every event so far has been settled, however long that takes. Photos' events
@@ -268,8 +332,9 @@ impl Events {
 
     /// For a backend that is about to exit.
     pub fn log_unsettled(&self) {
-        let count = |class| self.state.lock().queue.count(class);
-        let (pings, arrivals_and_departures) = (count(Class::Pings), count(Class::Sessions));
+        let state = self.state.lock();
+        let (pings, arrivals_and_departures) =
+            (state.queue.count(Class::Pings), state.owed.uncopied());
         if pings + arrivals_and_departures > 0 {
             tracing::error!(
                 pings,
@@ -281,20 +346,26 @@ impl Events {
 
     pub fn stats(&self) -> EventStats {
         let state = self.state.lock();
-        let (queue, [saved, sent, refused]) = (&state.queue, state.fates);
+        let (queue, [saved, sent, refused, overtaken]) = (&state.queue, state.fates);
         let queued = queue.oldest().map(|it| self.now().saturating_sub(it.1));
         let waits = state.standstills.values().map(|it| it.length).chain(queued);
+        let form = if self.streams.pack_parts() > 0 {
+            "packed"
+        } else {
+            "single"
+        };
         EventStats {
-            queued_bytes: Class::ALL.map(|it| queue.bytes(it)).iter().sum::<usize>()
-                + state.holds.bytes,
+            queued_bytes: Class::ALL.map(|it| state.bytes(it)).iter().sum(),
             oldest: waits.max().unwrap_or_default(),
             outcomes: [
                 ("saved", saved),
                 ("sent", sent),
                 ("refused", refused),
+                ("overtaken", overtaken),
                 ("declined", state.declined_pings),
             ],
             repeats: queue.repeats,
+            pings: [(form, state.saved_pings)],
         }
     }
 
@@ -303,7 +374,9 @@ impl Events {
     }
 
     fn room(&self, class: Class) -> usize {
-        self.state.lock().queue.room(class)
+        class
+            .limit_bytes()
+            .saturating_sub(self.state.lock().bytes(class))
     }
 
     fn add(&self, message: Message, source: Source) {
@@ -322,33 +395,51 @@ impl Events {
     }
 
     /// A ping that finds no room stays on its phone, which is asked for it later.
-    fn offer_ping(&self, driver: Name, mark: Option<Mark>, bytes: Arc<[u8]>, source: Source) {
+    fn offer_ping(
+        &self,
+        driver: Name,
+        (mark, place): (Option<Mark>, Option<Place>),
+        bytes: Arc<[u8]>,
+        source: Source,
+    ) {
+        if self.streams.pack_parts() > 0 {
+            return self.pack_ping(driver, mark.zip(place), bytes, source);
+        }
         let name = mark.ok_or_else(|| {
             let number = self.state.lock().next_number(Kind::Ping);
             format!("{}-ping-{number}", self.backend)
         });
-        let ping = Message::ping(driver.clone(), name, unix_micros() / 1000, bytes);
+        let mut ping = Message::ping(driver.clone(), name, unix_micros() / 1000, bytes);
         let mut state = self.state.lock();
-        if !state.has_room_for_ping(&driver) {
+        if !state.queue.has_room_for(Class::Pings, &driver) {
             state.declined_pings += 1;
             return;
         }
-        // Once a run's first ping is settled, so are those of the runs before it.
-        if let (
-            Some(Mark {
-                instance,
-                sequence: 0,
-            }),
-            Source::Phone(_),
-        ) = (mark, &source)
-            && self.streams.of(Kind::Ping).is_some()
-        {
-            state.holds.begin(driver, instance);
+        if let Some(place) = place.filter(|_| self.streams.of(Kind::Ping).is_some()) {
+            let State {
+                fences,
+                progress,
+                turns,
+                ..
+            } = &mut *state;
+            let fence = fences.entry(place.session).or_insert_with(|| {
+                let ran_at = place
+                    .ran_at
+                    .and_then(|it| it.checked_duration_since(self.started));
+                let floor = ran_at.map_or(0, |it| progress.at(it));
+                Arc::new(Fence::new(place.session, floor).into())
+            });
+            let holder = turns.holder(self.now(), &driver);
+            if holder.is_some_and(|it| it != session_name(place.session)) {
+                return fence.lock().give_way();
+            }
+            if !fence.lock().admits(place.leads) {
+                return;
+            }
+            ping.fence = Some(Arc::clone(fence));
         }
-        if let Some((ping, source)) = state.holds.add(self.now(), ping, source) {
-            state.queue.add(self.now(), ping, source);
-            self.added.notify_one();
-        }
+        state.queue.add(self.now(), ping, source);
+        self.added.notify_one();
     }
 
     fn take_published(&self, part: usize) -> Vec<u64> {
@@ -367,16 +458,28 @@ impl Events {
     fn change<T>(&self, act: impl FnOnce(&mut Queue<Source>) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = act(&mut state.queue);
-        let settled = state.queue.take_settled();
+        let mut settled = Vec::new();
+        for (source, fate) in state.queue.take_settled() {
+            match source {
+                Source::Pack(pack) => {
+                    settled.extend(state.packer.unpack(pack).map(|it| (it, fate)))
+                }
+                source => settled.push((source, fate)),
+            }
+        }
         for (source, fate) in &settled {
             state.fates[*fate as usize] += 1;
             match *source {
+                Source::Phone(_) => state.saved_pings += u64::from(*fate == Fate::Saved),
                 Source::Ledger(part, number) => state.published.push((part, number)),
                 Source::Roll(end) => state.announced.push(end),
-                Source::Session(Kind::Arrived, visit) if *fate == Fate::Sent => {
-                    state.sent_arrivals.insert(visit, self.now());
+                Source::Session(number) => state.owed.settle(number),
+                Source::Deposit => {
+                    state.relaying -= 1;
+                    if state.relaying == 0 {
+                        self.relayed.notify_one();
+                    }
                 }
-                Source::Session(Kind::Departed, visit) => _ = state.sent_arrivals.remove(&visit),
                 _ => {}
             }
         }
@@ -384,12 +487,18 @@ impl Events {
         drop(state);
         for (source, fate) in settled {
             match source {
-                Source::Phone(ticket) => ticket.settle(match fate {
-                    Fate::Saved => PingOutcome::Saved,
-                    Fate::Sent => PingOutcome::Sent,
-                    Fate::Refused => PingOutcome::Refused,
-                }),
-                Source::Backend | Source::Session(..) | Source::Ledger(..) | Source::Roll(_) => {}
+                Source::Phone(ticket) => match fate {
+                    Fate::Saved => ticket.settle(PingOutcome::Saved),
+                    Fate::Sent => ticket.settle(PingOutcome::Sent),
+                    Fate::Refused => ticket.settle(PingOutcome::Refused),
+                    Fate::Overtaken => ticket.ask_again(),
+                },
+                Source::Pack(_)
+                | Source::Session(_)
+                | Source::Silence
+                | Source::Deposit
+                | Source::Ledger(..)
+                | Source::Roll(_) => {}
                 #[cfg(test)]
                 Source::Simulated(phone) => drop(phone.send(fate)),
             }
@@ -400,9 +509,15 @@ impl Events {
 
 impl PingOwner for Events {
     fn take(&self, ping: Ping) {
+        let ran_at = ping.ticket.ran_at();
+        let place = ping.ticket.place().map(|(session, leads)| Place {
+            session,
+            leads,
+            ran_at,
+        });
         self.offer_ping(
             ping.driver,
-            ping.mark,
+            (ping.mark, place),
             ping.bytes,
             Source::Phone(ping.ticket),
         );
@@ -414,9 +529,10 @@ impl PingOwner for Events {
 }
 
 impl State {
-    fn has_room_for_ping(&self, driver: &Name) -> bool {
-        let (own, all) = (self.holds.bytes_of(driver), self.holds.bytes);
-        self.queue.has_room_beside(Class::Pings, driver, own, all)
+    /// The packer weighs pings until they are saved, also while their pack is in the queue.
+    fn bytes(&self, class: Class) -> usize {
+        let packed = self.packer.weight() * usize::from(class == Class::Pings);
+        self.queue.bytes(class).max(packed)
     }
 
     fn next_number(&mut self, kind: Kind) -> u64 {
@@ -425,8 +541,16 @@ impl State {
     }
 }
 
+fn event_id(backend: BackendId, kind: Kind, number: u64) -> String {
+    format!("{backend}-{}-{number}", kind.name())
+}
+
 pub fn session(visit: &Visit) -> Value {
-    format!("{:?}", visit.session).into()
+    session_name(visit.session).into()
+}
+
+fn session_name(session: ConnectionId) -> String {
+    format!("{session:?}")
 }
 
 pub fn unix_micros() -> u64 {

@@ -1,8 +1,8 @@
 //! Keeps each event until its next owner has acknowledged it. It does no I/O.
 //!
-//! 1. An event whose kind has a stream is settled by that stream's acknowledgement. Any other is
+//! 1. An event is settled by its stream's acknowledgement. A ping that has no stream is
 //!    settled once the NATS server has taken it. Nothing else removes an event, except that a ping
-//!    which can never fit is refused.
+//!    which can never fit is refused, and one that is [overtaken](super::fence) goes back to its phone.
 //! 2. A stream is sent a driver's event only when it has acknowledged the one before. So no
 //!    election, lost answer or second sender can change their order.
 //! 3. An event that is overdue goes again once a later try of its kind has succeeded. Until then
@@ -19,14 +19,16 @@ use std::time::Duration;
 
 use homing_courier::Name;
 
-use super::message::{Class, EARLY_HEADER, Kind, Message};
+use super::message::{Class, EARLY_HEADER, Feed, Kind, Message};
 
 /// How long an event's first try may go unanswered. Each later try gets twice as long.
 const FIRST_WAIT: Duration = Duration::from_millis(750);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// An event goes again without delay at most this often, however its stream answers.
+const MAX_PROMPT_TRIES: u8 = 8;
 /// A driver may fill this fraction of the room that is left, so no few drivers can take it all.
-const SHARE: usize = 8;
+pub const SHARE: usize = 8;
 
 /// Events are numbered as they are added.
 pub type Serial = u64;
@@ -35,10 +37,12 @@ pub type Serial = u64;
 pub enum Fate {
     /// Its stream has it.
     Saved,
-    /// It has no stream that is safe, and the NATS server has taken it.
+    /// It is a ping that has no stream, and the NATS server has taken it.
     Sent,
     /// It is a ping that is too large for the server or for its stream.
     Refused,
+    /// It is a ping that its phone must send again, as it must those that follow.
+    Overtaken,
 }
 
 /// One publication of an event.
@@ -62,15 +66,21 @@ pub enum Manner {
 /// What an event's own stream says of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
-    Kept,
-    /// It has it, but is known to lose such events.
-    Taken,
+    /// `number` is its place in the stream.
+    Kept {
+        number: u64,
+        was_repeat: bool,
+    },
     TooLarge,
+    /// It is a ping that did not name this number as its subject's last.
+    Behind(u64),
+    /// It cannot be judged until another message has been.
+    Busy,
 }
 
 /// `S` stands for an event's source, and is handed back with the event's fate.
 pub struct Queue<S> {
-    has_stream: [bool; Kind::ALL.len()],
+    saves_pings: bool,
     events: BTreeMap<Serial, Event<S>>,
     lines: HashMap<(Class, Name), Line>,
     /// The events, each the first of its line, that go in the next batch.
@@ -84,6 +94,8 @@ pub struct Queue<S> {
     batch: Vec<Serial>,
     settled: Vec<(S, Fate)>,
     bytes: [usize; Class::ALL.len()],
+    /// The size of the latest event that a batch has left waiting for being over `max_payload`.
+    oversized: Option<usize>,
     last_serial: Serial,
     last_try: u64,
     /// How many tries were not an event's first.
@@ -95,6 +107,7 @@ struct Event<S> {
     source: S,
     added_at: Duration,
     tries: u32,
+    prompt_tries: u8,
     last_try: u64,
     due_at: Duration,
     /// The server would not take its latest try.
@@ -129,9 +142,9 @@ struct Overdue {
 }
 
 impl<S> Queue<S> {
-    pub fn new(has_stream: impl Fn(Kind) -> bool) -> Self {
+    pub fn new(saves_pings: bool) -> Self {
         Self {
-            has_stream: Kind::ALL.map(has_stream),
+            saves_pings,
             events: BTreeMap::new(),
             lines: HashMap::new(),
             ready: BTreeSet::new(),
@@ -142,6 +155,7 @@ impl<S> Queue<S> {
             batch: Vec::new(),
             settled: Vec::new(),
             bytes: Default::default(),
+            oversized: None,
             last_serial: 0,
             last_try: 0,
             repeats: 0,
@@ -150,13 +164,8 @@ impl<S> Queue<S> {
 
     /// Whether the driver's source may add another. It keeps what finds no room.
     pub fn has_room_for(&self, class: Class, driver: &Name) -> bool {
-        self.has_room_beside(class, driver, 0, 0)
-    }
-
-    /// The same, if `all` bytes are yet to be added, of which `own` are this driver's.
-    pub fn has_room_beside(&self, class: Class, driver: &Name, own: usize, all: usize) -> bool {
         let line = self.lines.get(&(class, driver.clone()));
-        (line.map_or(0, |it| it.bytes) + own) * SHARE + all < self.room(class)
+        line.map_or(0, |it| it.bytes) * SHARE < self.room(class)
     }
 
     /// The same, but the last quarter is for drivers who have none here, since any number may be stuck.
@@ -172,8 +181,7 @@ impl<S> Queue<S> {
 
     /// Whether the kind's stream is late, and all that was given to [`Self::show`] has gone.
     pub fn wants_shown(&self, kind: Kind) -> bool {
-        self.has_stream[kind as usize]
-            && self.passing.is_empty()
+        self.passing.is_empty()
             && (self.lines.iter()).any(|((class, _), line)| line.is_late && *class == kind.class())
     }
 
@@ -208,19 +216,13 @@ impl<S> Queue<S> {
         classes.filter(|&it| it == class).count()
     }
 
-    /// The oldest event's kind, and when it was added.
-    pub fn oldest(&self) -> Option<(Kind, Duration)> {
-        (self.events.values().next()).map(|it| (it.message.kind, it.added_at))
+    /// The oldest event's feed, and when it was added.
+    pub fn oldest(&self) -> Option<(Feed, Duration)> {
+        (self.events.values().next()).map(|it| (it.message.feed(), it.added_at))
     }
 
-    /// The driver's pings and when each was added, unless NATS or their stream has refused the first.
-    pub fn savable_pings(&self, driver: &Name) -> impl Iterator<Item = (Duration, &Message)> {
-        let line = self.lines.get(&(Class::Pings, driver.clone()));
-        let events = line
-            .into_iter()
-            .flat_map(|it| &it.events)
-            .map(|it| &self.events[it]);
-        (events.take_while(|it| !it.is_stuck())).map(|it| (it.added_at, &*it.message))
+    pub fn take_oversized(&mut self) -> Option<usize> {
+        self.oversized.take()
     }
 
     pub fn doubt_fit(&mut self, serial: Serial) {
@@ -247,6 +249,7 @@ impl<S> Queue<S> {
             source,
             added_at: now,
             tries: 0,
+            prompt_tries: 0,
             last_try: 0,
             due_at: now,
             is_denied: false,
@@ -307,12 +310,15 @@ impl<S> Queue<S> {
             let is_first = !followers.remove(&serial);
             let event = &self.events[&serial];
             let (message, was_denied) = (Arc::clone(&event.message), event.is_denied);
-            let has_stream = self.has_stream[message.kind as usize];
+            let has_stream = self.saves_pings || message.kind != Kind::Ping;
             if message.size() > max_payload {
                 if is_first {
                     self.note_try(now, serial);
                     self.event(serial).is_denied = true;
                     self.refuse(serial);
+                    if self.events.contains_key(&serial) {
+                        self.oversized = Some(message.size());
+                    }
                 }
                 continue;
             }
@@ -325,7 +331,7 @@ impl<S> Queue<S> {
             } else {
                 // NATS logs each denial, so one event at a time tests a permission.
                 followers.extend(
-                    self.next_of_its_kind(serial)
+                    self.next_in_line(serial)
                         .filter(|_| !(is_first && was_denied)),
                 );
                 Manner::Plain
@@ -354,7 +360,7 @@ impl<S> Queue<S> {
                 event.is_denied = true;
                 let line = self.lines.get_mut(&line_of(&event.message));
                 line.expect("each event is in a line").is_late = false;
-            } else if !self.has_stream[event.message.kind as usize] {
+            } else if !self.saves_pings && event.message.kind == Kind::Ping {
                 let number = event.last_try;
                 self.settle(serial, number, Fate::Sent);
             }
@@ -382,8 +388,17 @@ impl<S> Queue<S> {
         let ready = self.ready.len() - usize::from(self.ready.contains(&event));
         if (self.events.get(&event)).is_some_and(|it| (1..=it.last_try).contains(&number)) {
             match answer {
-                Answer::Kept => self.settle(event, number, Fate::Saved),
-                Answer::Taken => self.settle(event, number, Fate::Sent),
+                Answer::Kept {
+                    number: place,
+                    was_repeat,
+                } => {
+                    if let Some(fence) = &self.events[&event].message.fence {
+                        fence.lock().saved(place, was_repeat);
+                    }
+                    self.settle(event, number, Fate::Saved);
+                }
+                Answer::Behind(last) => self.fall_behind(event, number, last),
+                Answer::Busy => self.hurry(event, number),
                 Answer::TooLarge => self.refuse(event),
             }
         }
@@ -451,19 +466,56 @@ impl<S> Queue<S> {
         }
     }
 
+    fn fall_behind(&mut self, serial: Serial, by_try: u64, last: u64) {
+        let message = Arc::clone(&self.events[&serial].message);
+        let Some(fence) = &message.fence else {
+            return;
+        };
+        self.note_success(message.kind, by_try);
+        if !fence.lock().refused(last) {
+            return self.hurry(serial, by_try);
+        }
+        let is_own = |it: &Serial| {
+            let other = self.events[it].message.fence.as_ref();
+            other.is_some_and(|it| Arc::ptr_eq(it, fence))
+        };
+        let line = self.lines[&line_of(&message)].events.iter();
+        // The first comes last, so that its phone is asked only once all are given back.
+        for serial in Vec::from_iter(line.rev().copied().filter(is_own)) {
+            let event = self.remove(serial);
+            self.settled.push((event.source, Fate::Overtaken));
+        }
+    }
+
+    /// Sends an event again without waiting until this try is overdue.
+    fn hurry(&mut self, serial: Serial, by_try: u64) {
+        let event = self.event(serial);
+        if event.last_try == by_try && event.prompt_tries < MAX_PROMPT_TRIES {
+            event.prompt_tries += 1;
+            let (due_at, kind) = (event.due_at, event.message.kind);
+            self.awaited.remove(&(due_at, serial));
+            self.overdue[kind as usize].by_try.remove(&by_try);
+            self.ready.insert(serial);
+        }
+    }
+
     fn settle(&mut self, serial: Serial, by_try: u64, fate: Fate) {
         let event = self.remove(serial);
-        let overdue = &mut self.overdue[event.message.kind as usize];
+        self.note_success(event.message.kind, by_try);
+        self.settled.push((event.source, fate));
+    }
+
+    /// The kind's stream has judged this try, so earlier ones that are overdue were lost.
+    fn note_success(&mut self, kind: Kind, by_try: u64) {
+        let overdue = &mut self.overdue[kind as usize];
         overdue.last_success = overdue.last_success.max(by_try);
         while let Some(first) = overdue.by_try.first_entry()
             && *first.key() < overdue.last_success
         {
             self.ready.insert(first.remove());
         }
-        self.settled.push((event.source, fate));
     }
 
-    /// The event must be the first of its line.
     fn remove(&mut self, serial: Serial) -> Event<S> {
         let event = self.events.remove(&serial).expect("it is kept");
         let (message, key) = (&event.message, line_of(&event.message));
@@ -472,8 +524,17 @@ impl<S> Queue<S> {
         (self.overdue[message.kind as usize].by_try).remove(&event.last_try);
         self.bytes[message.kind.class() as usize] -= message.weight();
         let line = self.lines.get_mut(&key).expect("each event is in a line");
-        assert_eq!(line.events.pop_front(), Some(serial));
-        (line.bytes, line.is_late) = (line.bytes - message.weight(), false);
+        let place = line
+            .events
+            .binary_search(&serial)
+            .expect("it is in its line");
+        line.events.remove(place);
+        line.bytes -= message.weight();
+        if place > 0 {
+            self.early.remove(&serial);
+            return event;
+        }
+        line.is_late = false;
         match line.events.front() {
             Some(&next) => {
                 self.early.remove(&next);
@@ -484,11 +545,10 @@ impl<S> Queue<S> {
         event
     }
 
-    fn next_of_its_kind(&self, serial: Serial) -> Option<Serial> {
+    fn next_in_line(&self, serial: Serial) -> Option<Serial> {
         let message = &self.events[&serial].message;
         let line = &self.lines[&line_of(message)].events;
-        let next = *line.get(line.partition_point(|&it| it <= serial))?;
-        (self.events[&next].message.kind == message.kind).then_some(next)
+        line.get(line.partition_point(|&it| it <= serial)).copied()
     }
 
     fn event(&mut self, serial: Serial) -> &mut Event<S> {

@@ -6,12 +6,14 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::Events;
-use super::jetstream::{Api, Config, LOSES, Unanswered, loses};
-use super::message::Kind;
+use super::jetstream::{Api, CREATE, Config, Unanswered};
+use super::message::{Feed, Kind};
 use super::queue::Answer;
 
 /// How often a stream is asked while it acknowledges nothing, or its answers are in doubt.
 const ASK_SOON: Duration = Duration::from_secs(3);
+/// How old a backend lets its note of the pings' progress grow. See [`super::fence`].
+const NOTE_WITHIN: Duration = Duration::from_millis(500);
 const ASK_LATER: Duration = Duration::from_secs(60);
 /// Less than the time after which a backend that hears few others sends its phones away.
 const IN_TOUCH: Duration = Duration::from_secs(8);
@@ -28,6 +30,7 @@ struct Known {
     /// Until then it is asked only if it falls silent and may be asked.
     rests_until: Duration,
     is_denied: bool,
+    is_absent: bool,
 }
 
 impl Survey {
@@ -47,34 +50,32 @@ impl Known {
 }
 
 impl Events {
-    /// Whether streams are named, and each has answered lately.
+    /// Whether each stream has answered lately.
     pub fn reaches_its_streams(&self) -> bool {
         let streams = &self.state.lock().survey.0;
-        !streams.is_empty()
-            && streams
-                .values()
-                .all(|it| it.is_heard_since(self.now(), IN_TOUCH))
-    }
-
-    /// With no stream of their own, photos' events would reach only this backend's side of a cut.
-    pub fn can_save_photos(&self) -> bool {
-        self.streams.of(Kind::Photo).is_some() && self.reaches_its_streams()
+        (streams.values()).all(|it| it.is_heard_since(self.now(), IN_TOUCH))
     }
 
     /// Takes an answer in the name of an event's stream. The error says why it settles nothing.
-    pub(super) fn weigh(&self, kind: Kind, bytes: usize, answer: Answer) -> Result<Answer, String> {
-        let survey = &mut self.state.lock().survey;
-        let known = survey.known(self.streams.of(kind).expect("its stream has answered"));
-        if answer != Answer::TooLarge {
-            known.heard_at = Some(self.now());
-            let is_unsafe = loses(known.config.as_ref(), &self.client);
-            return Ok(if is_unsafe { Answer::Taken } else { answer });
+    pub(super) fn weigh(&self, feed: Feed, bytes: usize, answer: Answer) -> Result<Answer, String> {
+        let (state, stream) = (&mut *self.state.lock(), self.streams.of(feed));
+        let known = (state.survey).known(stream.expect("its stream has answered"));
+        match answer {
+            Answer::TooLarge => {}
+            Answer::Kept { number, was_repeat } => {
+                known.heard_at = Some(self.now());
+                if !was_repeat && stream == self.streams.of(Kind::Ping) {
+                    state.progress.note(self.now(), number);
+                }
+                return Ok(answer);
+            }
+            Answer::Behind(_) | Answer::Busy => return Ok(answer),
         }
         // A refusal names no domain, so it may be a namesake's.
-        let is_own =
-            (known.config.as_ref()).map_or(self.streams.domain.is_none(), |it| it.refuses(bytes));
+        let is_own = (known.config.as_ref())
+            .map_or(self.streams.domain().is_empty(), |it| it.refuses(bytes));
         known.rests_until = Duration::ZERO;
-        match kind {
+        match feed.kind {
             _ if !is_own => Err(DOUBTED.into()),
             Kind::Ping => Ok(answer),
             _ => Err(format!(
@@ -85,12 +86,40 @@ impl Events {
 
     pub(super) async fn survey_streams(&self) {
         loop {
-            for (name, kinds) in self.streams.kinds_by_name() {
-                if let Some(name) = name.filter(|it| self.is_survey_due(it)) {
-                    self.survey(name, &kinds).await;
+            for (name, feeds) in self.streams.feeds_by_name() {
+                if self.is_survey_due(name) {
+                    self.survey(name, &feeds).await;
                 }
             }
             sleep(ASK_SOON).await;
+        }
+    }
+
+    /// A busy backend learns the same from the acknowledgements of its own pings.
+    pub(super) async fn follow_progress(&self) {
+        let Some(stream) = self.streams.of(Kind::Ping) else {
+            return;
+        };
+        loop {
+            sleep(NOTE_WITHIN).await;
+            let is_due = {
+                let (state, now) = (&mut *self.state.lock(), self.now());
+                let is_stale =
+                    (state.progress.noted_at()).is_some_and(|it| now >= it + NOTE_WITHIN);
+                let known = state.survey.known(stream);
+                is_stale && !known.is_denied && known.is_heard_since(now, IN_TOUCH)
+            };
+            if is_due && let Ok(config) = self.api().describe(stream).await {
+                (self.state.lock().progress).note(self.now(), config.last_number);
+            }
+        }
+    }
+
+    fn api(&self) -> Api<'_> {
+        Api {
+            client: &self.client,
+            prefix: &self.prefix,
+            domain: self.streams.domain(),
         }
     }
 
@@ -100,30 +129,32 @@ impl Events {
         now >= known.rests_until || !known.is_denied && !known.is_heard_since(now, ASK_SOON)
     }
 
-    async fn survey(&self, stream: &str, kinds: &[Kind]) {
-        let api = Api {
-            client: &self.client,
-            prefix: &self.prefix,
-            domain: self.streams.domain(),
-        };
-        let answer = api.describe(stream).await;
-        let (survey, now) = (&mut self.state.lock().survey, self.now());
-        let known = survey.known(stream);
+    async fn survey(&self, stream: &str, feeds: &[Feed]) {
+        let answer = self.api().describe(stream).await;
+        let (state, now) = (&mut *self.state.lock(), self.now());
+        let known = state.survey.known(stream);
         match answer {
             Ok(config) => {
-                if known.config.as_ref() != Some(&config) {
-                    for cause in config.faults(kinds, &self.prefix) {
+                let faults = |it: &Config| it.faults(feeds, &self.prefix);
+                if known.config.as_ref().map(faults) != Some(faults(&config)) {
+                    for cause in faults(&config) {
                         tracing::warn!(stream, cause, "a stream is unfit");
                     }
                 }
+                if feeds.contains(&Kind::Ping.into()) {
+                    state.progress.note(now, config.last_number);
+                }
+                known.is_absent = false;
                 known.heard_at = known.heard_at.max(config.has_leader.then_some(now));
                 (known.config, known.is_denied) = (Some(config), false);
             }
-            Err(Unanswered::Denied(_)) => {
-                if !known.is_denied && loses(None, &self.client) {
-                    tracing::warn!(stream, cause = LOSES, "a stream is unfit");
-                }
-                (known.config, known.is_denied) = (None, true);
+            Err(Unanswered::Denied(_)) => (known.config, known.is_denied) = (None, true),
+            Err(Unanswered::NoSuchStream) if !known.is_absent => {
+                known.is_absent = true;
+                return tracing::error!(
+                    stream,
+                    "there is no such stream, so events wait: {CREATE}"
+                );
             }
             Err(_) => return,
         }

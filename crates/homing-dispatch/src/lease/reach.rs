@@ -60,7 +60,7 @@ impl ReachHistory {
     }
 
     /// Whether it has had no connection for longer than a reconnection takes.
-    pub fn is_deaf(&self, now: Duration) -> bool {
+    fn is_deaf(&self, now: Duration) -> bool {
         self.current == Reach::Nothing && now >= self.since + RECONNECTION
     }
 

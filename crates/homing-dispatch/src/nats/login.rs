@@ -139,12 +139,13 @@ impl Access {
         let Op::Info(mut info) = next(&mut socket, &mut unread).await? else {
             return Err(io::Error::other("the server did not introduce itself"));
         };
+        info.expect_recent()?;
         let has_tls = self.demands_tls || target.demands_tls || info.tls_required;
         if has_tls && !is_secure {
             if !info.tls_required && !info.tls_available {
                 return Err(io::Error::other("the server does not offer TLS"));
             }
-            // Anyone could have written what came before TLS, but NATS 2.9 lists its cluster only there.
+            // Anyone could have written what came before TLS, but a server need not list its cluster again.
             // An address is kept, since a server at it must still show this one's name.
             unread.clear();
             let is_address = |url: &String| url.parse::<SocketAddr>().is_ok();

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, mpsc};
 pub use self::login::{Access, Login};
 pub use self::pump::Event;
 pub use self::servers::ServerAddr;
-pub use self::wire::{Headers, Info, Message, Outgoing};
+pub use self::wire::{Headers, Info, Message, OVERSIZED, Outgoing};
 
 /// Publishing waits while this much has yet to be written.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
@@ -51,8 +51,6 @@ struct Shared {
 struct State {
     /// Of the server, while there is a connection.
     info: Option<Info>,
-    /// Of the latest server, whose answers may be read after it has gone.
-    is_in_old_cluster: bool,
     connections: u64,
     oversized: u64,
     denied: u64,
@@ -73,6 +71,12 @@ struct State {
     is_writing: bool,
     subscriptions: BTreeMap<u64, Subscription>,
     last_id: u64,
+}
+
+impl State {
+    fn has_lost(&self, connection: u64) -> bool {
+        self.connections != connection || self.info.is_none()
+    }
 }
 
 struct Subscription {
@@ -98,11 +102,6 @@ impl Client {
         self.0.state.lock().info.clone().unwrap_or_default()
     }
 
-    /// Whether the server is clustered, and is of NATS 2.9 or older.
-    pub fn is_in_old_cluster(&self) -> bool {
-        self.0.state.lock().is_in_old_cluster
-    }
-
     /// Ends once the server has refused a question to JetStream after this call.
     pub fn next_denied_call(&self) -> impl Future<Output = ()> {
         let before = self.0.state.lock().denied_calls;
@@ -124,12 +123,11 @@ impl Client {
         connection: u64,
         batch: &[Outgoing<'_>],
     ) -> Option<HashSet<String>> {
-        let is_lost = |state: &State| state.connections != connection || state.info.is_none();
         self.until(|state| state.unsent.len() < MAX_UNSENT_BYTES)
             .await;
         let ping = {
             let state = &mut *self.0.state.lock();
-            if is_lost(state) {
+            if state.has_lost(connection) {
                 return None;
             }
             state.denied_subjects = Default::default();
@@ -141,12 +139,22 @@ impl Client {
             // A server acts on a connection's lines in order, so any denial comes before the pong.
             self.ping(state)
         };
-        self.until(|state| state.pongs >= ping || is_lost(state))
-            .await;
-        let mut state = self.0.state.lock();
-        let is_answered = state.connections == connection && state.pongs >= ping;
-        let (denied, bytes) = std::mem::take(&mut state.denied_subjects);
+        let is_answered = self.is_answered(connection, ping).await;
+        let (denied, bytes) = std::mem::take(&mut self.0.state.lock().denied_subjects);
         (is_answered && bytes < MAX_DENIED_BYTES).then_some(denied)
+    }
+
+    /// Waits until the server has read all that was published. It gives false if this connection ends first.
+    pub async fn has_read(&self, connection: u64) -> bool {
+        let ping = self.ping(&mut self.0.state.lock());
+        self.is_answered(connection, ping).await
+    }
+
+    async fn is_answered(&self, connection: u64, ping: u64) -> bool {
+        self.until(|state| state.pongs >= ping || state.has_lost(connection))
+            .await;
+        let state = self.0.state.lock();
+        state.connections == connection && state.pongs >= ping
     }
 
     /// Gives the ping's number.

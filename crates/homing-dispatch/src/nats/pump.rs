@@ -106,7 +106,6 @@ impl Client {
 
     fn begin(&self, info: Info) {
         let mut state = self.0.state.lock();
-        state.is_in_old_cluster = info.is_in_old_cluster();
         state.info = Some(info);
         (state.has_pong, state.pings, state.pongs) = (false, 0, 0);
         state.after_large = 0;

@@ -12,6 +12,8 @@ use serde::Deserialize;
 
 pub const OVERSIZED: &str = "a message is over the server's max_payload: set that to 1MB or more";
 
+/// The oldest that the tests run. Replicated streams of some older ones lose what they acknowledge.
+const OLDEST_VERSION: &str = "2.15.1";
 /// NATS's default. Pings with their headers, and pages of drivers, are made to fit it.
 const LEAST_MAX_PAYLOAD: usize = 1 << 20;
 /// Far above a server's own limits. The longest line is a large cluster's list of servers.
@@ -36,13 +38,15 @@ pub struct Info {
 }
 
 impl Info {
-    pub fn is_old(&self) -> bool {
-        let mut numbers = self.version.split('.').map(|it| it.parse().unwrap_or(0));
-        (numbers.next(), numbers.next()) < (Some(2), Some(10))
-    }
-
-    pub fn is_in_old_cluster(&self) -> bool {
-        !self.cluster.is_empty() && self.is_old()
+    /// Fails for a server that is too old, or that does not say how old it is.
+    pub fn expect_recent(&self) -> io::Result<()> {
+        if numbers(&self.version) >= numbers(OLDEST_VERSION) {
+            return Ok(());
+        }
+        let version: String = self.version.escape_debug().take(32).collect();
+        Err(io::Error::other(format!(
+            "it is NATS {version}, which Homing does not trust with events: upgrade NATS to {OLDEST_VERSION} or later"
+        )))
     }
 
     /// Why the server is unfit, if it is.
@@ -52,6 +56,11 @@ impl Info {
             format!("would refuse large pings, since its max_payload is {bytes}: set that to 1MB or more")
         })
     }
+}
+
+fn numbers(version: &str) -> Vec<u64> {
+    let parts = version.split(['.', '-', '+']);
+    parts.take(3).map_while(|it| it.parse().ok()).collect()
 }
 
 #[derive(Debug, PartialEq)]
@@ -244,6 +253,26 @@ impl<'a> Outgoing<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_server_as_recent_as_the_tested_one_is_taken() {
+        let pinned = include_str!("../../../../rig/nats.txt");
+        assert!(pinned.contains(&format!("=={OLDEST_VERSION} ")));
+        let is_taken = |version: &str| {
+            let version = version.into();
+            let info = Info {
+                version,
+                ..Info::default()
+            };
+            info.expect_recent().is_ok()
+        };
+        for version in [OLDEST_VERSION, "2.15.10", "2.100.0-RC.1", "3.0.0"] {
+            assert!(is_taken(version), "{version}");
+        }
+        for version in ["2.9.10", "2.15.0", "2.15", "1.99.99", "", "new", "2.é"] {
+            assert!(!is_taken(version), "{version}");
+        }
+    }
 
     fn frame(subject: &[u8], reply: &[u8], head: &[u8], payload: &[u8]) -> Vec<u8> {
         let sizes = format!(" {} {}\r\n", head.len(), head.len() + payload.len());

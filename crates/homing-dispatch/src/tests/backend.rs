@@ -7,19 +7,26 @@ use homing_courier::UpdateOutcome;
 use homing_ledger::{Announced, Lease, Revocation, Revoke};
 
 use super::Planted;
-use crate::agent::{Agent, Host};
+use crate::agent::{Agent, Host, Reached};
 use crate::lease::{Outcome, Query};
-use crate::message::{
-    Answer, BackendId, FleetName, KeptTry, Message, Push, Run, Sighting, Since, Stranded, Verdict,
-    mix,
-};
+use crate::message::{Answer, BackendId, KeptTry, Message, Push, Sighting, Since, Verdict, mix};
 
 /// Every token expires then, so a revocation with an earlier limit refuses nothing.
 pub const TOKEN_EXPIRY_S: u64 = 1000;
 
 /// This driver's phones cannot always tell whether a kept update was read, and then never show that ID.
-/// They doubt none that has a key, because of the open bug that `a_doubted_route_never_follows_its_replacement` shows.
+/// They doubt none that has a key, whose next try would have no place in the order of that key.
 pub const DOUBTER: &str = "d1";
+
+/// Each backend has a term of its own, from 10 to 39 s.
+pub fn term(id: BackendId) -> Duration {
+    Duration::from_secs(10 + mix(id.0) % 30)
+}
+
+/// There is one topic, which has all but one of the drivers.
+pub fn is_member(driver: &str) -> bool {
+    driver != "d2"
+}
 
 pub struct Backend {
     pub id: BackendId,
@@ -32,8 +39,6 @@ pub struct Backend {
     /// Which part of a split NATS it is in. Dispatchers are in part 0.
     pub nats_part: u8,
     pub has_ledger: bool,
-    /// A planted fault tells it that another read the ledger then.
-    pub false_read_at: Option<Duration>,
     /// NATS has dropped it during its pause.
     pub is_dropped: bool,
 }
@@ -42,6 +47,9 @@ pub enum Input {
     Mail(Vec<u8>),
     NoResponders(BackendId, Push),
     Update(Push),
+    /// An update at the door, and whether NATS has room for it.
+    Knock(Push, bool),
+    Topic(Push),
     Revoke(Revoke, String),
     Delivered(Push, Verdict),
     KeptAnswered(String, KeptTry, UpdateOutcome),
@@ -52,6 +60,7 @@ pub enum Input {
 pub enum Output {
     Send(Option<BackendId>, Message),
     Answer(String, Answer),
+    AnswerTopic(Reached),
     Deliver(Push),
     SendKept(String, KeptTry),
     Query(Query),
@@ -73,8 +82,7 @@ pub struct SimulatedHost {
     pub sessions: BTreeMap<String, Session>,
     pub revoked: BTreeMap<String, u64>,
     pub is_connected: bool,
-    pub ledger_unread_for: Option<Duration>,
-    pub fleet: FleetName,
+    pub is_closed: bool,
     pub unix_micros: u64,
     pub outputs: Vec<Output>,
     /// The ends of leases that wait for NATS.
@@ -85,19 +93,20 @@ pub struct SimulatedHost {
 impl Backend {
     /// The agent's own time.
     pub fn clock(&self, now: Duration) -> Duration {
-        let is_fast =
-            self.agent.host.planted == Some(Planted::FastClock) && self.id.0.is_multiple_of(2);
-        (now - self.started_at) * if is_fast { 3 } else { 1 }
+        let age = now - self.started_at;
+        match self.agent.host.planted {
+            Some(Planted::FastClock) if self.id.0.is_multiple_of(2) => age * 3,
+            Some(Planted::SlowClock) => age / 2,
+            _ => age,
+        }
     }
 
-    pub fn is_serving(&self, now: Duration) -> bool {
-        self.pause.is_none() && self.clock(now) < self.agent.serves_until()
+    pub fn admits(&self) -> bool {
+        self.agent.lease().term().is_some()
     }
 
-    /// When it last read the ledger, as it would tell the balancers.
-    pub fn read_at(&self, now: Duration) -> Option<Duration> {
-        let read_at = self.agent.prompt_read_at()?;
-        now.checked_sub(self.clock(now) - read_at)
+    pub fn passes_traffic(&self, now: Duration) -> bool {
+        (self.agent.lease().term()).is_some_and(|it| self.clock(now) < it.ends)
     }
 
     pub fn take(&mut self, now: Duration, input: Input) {
@@ -113,6 +122,8 @@ impl Backend {
             }
             Input::Update(push) if push.direct => self.agent.deliver(now, push),
             Input::Update(push) => self.agent.push(now, push),
+            Input::Knock(push, may_pass_on) => self.agent.knock(now, push, may_pass_on),
+            Input::Topic(push) => self.agent.push_to_topic(now, "depot".into(), push),
             Input::Revoke(revoke, reply) => self.agent.revoke(now, revoke, Some(reply)),
             Input::Delivered(push, verdict) => self.agent.delivered(now, push, verdict),
             Input::KeptAnswered(driver, attempt, outcome) => {
@@ -145,6 +156,19 @@ impl Host for SimulatedHost {
             .collect()
     }
 
+    fn members(&self, _: &str) -> Vec<String> {
+        let is_hidden = |it: &str| self.planted == Some(Planted::DeniesADriver) && it == "d0";
+        let members = self
+            .sessions
+            .keys()
+            .filter(|it| is_member(it) && !is_hidden(it));
+        members.cloned().collect()
+    }
+
+    fn answer_topic(&mut self, _: &str, reached: Reached) {
+        self.outputs.push(Output::AnswerTopic(reached));
+    }
+
     fn presence(&self, _: &str) -> Option<Sighting> {
         None
     }
@@ -165,20 +189,18 @@ impl Host for SimulatedHost {
         self.is_connected
     }
 
-    fn old_server(&self) -> Option<u64> {
-        None
+    fn has_stand_in(&self) -> bool {
+        true
     }
 
-    fn advertised(&self) -> usize {
-        0
+    fn close_if_empty(&mut self) -> bool {
+        self.is_closed =
+            self.sessions.is_empty() && self.planted != Some(Planted::AdmitsWhileVacant);
+        self.sessions.is_empty()
     }
 
-    fn ledger_unread_for(&self) -> Option<Duration> {
-        self.ledger_unread_for
-    }
-
-    fn fleet(&self) -> FleetName {
-        self.fleet.clone()
+    fn reopen(&mut self) {
+        self.is_closed = false;
     }
 
     fn send(&mut self, to: Option<BackendId>, message: &Message) {
@@ -220,22 +242,6 @@ impl Host for SimulatedHost {
             self.outputs.push(Output::AnnounceAgain);
         }
     }
-
-    /// No arrival is lost here.
-    fn repeat_arrivals(&mut self, _: Duration) {}
-
-    /// There are no pings here.
-    fn take_new_runs(&mut self, _: usize) -> Vec<Run> {
-        Vec::new()
-    }
-
-    fn stranded_pings(&self, _: &[Run]) -> Vec<Stranded> {
-        Vec::new()
-    }
-
-    fn adopt_ping(&mut self, _: Stranded) {}
-
-    fn release_pings(&mut self, _: &Run) {}
 
     fn announce_end(&mut self, lease: &Lease) {
         if self.planted != Some(Planted::AnnouncesNoEnd) {

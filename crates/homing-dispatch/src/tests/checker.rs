@@ -1,25 +1,24 @@
 //! Judges each answer by the contract in `docs/dispatch.md`, from what the phones, the sessions and
-//! the ledger really did. It reads nothing of an agent's state.
+//! the ledger really did. Of an agent's state it reads only what its backend may serve, and its roll.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_ledger::{Model, ReadRevocations, Revocation, Revoke};
+use homing_ledger::{Model, ReadRevocations, Renewed, Revocation, Revoke, State};
 
-use super::backend::{Backend, Input, TOKEN_EXPIRY_S};
+use super::backend::{Backend, Input, TOKEN_EXPIRY_S, term};
+use crate::lease::couriers;
 use crate::message::{Answer, BackendId, Purpose, Push, Verdict};
 
 type Backends = BTreeMap<BackendId, Backend>;
 
 /// A lease must go unrenewed for this long, with the ledger up, before it lapses.
-const TERM: Duration = Duration::from_secs(8);
+const LAPSE: Duration = Duration::from_secs(8);
 /// A shorter outage may look like one slow answer.
 const SLOW_ANSWER: Duration = Duration::from_secs(3);
-/// The balancers call a backend well for this long after it has read the ledger.
-const WELL: Duration = Duration::from_secs(5);
-/// A backend has acted on its balancers' word within this time.
-const LOOK: Duration = Duration::from_millis(200);
+/// The longest that NATS takes over a message.
+const IN_FLIGHT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
@@ -32,13 +31,17 @@ pub enum Rule {
     ArrivedFollowsOffline,
     RevokedIsCommitted,
     RevokedIsClosed,
-    LeaseLastsATerm,
+    LeaseOutlastsAShortSilence,
     ServesThroughAnOutage,
+    ServesOnlyOnALease,
+    TermsEndAsAnswered,
     ExactOnceHealed,
     LossIsAnnounced,
     KeptIsCommitted,
     KeptOnceAndInOrder,
     KeptIsShown,
+    DoorNeedsWord,
+    TopicNamesItsMembers,
 }
 
 pub struct Request {
@@ -71,24 +74,22 @@ pub struct Checker {
     revoked: BTreeMap<String, Confirmed>,
     /// When the ledger ran the latest renewal whose answer each backend has had.
     heard_ledger: BTreeMap<BackendId, Duration>,
+    /// When NATS last joined two backends, and since when it has joined each to half of its roll, if not all at once.
+    met: BTreeMap<(BackendId, BackendId), Duration>,
+    joined: BTreeMap<BackendId, Duration>,
     /// For how long the ledger has been up, in all and at each backend's latest renewal.
     uptime: Duration,
     up_at: Duration,
     renewed: BTreeMap<BackendId, Duration>,
-    /// Since when each backend that has served drivers has run without a pause.
-    running: BTreeMap<BackendId, Duration>,
-    /// When NATS had last joined each, for long enough, to one that the ledger answers.
-    told: BTreeMap<BackendId, Duration>,
-    /// When each last had no balancer, and so no traffic.
-    unrouted: BTreeMap<BackendId, Duration>,
-    /// When NATS last failed to join each backend to one that the ledger answers.
-    alone: BTreeMap<BackendId, Duration>,
+    /// The same as `heard_ledger`, for those that brought the whole list and may be trusted.
+    leased: BTreeMap<BackendId, Duration>,
 }
 
 struct Confirmed {
     sequence: u64,
     at: Duration,
     lapsed: Vec<BackendId>,
+    terms_end: Duration,
 }
 
 impl Request {
@@ -231,6 +232,7 @@ impl Checker {
                             sequence,
                             at,
                             lapsed,
+                            terms_end: now + answer.terms_end_in.unwrap_or_default(),
                         },
                     );
                 }
@@ -254,17 +256,28 @@ impl Checker {
         self.renewed.insert(backend, self.uptime);
     }
 
-    pub fn hears_ledger(&mut self, backend: BackendId, ran_at: Duration) {
+    pub fn hears_ledger(&mut self, backend: BackendId, ran_at: Duration, renewed: &Renewed) {
         self.heard_ledger.insert(backend, ran_at);
+        let is_known = renewed.state == State::Open || self.leased.contains_key(&backend);
+        if is_known && !renewed.revocations.more {
+            self.leased.insert(backend, ran_at);
+        }
+    }
+
+    /// A door has taken an update.
+    pub fn let_in(&mut self, now: Duration, backend: BackendId) {
+        let word_at = self.joined.get(&backend).max(self.leased.get(&backend));
+        let has_word = word_at.is_some_and(|&at| now <= at + LAPSE + IN_FLIGHT);
+        self.require(has_word, Rule::DoorNeedsWord, now, backend);
     }
 
     pub fn lapsed(&mut self, now: Duration, backend: BackendId) {
         self.lapses.insert(backend);
-        let is_due = self.uptime >= self.renewed[&backend] + TERM;
-        self.require(is_due, Rule::LeaseLastsATerm, now, backend);
+        let is_due = self.uptime >= self.renewed[&backend] + LAPSE;
+        self.require(is_due, Rule::LeaseOutlastsAShortSilence, now, backend);
     }
 
-    pub fn look(&mut self, now: Duration, is_ledger_up: bool, is_lossy: bool, backends: &Backends) {
+    pub fn look(&mut self, now: Duration, is_ledger_up: bool, backends: &Backends) {
         if is_ledger_up {
             let gap = now - std::mem::replace(&mut self.up_at, now);
             self.uptime += if gap < SLOW_ANSWER {
@@ -274,67 +287,36 @@ impl Checker {
             };
         }
         for backend in backends.values() {
-            let heard_at =
-                |it: &Backend| self.heard_ledger.get(&it.id).copied().unwrap_or_default();
-            let part = |it: &Backend| {
-                (it.agent.host.is_connected && it.pause.is_none()).then_some(it.nats_part)
-            };
-            let tells = |it: &Backend| {
-                it.id != backend.id
-                    && part(it) == part(backend)
-                    && now < heard_at(it) + SLOW_ANSWER / 2
-            };
-            if is_lossy || part(backend).is_none() || !backends.values().any(tells) {
-                self.alone.insert(backend.id, now);
-            }
-            if self
-                .alone
-                .get(&backend.id)
-                .is_none_or(|&at| now >= at + SLOW_ANSWER)
+            let listens =
+                |it: &Backend| it.agent.host.is_connected && it.nats_part == backend.nats_part;
+            for other in backends
+                .values()
+                .filter(|it| listens(backend) && listens(it))
             {
-                self.told.insert(backend.id, now);
+                self.met.insert((backend.id, other.id), now);
             }
-            if backend.agent.host.ledger_unread_for.is_none() {
-                self.unrouted.insert(backend.id, now);
-            }
-            if backend.pause.is_some() {
-                self.running
-                    .entry(backend.id)
-                    .and_modify(|since| *since = now);
-            } else if backend.is_serving(now) {
-                self.running.entry(backend.id).or_insert(now);
-            } else {
-                // After a pause, one renewal may have to time out before the next is tried.
-                let is_waking = self
-                    .running
-                    .get(&backend.id)
-                    .is_none_or(|&since| now < since + TERM);
-                let is_unrouted = self
-                    .unrouted
-                    .get(&backend.id)
-                    .is_some_and(|&at| now < at + LOOK);
-                self.require(
-                    is_waking || is_unrouted || self.is_left_behind(now, backend.id),
-                    Rule::ServesThroughAnOutage,
-                    now,
-                    backend.id,
-                );
-            }
+            let roll = couriers(backend.agent.lease().last_roll());
+            let mut met = Vec::from_iter(roll.map(|it| self.met.get(&(backend.id, it)).copied()));
+            met.sort();
+            let joined = self.joined.entry(backend.id).or_default();
+            *joined = met
+                .get(met.len() / 2)
+                .copied()
+                .flatten()
+                .unwrap_or_default()
+                .max(*joined);
+            // The renewal began before the ledger ran it, and by less than a slow answer takes.
+            let ends = self
+                .leased
+                .get(&backend.id)
+                .map(|&at| at + term(backend.id));
+            let (admits, passes) = (backend.admits(), backend.passes_traffic(now));
+            let serves = ends.is_none_or(|ends| admits && (passes || now + SLOW_ANSWER >= ends));
+            self.require(serves, Rule::ServesThroughAnOutage, now, backend.id);
+            let is_leased = ends.map_or(!admits, |ends| !passes || now < ends);
+            self.require(is_leased, Rule::ServesOnlyOnALease, now, backend.id);
         }
         self.check_sessions(now, backends);
-    }
-
-    /// Whether it has gone a term without word, which may have been slow to come, while another was well.
-    fn is_left_behind(&self, now: Duration, backend: BackendId) -> bool {
-        let word_at = self.heard_ledger.get(&backend).max(self.told.get(&backend));
-        let term_ends = word_at.map_or(Duration::ZERO, |&at| at + TERM - SLOW_ANSWER);
-        let mut others = self.heard_ledger.iter().filter(|it| *it.0 != backend);
-        // Nobody is left behind if all lost the ledger together.
-        let was_away =
-            (self.heard_ledger.get(&backend)).is_none_or(|&at| at + SLOW_ANSWER / 2 < self.up_at);
-        was_away
-            && now >= term_ends
-            && others.any(|(_, &at)| at >= term_ends || now < at + WELL + LOOK)
     }
 
     fn check_sessions(&mut self, now: Duration, backends: &Backends) {
@@ -350,10 +332,10 @@ impl Checker {
                 if let Some(confirmed) = self.revoked.get(driver) {
                     let is_named =
                         confirmed.lapsed.contains(&backend.id) && heard_at <= Some(confirmed.at);
-                    let holds = is_named
-                        || heard_at.is_none()
-                        || self.may_be_lifted(driver, confirmed.sequence);
-                    self.require(holds, Rule::RevokedIsClosed, now, what);
+                    let is_lifted = self.may_be_lifted(driver, confirmed.sequence);
+                    let is_late = now >= confirmed.terms_end && backend.passes_traffic(now);
+                    self.require(is_named || is_lifted, Rule::RevokedIsClosed, now, what);
+                    self.require(!is_late || is_lifted, Rule::TermsEndAsAnswered, now, what);
                 }
             }
         }

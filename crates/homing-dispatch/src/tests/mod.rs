@@ -4,9 +4,11 @@
 
 mod backend;
 mod checker;
+mod doors;
 mod kept;
 mod outages;
 mod stories;
+mod topics;
 mod world;
 
 use std::collections::BTreeMap;
@@ -39,7 +41,9 @@ pub enum Planted {
     UpdateIsNotKept,
     CallsCarryNoNews,
     HidesAFullSession,
-    PauseCountsAsAMissedRead,
+    RecordsAShortTerm,
+    SlowClock,
+    AdmitsWhileVacant,
 }
 
 #[test]
@@ -60,7 +64,7 @@ fn every_answer_is_true_whatever_fails_and_exact_soon_after() {
         lapses += checker.lapses.len();
     }
     println!("{verdicts:?}, {lapses} lapses, {named} named");
-    assert!(seeds().count() < 20 || verdicts.len() == 6 && named > 0);
+    assert!(seeds().count() < 20 || verdicts.len() == 5 && named > 0);
 }
 
 #[test]
@@ -77,15 +81,14 @@ fn each_planted_fault_breaks_its_rule() {
         (Planted::HidesLapses, Rule::RevokedIsClosed),
         (Planted::ConfirmsForAll, Rule::RevokedIsClosed),
         (Planted::RevocationIsNotKept, Rule::RevokedIsCommitted),
-        (Planted::FastClock, Rule::LeaseLastsATerm),
+        (Planted::FastClock, Rule::LeaseOutlastsAShortSilence),
         (Planted::AnnouncesNoEnd, Rule::LossIsAnnounced),
         (Planted::UpdateIsNotKept, Rule::KeptIsCommitted),
         (Planted::CallsCarryNoNews, Rule::KeptOnceAndInOrder),
         (Planted::HidesAFullSession, Rule::KeptIsShown),
-        (
-            Planted::PauseCountsAsAMissedRead,
-            Rule::ServesThroughAnOutage,
-        ),
+        (Planted::FastClock, Rule::ServesThroughAnOutage),
+        (Planted::SlowClock, Rule::ServesOnlyOnALease),
+        (Planted::RecordsAShortTerm, Rule::TermsEndAsAnswered),
     ] {
         let is_caught = |&seed: &u64| {
             play(seed, Some(planted))
@@ -107,6 +110,11 @@ fn seeds() -> Range<u64> {
 
 /// A minute of requests and faults. Then every fault ends, and 15 s later every answer must be exact.
 fn play(seed: u64, planted: Option<Planted>) -> World {
+    play_with(seed, planted, false)
+}
+
+/// With doors, it also sends updates to a topic.
+fn play_with(seed: u64, planted: Option<Planted>, has_doors: bool) -> World {
     let mut world = World::new(seed, 2 + seed as usize % 4, planted);
     // Few faults leave time for leases to lapse, and many make them overlap.
     let steps_per_fault = world.rng.choice([100, 400, 1200]).expect("there are some");
@@ -116,6 +124,12 @@ fn play(seed: u64, planted: Option<Planted>) -> World {
         }
         if world.rng.u32(..8) == 0 {
             act(&mut world);
+        }
+        if has_doors && world.rng.u32(..8) == 0 {
+            knock(&mut world);
+        }
+        if has_doors && world.rng.u32(..100) == 0 {
+            world.push_to_topic(None);
         }
         if world.rng.u32(..16) == 0 {
             let (driver, ids) = (world.rng.usize(..DRIVERS / 2), world.ids());
@@ -208,6 +222,28 @@ fn act(world: &mut World) {
     }
 }
 
+/// Sends any door a new update, or one that has lately gone by either way.
+fn knock(world: &mut World) {
+    let (count, ids) = (world.checker.requests.len(), world.ids());
+    let door = world.rng.choice(ids).expect("some backend runs");
+    let earlier = world.rng.choice(count.saturating_sub(80)..count);
+    let earlier = earlier.map(|it| &world.checker.requests[it]).filter(|it| {
+        let is_ordered = matches!(
+            it.asks,
+            Ask::Update {
+                is_ordered: true,
+                ..
+            }
+        );
+        is_ordered && world.rng.bool()
+    });
+    let (driver, sequence) = match earlier {
+        Some(it) => (it.driver.clone(), it.sequence.expect("it has an order")),
+        None => (format!("d{}", world.rng.usize(..DRIVERS)), count as u64 + 1),
+    };
+    world.knock(&driver, sequence, sequence, door);
+}
+
 /// Repeats a recent request, under its own sequence or the one that its answer gave.
 fn retry(world: &mut World) {
     let count = world.checker.requests.len();
@@ -262,7 +298,9 @@ fn check_exactness(world: &mut World) {
     let standing = standing(&mut world.ledger).into_iter();
     let standing = BTreeMap::from_iter(standing.map(|(driver, it)| (driver, it.until_s)));
     for backend in world.backends.values() {
-        let holds = backend.agent.host.revoked == standing && backend.is_serving(world.now);
+        let holds = backend.agent.host.revoked == standing
+            && !backend.agent.host.is_closed
+            && backend.passes_traffic(world.now);
         (world.checker).require(holds, Rule::ExactOnceHealed, world.now, backend.id);
     }
 }

@@ -14,9 +14,10 @@ use homing_ledger::{
 };
 
 use super::Planted;
-use super::backend::{Backend, DOUBTER, Input, Output, Session, SimulatedHost};
+use super::backend::{Backend, DOUBTER, Input, Output, Session, SimulatedHost, term};
 use super::checker::{Checker, Request};
 use super::kept::KeptUpdates;
+use super::topics::{SENDER, TopicUpdates};
 use crate::agent::Agent;
 use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
 use crate::message::{BackendId, KeptTry, Message, Push, Since, Verdict, mix};
@@ -32,13 +33,11 @@ pub struct World {
     pub backends: BTreeMap<BackendId, Backend>,
     pub ledger: Model,
     pub is_ledger_up: bool,
-    pub are_balancers_up: bool,
-    /// When a backend last read the ledger, as the balancers know it.
-    read_at: Option<Duration>,
     /// The share of messages, queries and updates that are lost or late.
     pub loss: f64,
     pub checker: Checker,
     pub kept: KeptUpdates,
+    pub topics: TopicUpdates,
     planted: Option<Planted>,
     /// What each phone of each driver remembers.
     phones: BTreeMap<(String, usize), Memory>,
@@ -69,11 +68,10 @@ impl World {
             backends: BTreeMap::new(),
             ledger: Model::open(LedgerId([1; 16]), "label"),
             is_ledger_up: true,
-            are_balancers_up: true,
-            read_at: None,
             loss: 0.0,
             checker: Checker::default(),
             kept: KeptUpdates::default(),
+            topics: TopicUpdates::default(),
             planted,
             phones: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -101,14 +99,13 @@ impl World {
         };
         let backend = Backend {
             id,
-            agent: Agent::new(id, id.to_string(), host),
+            agent: Agent::new(id, id.to_string(), term(id), host),
             started_at: self.now,
             due_at: Duration::ZERO,
             inbox: Default::default(),
             pause: None,
             nats_part: 0,
             has_ledger: true,
-            false_read_at: None,
             is_dropped: false,
         };
         self.backends.insert(id, backend);
@@ -150,7 +147,11 @@ impl World {
     pub fn connect(&mut self, driver: &str, phone: usize, id: BackendId) -> bool {
         let now = self.now;
         let backend = self.backend(id);
-        if !backend.is_serving(now) || backend.agent.host.refuses(driver) {
+        if backend.pause.is_some()
+            || !backend.admits()
+            || backend.agent.host.is_closed
+            || backend.agent.host.refuses(driver)
+        {
             return false;
         }
         let session = Session {
@@ -193,6 +194,30 @@ impl World {
             ..Push::default()
         };
         self.request(Request::update(self.now, &push), Input::Update(push), via)
+    }
+
+    /// As [`Self::push`], but straight to a backend's door.
+    pub fn knock(&mut self, driver: &str, update: u64, sequence: u64, door: BackendId) -> usize {
+        let number = self.checker.requests.len();
+        let push = Push {
+            driver: driver.into(),
+            sequence: Some(sequence),
+            body: update.to_string().into(),
+            reply: Some(number.to_string()),
+            ..Push::default()
+        };
+        self.checker.requests.push(Request::update(self.now, &push));
+        let (delay, may_pass_on) = (self.delay(Duration::from_secs(20)), !self.is_unlucky());
+        self.schedule(delay, Event::Input(door, Input::Knock(push, may_pass_on)));
+        number
+    }
+
+    /// Gives its sequence.
+    pub fn push_to_topic(&mut self, via: Option<BackendId>) -> u64 {
+        let push = self.topics.next(&self.backends, &self.checker.lapses);
+        let (sequence, delay) = (push.sequence, self.delay(Duration::from_secs(20)));
+        self.schedule(delay, Event::Request(Input::Topic(push), via));
+        sequence.expect("it has one")
     }
 
     pub fn keep(&mut self, driver: &str, via: Option<BackendId>) {
@@ -252,7 +277,7 @@ impl World {
             self.run_backend(id);
         }
         self.checker
-            .look(self.now, self.is_ledger_up, self.loss > 0.0, &self.backends);
+            .look(self.now, self.is_ledger_up, &self.backends);
     }
 
     fn request(&mut self, record: Request, input: Input, via: Option<BackendId>) -> usize {
@@ -265,13 +290,6 @@ impl World {
     fn run_backend(&mut self, id: BackendId) {
         let now = self.now;
         let backend = self.backends.get_mut(&id).expect("it runs");
-        self.read_at = self.read_at.max(backend.read_at(now));
-        if self.planted == Some(Planted::PauseCountsAsAMissedRead) && backend.pause.is_some() {
-            backend.false_read_at = Some(now);
-        }
-        let read_at = self.read_at.max(backend.false_read_at);
-        let unread_for = read_at.map_or(Duration::MAX, |it| now - it);
-        backend.agent.host.ledger_unread_for = self.are_balancers_up.then_some(unread_for);
         backend.agent.host.unix_micros += STEP.as_micros() as u64;
         if backend.pause.is_some_and(|(at, _)| now >= at + STALE) {
             backend.is_dropped |= std::mem::take(&mut backend.agent.host.is_connected);
@@ -287,10 +305,17 @@ impl World {
             return;
         }
         while let Some(input) = backend.inbox.pop_front() {
-            if let Input::Outcome(Outcome::Renewed(Some(_)), ran_at) = input {
-                self.checker.hears_ledger(id, ran_at);
+            if let Input::Outcome(Outcome::Renewed(Some(renewed)), ran_at) = &input {
+                self.checker.hears_ledger(id, *ran_at, renewed);
             }
+            let (is_knock, outputs) = (
+                matches!(input, Input::Knock(..)),
+                backend.agent.host.outputs.len(),
+            );
             backend.take(now, input);
+            if is_knock && !matches!(backend.agent.host.outputs[outputs..], [Output::Answer(..)]) {
+                self.checker.let_in(now, id);
+            }
         }
         if backend.agent.host.is_connected && backend.nats_part == 0 {
             for end in std::mem::take(&mut backend.agent.host.unpublished) {
@@ -299,6 +324,10 @@ impl World {
             }
         }
         backend.due_at = backend.agent.poll(backend.clock(now));
+        while backend.agent.may_spread() {
+            backend.agent.spread(backend.clock(now));
+            backend.due_at = backend.agent.poll(backend.clock(now));
+        }
         for output in std::mem::take(&mut backend.agent.host.outputs) {
             self.output(id, output);
         }
@@ -315,6 +344,11 @@ impl World {
                     self.checker.note(broken, now, (reply, answer));
                 }
             },
+            Output::AnswerTopic(reached) => {
+                let broken =
+                    (self.topics).answered(reached.clone(), &self.backends, &self.checker.lapses);
+                self.checker.note(broken, now, reached);
+            }
             Output::SendKept(driver, attempt) => self.carry(from, driver, attempt, None),
             Output::Deliver(push) => self.deliver(from, push),
             Output::Query(query) => {
@@ -398,9 +432,6 @@ impl World {
         let Some(&Session { phone, since, .. }) = session.filter(|_| push.label().is_some()) else {
             return self.settle(STEP, from, push, Verdict::Offline);
         };
-        if !backend.is_serving(self.now) {
-            return self.settle(STEP, from, push, Verdict::BackedUp);
-        }
         if let Some(keep) = push.to_keep() {
             let attempt = KeptTry {
                 id: keep.id,
@@ -409,7 +440,10 @@ impl World {
             };
             return self.carry(from, keep.driver, attempt, Some(push));
         }
-        self.checker.sent(self.now, &push);
+        match push.sender {
+            SENDER => self.checker.note(self.topics.sent(&push), self.now, &push),
+            _ => self.checker.sent(self.now, &push),
+        }
         let delay = self.delay(2 * READ_PATIENCE);
         let is_awaited = delay < READ_PATIENCE && !self.is_unlucky();
         if !is_awaited {
@@ -496,7 +530,10 @@ impl World {
     fn run_query(&mut self, query: Query) -> Outcome {
         let now_us = self.now.as_micros() as u64;
         match query {
-            Query::Renew(renew) => {
+            Query::Renew(mut renew) => {
+                if self.planted == Some(Planted::RecordsAShortTerm) {
+                    renew.term_us /= 8;
+                }
                 self.checker.renewed(BackendId(renew.backend));
                 let mut renewed = self.ledger.run(now_us, &renew);
                 match self.planted {
@@ -513,13 +550,6 @@ impl World {
                 }
                 Outcome::Changed
             }
-            Query::Vanished(id) => match self
-                .ledger
-                .run(now_us, &homing_ledger::Vanished { backend: id.0 })
-            {
-                true => Outcome::SaidGoodbye(id),
-                false => Outcome::Changed,
-            },
             Query::Announced(end) => {
                 self.ledger.run(now_us, &end);
                 Outcome::Changed
@@ -592,7 +622,10 @@ impl World {
             Some(outcome) => outcome.into(),
             None => {
                 memory.remember(HandedOver::confirmed(id.into()));
-                self.checker.shown(self.now, phone, push);
+                match push.sender {
+                    SENDER => (self.checker).note(self.topics.shown(phone, push), self.now, push),
+                    _ => self.checker.shown(self.now, phone, push),
+                }
                 Verdict::Read
             }
         }
@@ -623,9 +656,7 @@ impl World {
 fn failure(query: Query) -> Outcome {
     match query {
         Query::Renew(_) => Outcome::Renewed(None),
-        Query::Lapse(_) | Query::Vanished(_) | Query::Announced(_) | Query::ClearExpired => {
-            Outcome::Changed
-        }
+        Query::Lapse(_) | Query::Announced(_) | Query::ClearExpired => Outcome::Changed,
         Query::Keep(_, push) => Outcome::Kept(None, push),
         Query::Check(_, push) => Outcome::Checked(None, push),
         Query::Retire(_, push) => Outcome::Retired(None, push),

@@ -91,7 +91,7 @@ impl Balancer {
             (self.has_quorum() && is_in_touch).then(|| self.counting_since.unwrap_or(now));
     }
 
-    fn hears_a_backend(&self, now: Time) -> bool {
+    pub(super) fn hears_a_backend(&self, now: Time) -> bool {
         self.reached_a_backend.is_some_and(|at| now - at < UNHEARD)
     }
 

@@ -29,7 +29,7 @@ const SIEGE_WINDOWS: u32 = 16;
 /// For this long after a packet is first seen, a copy may be the phone's own, outrun by a forger's.
 const YOUNG_WINDOWS: u32 = 6;
 
-/// A besieged ID's allowances for each [`Standing`]: copies of one young packet, and packets in a
+/// A besieged ID's allowances for each [`Familiarity`]: copies of one young packet, and packets in a
 /// window (from 500 to 4,000 a second).
 const COPIES: [u8; 4] = [6, 16, 16, 16];
 const PACKETS: [u16; 4] = [64, 128, 128, 512];
@@ -37,7 +37,7 @@ const PACKETS: [u16; 4] = [64, 128, 128, 512];
 /// Copies may not take this much of the strangers' allowance, which is left for new packets.
 const KEPT_FOR_NEW: u16 = 32;
 
-/// New packets in a row that make a source [`Standing::Original`]. When a siege begins, even old
+/// New packets in a row that make a source [`Familiarity::Original`]. When a siege begins, even old
 /// packets are new here, so a replayer manages a few.
 const ORIGINAL_RUN: u8 = 4;
 
@@ -53,7 +53,7 @@ const SEEN_SOURCES: usize = 8192;
 pub(super) struct Guard {
     key: [u8; 16],
     salt: u64,
-    ids: Box<[Watch]>,
+    ids: Box<[IdRecord]>,
     /// Tags of the sources that IDs had while they were quiet.
     homes: Box<[u16]>,
     /// The tags of busy IDs' packets.
@@ -64,12 +64,12 @@ pub(super) struct Guard {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Watch {
+struct IdRecord {
     id: u32,
     window: u32,
     siege_ends: u32,
     source: u32,
-    /// The last source to be [`Standing::Original`].
+    /// The last source to be [`Familiarity::Original`].
     favourite: u32,
     packets: u16,
     strikes: u16,
@@ -87,7 +87,7 @@ struct Seen {
 
 /// How much a source looks like the phone.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum Familiarity {
     /// Not seen lately, or seen to send an old packet.
     Stranger,
     /// Seen lately, with young packets only, as a phone whose packets are raced is.
@@ -105,7 +105,7 @@ impl Guard {
         Self {
             key,
             salt: rng.next_u64(),
-            ids: vec![Watch::default(); IDS].into(),
+            ids: vec![IdRecord::default(); IDS].into(),
             // Not zeros, so that the memory is resident from the start.
             homes: vec![u16::MAX; HOMES].into(),
             recent: vec![u32::MAX; RECENT].into(),
@@ -118,27 +118,27 @@ impl Guard {
     pub fn admit(&mut self, now: Time, id: &[u8], source: SocketAddr, packet: &[u8]) -> bool {
         let window = (now.as_micros() >> WINDOW_SHIFT) as u32;
         let (slot, id) = split(FxBuildHasher.hash_one((self.salt, id)), IDS);
-        let watch = &mut self.ids[slot];
-        let besieged = window < watch.siege_ends;
-        if watch.window != window {
-            (watch.window, watch.packets, watch.strikes, watch.passed) = (window, 0, 0, [0; 4]);
+        let record = &mut self.ids[slot];
+        let besieged = window < record.siege_ends;
+        if record.window != window {
+            (record.window, record.packets, record.strikes, record.passed) = (window, 0, 0, [0; 4]);
         }
         let source = FxBuildHasher.hash_one((self.salt, id, source));
         // Only an ID's first packet in a window counts, or a flood would bring its own homes.
-        if watch.id != id || (watch.packets == 0 && !besieged) {
+        if record.id != id || (record.packets == 0 && !besieged) {
             let (place, name) = split(source, HOMES);
             self.homes[place] = name as u16;
         }
-        if watch.id != id {
+        if record.id != id {
             // Of the IDs that share a place, the busiest holds it (Boyer and Moore's vote).
-            if besieged || watch.packets > 0 {
-                watch.packets = watch.packets.saturating_sub(1);
+            if besieged || record.packets > 0 {
+                record.packets = record.packets.saturating_sub(1);
                 return true;
             }
-            (watch.id, watch.strikes) = (id, 0);
+            (record.id, record.strikes) = (id, 0);
         }
-        watch.packets = watch.packets.saturating_add(1);
-        if watch.packets <= BUSY && !besieged {
+        record.packets = record.packets.saturating_add(1);
+        if record.packets <= BUSY && !besieged {
             return true;
         }
         let (place, tag) = split(
@@ -146,10 +146,10 @@ impl Guard {
             RECENT,
         );
         let repeated = std::mem::replace(&mut self.recent[place], tag) == tag;
-        let moved = std::mem::replace(&mut watch.source, source as u32) != source as u32;
-        watch.strikes = watch.strikes.saturating_add(u16::from(repeated || moved));
-        if watch.strikes >= STRIKES.max(watch.packets / 2) {
-            watch.siege_ends = window + SIEGE_WINDOWS;
+        let moved = std::mem::replace(&mut record.source, source as u32) != source as u32;
+        record.strikes = record.strikes.saturating_add(u16::from(repeated || moved));
+        if record.strikes >= STRIKES.max(record.packets / 2) {
+            record.siege_ends = window + SIEGE_WINDOWS;
         }
         !besieged || self.admit_in_siege(now, slot, source, packet)
     }
@@ -173,30 +173,33 @@ impl Guard {
             source.count = REPLAYER;
             return false;
         }
-        let watch = &mut self.ids[slot];
+        let record = &mut self.ids[slot];
         // An upload keeps its speed, and a quiet phone need not outshout made-up packets.
-        if !repeat && (is_home || source.name == watch.favourite) {
+        if !repeat && (is_home || source.name == record.favourite) {
             packet.count = 1;
             return true;
         }
-        let standing = match source.count {
-            REPLAYER => Standing::Stranger,
+        let familiarity = match source.count {
+            REPLAYER => Familiarity::Stranger,
             run => {
                 source.count = if repeat { 0 } else { ORIGINAL_RUN.min(run + 1) };
                 match (recent, source.count) {
-                    (false, _) => Standing::Stranger,
-                    (true, ORIGINAL_RUN) => Standing::Original,
-                    (true, 2..) => Standing::Promising,
-                    (true, _) => Standing::Regular,
+                    (false, _) => Familiarity::Stranger,
+                    (true, ORIGINAL_RUN) => Familiarity::Original,
+                    (true, 2..) => Familiarity::Promising,
+                    (true, _) => Familiarity::Regular,
                 }
             }
         };
-        if standing == Standing::Original {
-            watch.favourite = source.name;
+        if familiarity == Familiarity::Original {
+            record.favourite = source.name;
         }
-        let kept = KEPT_FOR_NEW * u16::from(repeat && standing == Standing::Stranger);
-        let (standing, passed) = (standing as usize, &mut watch.passed[standing as usize]);
-        let admitted = packet.count < COPIES[standing] && *passed + kept < PACKETS[standing];
+        let kept = KEPT_FOR_NEW * u16::from(repeat && familiarity == Familiarity::Stranger);
+        let (familiarity, passed) = (
+            familiarity as usize,
+            &mut record.passed[familiarity as usize],
+        );
+        let admitted = packet.count < COPIES[familiarity] && *passed + kept < PACKETS[familiarity];
         packet.count += u8::from(admitted);
         *passed += u16::from(admitted);
         admitted

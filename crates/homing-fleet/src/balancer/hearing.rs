@@ -12,7 +12,6 @@ use super::{Balancer, Sightings};
 use crate::message::{Answer, BackendBeat, BalancerBeat, Body, Message, Progress, WorkerNews};
 use crate::node::Contact;
 use crate::timing::{NEXT_BEAT, UNHEARD};
-use crate::wall_clocks::WallClock;
 use crate::{Cause, Event, Report, Role, State};
 
 /// How many balancers a routine heartbeat names. A node that is starting is told of more.
@@ -21,6 +20,8 @@ pub(crate) const GOSSIP_TO_NEWCOMER: usize = 24;
 pub(crate) const MAX_PUBLICS: usize = 8;
 /// Backends are told of a new balancer at once, but no more often than this.
 const INTRODUCTION_GAP: Duration = Duration::from_secs(1);
+/// Anyone can dial an address that has no backend, so that is logged no more often than this.
+const UNSERVED_GAP: Duration = Duration::from_secs(10);
 
 impl Balancer {
     /// Takes a datagram for which a forwarder said [`Action::Control`](super::Action::Control).
@@ -42,13 +43,19 @@ impl Balancer {
             )
             | (_, None) => {}
             (Body::Backend(beat), Some(sender)) => self.hear_backend(now, sender, &message, beat),
-            (&Body::Bridge(report), Some(sender)) => {
-                if (self.bridges).hear(now, &mut self.node, sender, &message, report) {
-                    let balancers = self.gossip(report.state == State::Starting);
+            (Body::Bridge(beat), Some(sender)) => {
+                if let Some(is_news) =
+                    (self.bridges).hear(now, &mut self.node, sender, &message, beat)
+                {
+                    self.changed |= is_news;
+                    let balancers = self.gossip(beat.report.state == State::Starting);
                     let beat = self.beat(now, balancers, None);
                     self.node
                         .send(now, sender, message.stamp, Body::Balancer(beat));
                 }
+            }
+            (Body::Outdated, Some(sender)) => {
+                self.outdated.hear(now, &mut self.node, sender, &message);
             }
             (_, Some(sender)) => self.hear_peer(now, sender, &message),
         }
@@ -63,6 +70,10 @@ impl Balancer {
         }
         for public in sightings.publics {
             self.changed |= self.ways_out.gain(public);
+        }
+        if let Some(public) = sightings.unserved.filter(|_| now >= self.next_unserved) {
+            self.next_unserved = now + UNSERVED_GAP;
+            self.node.emit(Event::Unserved(public));
         }
         for named in sightings.strangers {
             let owner = self.members.resolve(named);
@@ -93,21 +104,25 @@ impl Balancer {
         let (contact, takers) = (process.contact, process.takers);
         if is_fresh {
             process.speaker = Some(sender);
-            process.wall_clock = beat.unix_s.map(|it| WallClock::new(sent, it));
-            self.members.last_read.hear(sent, beat.ledger_unread_ms);
+            self.members.note.hear(sent, beat.note_age_ms);
+            let phones = self.totals.sessions / u32::from(self.balancers_heard());
+            self.pacer.on_heartbeat(now, now - sent, phones);
         }
+        let serves = beat.serves();
+        let stand_ins = self.members.stand_ins(&serves, beat.region);
         let mut answer = Answer {
             can_route: true,
             dead: Vec::new(),
-            others: self.totals.takers.without(takers),
-            ready: self.totals.ready,
+            others: stand_ins.takers.without(takers),
+            ready: stand_ins.ready,
         };
         if beat.is_holding {
             // Beside one that admits nobody, these are as good as ready.
-            answer.others.ready += self.totals.limping;
-            answer.others.impaired = answer.others.impaired.saturating_sub(self.totals.limping);
+            answer.others.ready += stand_ins.limping;
+            answer.others.impaired = answer.others.impaired.saturating_sub(stand_ins.limping);
         }
-        for news in &beat.workers {
+        for news in beat.workers() {
+            let news = &news;
             let address = SocketAddr::new(sender.ip(), news.port);
             let (worker, named) = (
                 self.config.range.compress(address),
@@ -137,12 +152,14 @@ impl Balancer {
             return;
         }
         self.knows_epoch = true;
+        self.note_pools(now, &serves);
         self.learn(now, &beat.news);
         let is_starting = beat.workers.iter().any(|it| it.state == State::Starting);
         let balancers = self.gossip(is_starting);
-        let last_read = (self.members.last_read).max(self.members.last_read_elsewhere);
+        let note = (self.members.note).max(self.members.note_elsewhere);
         let beat = Body::Balancer(BalancerBeat {
-            ledger_unread_ms: last_read.age_ms(now),
+            ready_in_region: beat.region.map(|_| stand_ins.ready_in_region),
+            note_age_ms: note.age_ms(now),
             ..self.beat(now, balancers, Some(answer))
         });
         self.node.send(now, sender, contact.stamp, beat);
@@ -196,7 +213,11 @@ impl Balancer {
         }
         (member.run, member.reported, member.wanted) = (Some(run), now, Some(now));
         (member.is_impaired, member.has_no_other) = (news.is_impaired, beat.has_no_other);
-        member.zone = beat.zone;
+        (member.zone, member.region) = (beat.zone, beat.region);
+        member.applications = beat.applications;
+        let serves = beat.serves();
+        self.changed |= member.serves != serves;
+        member.serves = serves;
         let refuses_some = beat.refuses_some(news.port);
         self.changed |= std::mem::replace(&mut member.refuses_some, refuses_some) != refuses_some;
         self.changed |=
@@ -307,8 +328,12 @@ impl Balancer {
         let replaced = peer.report.take_if(|_| !same_run).zip(peer.contact.heard);
         (peer.contact, peer.closed) = (contact, None);
         if let Body::Balancer(beat) = &message.body {
-            (peer.report, peer.offer) = (Some(beat.report), beat.offer);
+            peer.report = Some(beat.report);
+            peer.offers.hear_best(now, beat.offer);
+            peer.region = beat.region;
             peer.publics.clone_from(&beat.publics);
+        } else if let Body::Offers(page) = &message.body {
+            peer.offers.hear(now, page);
         }
         if let Some((report, heard)) = replaced {
             // The new process must get the holds with its first answer.
@@ -318,7 +343,7 @@ impl Balancer {
             Body::Balancer(beat) => {
                 self.learn(now, &beat.news);
                 let asked = Time::from_micros(message.echo.micros);
-                (self.members.last_read_elsewhere).hear(asked, beat.ledger_unread_ms);
+                (self.members.note_elsewhere).hear(asked, beat.note_age_ms);
                 self.knows_epoch |= beat.report.state.has_caught_up();
             }
             Body::Inquiry(lives) => self.testify(now, sender, lives),
@@ -370,9 +395,11 @@ impl Balancer {
             lacks_route: self.lacks_route,
             takes_bundles: self.config.takes_bundles,
             answer,
-            offer: self.offer,
-            fleet_unix_s: (self.totals.wall_clocks).map(|both| both.map(|it| it.unix_s(now))),
-            ledger_unread_ms: self.members.last_read.age_ms(now),
+            offer: self.best_offer(),
+            region: self.config.region,
+            ready_in_region: None,
+            vacant: None,
+            note_age_ms: self.members.note.age_ms(now),
             workers_reached: (
                 self.totals.heard + self.totals.relayed,
                 self.totals.heard + self.totals.unheard,
@@ -395,6 +422,9 @@ impl Balancer {
         }
         let beat = Body::Balancer(self.beat(now, balancers, None));
         self.node.send(now, address, echo, beat);
+        for page in self.pages_of_offers() {
+            self.node.send(now, address, echo, Body::Offers(page));
+        }
     }
 
     /// Tells every backend of a change, ahead of its next heartbeat, and names some `balancers`.

@@ -16,8 +16,9 @@ use homing_route::{ID_LEN, Owner};
 
 use super::View;
 
-/// A thread holds at most this many, which is 3 MB of full packets.
-const MOST: usize = 2048;
+/// A thread holds at most this many, which is 3 MB of full packets, and this many watches, which is 2 MB.
+pub(super) const MOST_PACKETS: usize = 2048;
+pub(super) const MOST_WATCHES: usize = 8192;
 
 /// A packet that has waited for longer is dropped, since its phone may have left that address. It
 /// covers a verdict that waits for a slow worker's last heartbeats.
@@ -28,8 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const GUESS_GAP: Duration = Duration::from_millis(1);
 const GUESS_BURST: u32 = 128;
 
-#[derive(Default)]
 pub(super) struct Held {
+    most: usize,
     /// One packet under each ID from each address.
     packets: BTreeMap<([u8; ID_LEN], SocketAddr), Packet>,
     /// When the guesses so far would have been made, at their steady rate.
@@ -47,10 +48,18 @@ pub(super) struct Packet {
 }
 
 impl Held {
+    pub fn new(most: usize) -> Self {
+        Self {
+            most,
+            packets: BTreeMap::new(),
+            guessed_until: Time::ZERO,
+        }
+    }
+
     /// Returns false if it has such a packet already, or no room. One that came back gives way.
     #[cold]
     pub fn hold(&mut self, id: [u8; ID_LEN], packet: Packet) -> bool {
-        let has_room = self.packets.len() < MOST;
+        let has_room = self.packets.len() < self.most;
         match self.packets.entry((id, packet.header.client)) {
             Entry::Vacant(entry) if has_room => _ = entry.insert(packet),
             Entry::Occupied(mut entry) if entry.get().came_back => _ = entry.insert(packet),

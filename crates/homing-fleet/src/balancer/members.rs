@@ -12,13 +12,13 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::search::Search;
 use super::verdict::Ballot;
-use crate::last_read::LastRead;
+use crate::admin::Applications;
 use crate::message::{Progress, WorkerNews};
 use crate::node::Contact;
-use crate::share::Pool;
+use crate::note::Note;
+use crate::share::Loads;
 use crate::timing::{MEMORY, NEXT_BEAT, SILENCE, THREE_BEATS};
-use crate::wall_clocks::WallClock;
-use crate::{Report, State, Takers, Zone};
+use crate::{Region, Report, Serves, State, Takers, Zone};
 
 /// Workers that are known only from IDs stop being added at this many members.
 const MAX_MEMBERS: usize = 1 << 17;
@@ -40,9 +40,11 @@ pub(super) struct Members {
     /// The owners that IDs name by another range than this balancer's. In IPv6, which bits of an
     /// address an ID holds depends on the length of the network's prefix.
     pub aliases: BTreeMap<Owner, Alias>,
+    /// The workers that are reached directly, by what they serve, as of the last count.
+    groups: IndexMap<Serves, Group, FxBuildHasher>,
     /// By the backends' own word, and by the other balancers'.
-    pub last_read: LastRead,
-    pub last_read_elsewhere: LastRead,
+    pub note: Note,
+    pub note_elsewhere: Note,
 }
 
 #[derive(Default)]
@@ -56,7 +58,6 @@ pub(super) struct Process {
     clock: (u64, Time),
     /// As of the last count.
     pub takers: Takers,
-    pub wall_clock: Option<WallClock>,
 }
 
 impl Process {
@@ -89,6 +90,9 @@ pub(super) struct Member {
     pub refuses_some: bool,
     pub takes_bundles: bool,
     pub zone: Option<Zone>,
+    pub region: Option<Region>,
+    pub serves: Serves,
+    pub applications: Option<Applications>,
     /// By that report, no other balancer answers it.
     pub has_no_other: bool,
     /// When that report came.
@@ -124,15 +128,30 @@ pub(super) struct Life {
 pub(super) struct Totals {
     /// The workers that have reported, and are reached directly.
     pub heard: u32,
-    /// Those of them that are impaired, and still admit sessions.
-    pub limping: u32,
     /// The other workers that have reported, and those of them that a relay reaches.
     pub unheard: u32,
     pub relayed: u32,
-    pub wall_clocks: Option<[WallClock; 2]>,
-    pub takers: Takers,
-    pub ready: Pool,
     pub oldest_epoch: Option<u32>,
+    /// Of every worker that has reported.
+    pub sessions: u32,
+}
+
+#[derive(Default)]
+struct Group {
+    takers: Takers,
+    limping: u32,
+    ready: Loads,
+    ready_by_region: FxHashMap<Region, Loads>,
+}
+
+/// The workers that could take any of one backend's new sessions, with its own.
+#[derive(Default)]
+pub(super) struct StandIns {
+    pub takers: Takers,
+    /// Those that are impaired, and still admit sessions.
+    pub limping: u32,
+    pub ready: Loads,
+    pub ready_in_region: Loads,
 }
 
 impl Member {
@@ -288,8 +307,9 @@ impl Members {
         std::iter::from_fn(move || heap.pop()).map(|Reverse(it)| (it, &self.by_address[&it]))
     }
 
-    pub fn totals(&mut self, own_clock: Option<WallClock>) -> Totals {
+    pub fn totals(&mut self) -> Totals {
         let mut totals = Totals::default();
+        self.groups.clear();
         self.processes
             .values_mut()
             .for_each(|it| it.takers = Takers::default());
@@ -297,6 +317,7 @@ impl Members {
             let (Some(report), Some(run)) = (member.report, member.run) else {
                 continue;
             };
+            totals.sessions = totals.sessions.saturating_add(report.sessions);
             totals.oldest_epoch = totals
                 .oldest_epoch
                 .into_iter()
@@ -309,11 +330,19 @@ impl Members {
                     State::Ready | State::Impaired if member.refuses_some => State::Full,
                     state => state,
                 };
-                totals.limping += u32::from(state == State::Impaired && !member.is_holding);
+                let group = self.groups.entry(member.serves.clone()).or_default();
+                group.limping += u32::from(state == State::Impaired && !member.is_holding);
                 if state == State::Ready {
-                    totals.ready.add(&report);
+                    group.ready.add(&report);
+                    if let Some(region) = member.region {
+                        group
+                            .ready_by_region
+                            .entry(region)
+                            .or_default()
+                            .add(&report);
+                    }
                 }
-                totals.takers.count(state, member.is_impaired);
+                group.takers.count(state, member.is_impaired);
                 if let Some(process) = self.processes.get_mut(&run) {
                     process.takers.count(state, member.is_impaired);
                 }
@@ -322,12 +351,23 @@ impl Members {
                 totals.relayed += u32::from(member.relay().is_some());
             }
         }
-        let serving = self.processes.values().filter(|it| it.takers.workers > 0);
-        let mut clocks = serving.filter_map(|it| it.wall_clock).peekable();
-        // A balancer's clock alone is no majority.
-        let own_clock = own_clock.filter(|_| clocks.peek().is_some());
-        totals.wall_clocks = WallClock::middle(clocks.chain(own_clock));
         totals
+    }
+
+    /// Only these may count towards a backend's share, since a session that it sends away dials the same address.
+    pub fn stand_ins(&self, serves: &Serves, region: Option<Region>) -> StandIns {
+        let mut all = StandIns::default();
+        for (_, group) in self.groups.iter().filter(|(it, _)| it.covers(serves)) {
+            all.takers.workers += group.takers.workers;
+            all.takers.ready += group.takers.ready;
+            all.takers.impaired += group.takers.impaired;
+            all.limping += group.limping;
+            all.ready = all.ready.with(group.ready);
+            if let Some(near) = region.and_then(|it| group.ready_by_region.get(&it)) {
+                all.ready_in_region = all.ready_in_region.with(*near);
+            }
+        }
+        all
     }
 
     /// Forgets what no phone can need any more. True if the view is now out of date.

@@ -1,17 +1,48 @@
 //! Which workers may get new sessions, and which balancer places them.
 //!
 //! A worker that only another balancer hears is as good as any. So each balancer tells the others what
-//! it can offer, and passes new sessions to one that can offer better.
+//! it can offer for each pool, and passes new sessions to one that can offer better.
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::sync::Arc;
 
 use homing_quic::Time;
 
 use super::Balancer;
 use super::members::Member;
-use crate::message::Offer;
-use crate::timing::CATCH_UP;
-use crate::{Report, State};
+use super::placement::Placement;
+use super::pools::ByPool;
+use crate::message::{Offer, Offers, PAGE};
+use crate::timing::{CATCH_UP, MEMORY};
+use crate::{Region, Report, Serves, State};
+
+type Taker = (SocketAddrV4, Report);
+
+/// What another balancer can offer.
+#[derive(Default)]
+pub(super) struct PeerOffers {
+    by_pool: ByPool<Offer>,
+    /// When it last named its pools.
+    listed: Option<Time>,
+}
+
+impl PeerOffers {
+    /// Takes a heartbeat's offer, which is for every address unless that balancer knows of pools.
+    pub fn hear_best(&mut self, now: Time, best: Offer) {
+        if self.listed.is_none_or(|at| now - at >= CATCH_UP) {
+            self.by_pool = ByPool::same(best);
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, page: &Offers) {
+        if let Some(rest) = page.rest {
+            (self.by_pool, self.listed) = (ByPool::same(rest), Some(now));
+        }
+        let room = Serves::MOST_IN_A_FLEET - self.by_pool.named.len();
+        (self.by_pool.named).extend(page.named.iter().take(room).copied());
+    }
+}
 
 impl Member {
     fn offer(&self, report: &Report) -> Offer {
@@ -33,36 +64,117 @@ impl Member {
 }
 
 impl Balancer {
-    /// The best that it can offer, and the workers that are as good as that.
-    pub(super) fn best_takers(&self) -> (Offer, Vec<(SocketAddrV4, Report)>) {
-        let keys = &self.node.keys;
-        let offers = self.members.by_address.iter().filter_map(|(worker, it)| {
-            let report = it.report.filter(|it| {
+    /// A backend has named these addresses.
+    pub(super) fn note_pools(&mut self, now: Time, serves: &Serves) {
+        for address in serves.named() {
+            if self.pools.len() < Serves::MOST_IN_A_FLEET || self.pools.contains_key(address) {
+                self.changed |= self.pools.insert(*address, now).is_none();
+            }
+        }
+    }
+
+    pub(super) fn forget_pools(&mut self, now: Time) {
+        let before = self.pools.len();
+        self.pools.retain(|_, named| now - *named < MEMORY);
+        self.changed |= self.pools.len() != before;
+    }
+
+    /// For each pool, the best that it can offer, and the placement among the workers that are as good as that.
+    /// It also says how many workers it has placed in all.
+    pub(super) fn place_pools(&self) -> (ByPool<(Offer, Arc<Placement>)>, usize) {
+        let groups = self.best_of_groups();
+        // Addresses that have the same backends, as a name's two families do, share a placement.
+        let (mut made, mut placed) = (BTreeMap::new(), 0);
+        let pools = ByPool::new(self.pools.keys().copied(), |public| {
+            let mut pool = Vec::from_iter(groups.iter().filter(|(serves, _)| serves.has(public)));
+            let best = pool.iter().map(|(_, it)| it.0).max().unwrap_or_default();
+            pool.retain(|(_, it)| it.0 == best);
+            let names = Vec::from_iter(pool.iter().map(|(serves, _)| **serves));
+            let placement = made.entry(names).or_insert_with(|| {
+                let takers = Vec::from_iter(pool.iter().flat_map(|(_, it)| &it.1).copied());
+                placed += takers.len();
+                Arc::new(self.placement(takers))
+            });
+            (best, placement.clone())
+        });
+        (pools, placed)
+    }
+
+    /// Of the workers that serve the same addresses, the best offer and those that make it.
+    fn best_of_groups(&self) -> BTreeMap<&Serves, (Offer, Vec<Taker>)> {
+        let (keys, mut groups) = (&self.node.keys, BTreeMap::<_, (Offer, Vec<_>)>::new());
+        for (worker, member) in &self.members.by_address {
+            let Some(report) = member.report.filter(|it| {
                 it.secrets.holds(keys.in_use().fingerprint)
                     && keys.secrets.find(it.secrets.in_use()).is_some()
-            })?;
-            let (offer, weight) = (it.offer(&report), report.weight.max(1));
-            (offer > Offer::Nothing).then_some((offer, (*worker, Report { weight, ..report })))
-        });
-        let best = offers.clone().map(|it| it.0).max().unwrap_or_default();
-        let takers = offers.filter(|it| it.0 == best).map(|it| it.1);
-        (best, takers.collect())
-    }
-
-    pub(super) fn choose_placer(&mut self, now: Time) {
-        let placer = self.better_placer(now);
-        self.changed |= std::mem::replace(&mut self.placer, placer) != placer;
-    }
-
-    fn better_placer(&self, now: Time) -> Option<SocketAddr> {
-        let better = self.peers.iter().filter(|(_, it)| {
-            let is_prompt = it.contact.reached.is_some_and(|at| now - at < CATCH_UP);
-            it.offer > self.offer.max(Offer::Unheard) && it.is_heard(now) && is_prompt
-        });
-        match better.max_by_key(|(_, it)| it.offer) {
-            Some((address, _)) => Some(address),
-            None if self.offer > Offer::Unheard => None,
-            None => self.members.by_address.values().find_map(Member::relay),
+            }) else {
+                continue;
+            };
+            let (offer, weight) = (member.offer(&report), report.weight.max(1));
+            let (best, takers) = groups.entry(&member.serves).or_default();
+            if offer > *best {
+                *best = offer;
+                takers.clear();
+            }
+            if offer == *best && offer > Offer::Nothing {
+                takers.push((*worker, Report { weight, ..report }));
+            }
         }
+        groups
+    }
+
+    /// Workers of other regions count only if its own has none, however uneven that leaves the regions.
+    fn placement(&self, mut takers: Vec<Taker>) -> Placement {
+        let (members, config) = (&self.members.by_address, &self.config);
+        let is_near =
+            |(worker, _): &Taker| !Region::are_apart(config.region, members[worker].region);
+        if config.region.is_some() && takers.iter().any(is_near) {
+            takers.retain(is_near);
+        }
+        let in_zone = |it: &SocketAddrV4| config.zone.is_some() && members[it].zone == config.zone;
+        Placement::preferring(self.node.keys.placement, &takers, in_zone)
+    }
+
+    pub(super) fn best_offer(&self) -> Offer {
+        self.offers.values().copied().max().unwrap_or_default()
+    }
+
+    /// There are none in a fleet that has no pools.
+    pub(super) fn pages_of_offers(&self) -> Vec<Offers> {
+        let named = Vec::from_iter(self.offers.named.iter().map(|(at, it)| (*at, *it)));
+        let pages = named.chunks(PAGE).enumerate().map(|(index, page)| Offers {
+            rest: (index == 0).then_some(self.offers.rest),
+            named: page.to_vec(),
+        });
+        pages.collect()
+    }
+
+    pub(super) fn choose_placers(&mut self, now: Time) {
+        let prompt = self.peers.iter().filter(|(_, it)| {
+            it.is_heard(now) && it.contact.reached.is_some_and(|at| now - at < CATCH_UP)
+        });
+        let prompt = Vec::from_iter(prompt);
+        let placer = |public| {
+            let own = *self.offers.get(public);
+            let offers = prompt.iter().map(|(address, it)| {
+                let is_near = !Region::are_apart(self.config.region, it.region);
+                (*address, *it.offers.by_pool.get(public), is_near)
+            });
+            let better = offers.filter(|it| it.1 > own.max(Offer::Unheard));
+            match better.max_by_key(|it| (it.1, it.2)) {
+                Some((address, ..)) => Some(address),
+                None if own > Offer::Unheard => None,
+                None => (self.members.by_address.values())
+                    .find_map(|it| it.relay().filter(|_| it.serves.has(public))),
+            }
+        };
+        // It may hear no backend of a pool that another does.
+        let theirs = prompt
+            .iter()
+            .flat_map(|(_, it)| it.offers.by_pool.named.keys());
+        let theirs = theirs.filter(|it| !self.offers.named.contains_key(it));
+        let placers = ByPool::new(self.offers.named.keys().chain(theirs).copied(), placer);
+        self.changed |= self.placers != placers;
+        self.placers = placers;
     }
 }

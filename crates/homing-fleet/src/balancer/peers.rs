@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 
 use homing_quic::Time;
 
-use crate::message::Offer;
+use super::offer::PeerOffers;
 use crate::node::Contact;
 use crate::timing::{MEMORY, UNHEARD};
-use crate::{Event, Report, Role, State};
+use crate::{Event, Region, Report, Role, State};
 
 const MAX_PEERS: usize = 1024;
 
@@ -27,7 +27,8 @@ pub(super) struct Peer {
     pub report: Option<Report>,
     /// Some public addresses that it can send from.
     pub publics: Vec<SocketAddr>,
-    pub offer: Offer,
+    pub offers: PeerOffers,
+    pub region: Option<Region>,
     /// The latest report of its closed port, if it has not been heard since.
     pub closed: Option<Time>,
     /// It has been reported missing.

@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 use siphasher::sip::SipHasher13;
 
 use crate::Report;
-use crate::share::Pool;
+use crate::share::Loads;
 
 const POINTS_PER_WORKER: u64 = 4;
 const PROBES: u64 = 16;
@@ -45,7 +45,8 @@ impl Placement {
         is_near: impl Fn(&SocketAddrV4) -> bool,
     ) -> Self {
         let near = Vec::from_iter(workers.iter().copied().filter(|it| is_near(&it.0)));
-        let [zone, fleet] = [&near, workers].map(|all| Pool::from_iter(all.iter().map(|it| &it.1)));
+        let [zone, fleet] =
+            [&near, workers].map(|all| Loads::from_iter(all.iter().map(|it| &it.1)));
         let share = fleet.share(zone.weight);
         let most = share + (share / 50).max(2 * near.len() as u64);
         let has_room = u64::from(zone.sessions) < most && !zone.is_busy;
@@ -54,7 +55,7 @@ impl Placement {
 
     /// `workers` are those that take sessions, and none has a weight of 0.
     pub fn new(key: [u8; 16], workers: &[(SocketAddrV4, Report)]) -> Self {
-        let pool = Pool::from_iter(workers.iter().map(|it| &it.1));
+        let pool = Loads::from_iter(workers.iter().map(|it| &it.1));
         let mut points = Vec::with_capacity(workers.len() * POINTS_PER_WORKER as usize);
         for &(worker, report) in workers {
             let load = u64::from(report.sessions) + SLACK;

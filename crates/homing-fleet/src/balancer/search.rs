@@ -6,7 +6,7 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use homing_quic::Time;
+use homing_quic::{Doubt, Time};
 use homing_route::tunnel::{Header, Kind};
 use rand_chacha::rand_core::RngCore;
 use rustc_hash::FxHashMap;
@@ -18,7 +18,9 @@ use super::verdict::Ballot;
 use super::{Balancer, TICK};
 use crate::message::PAGE;
 use crate::probe::Probe;
-use crate::timing::{BEAT, CATCH_UP, FRESH, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD};
+use crate::timing::{
+    BEAT, CATCH_UP, FRESH, LONG_DOUBT, NEXT_BEAT, PROBE_WAIT, UNANSWERED, UNHEARD,
+};
 
 /// Each takes a few probes, so this bounds the work that lateness makes.
 const WORKERS_A_TICK: usize = 48;
@@ -31,8 +33,10 @@ pub(super) struct Search {
     pub since: Time,
     /// No probe has come back in time.
     pub is_lost: bool,
-    /// It is lost, and that says something, so its phones get doubts.
-    pub is_doubted: bool,
+    /// What its phones are told, if it is lost and that says something.
+    pub doubt: Option<Doubt>,
+    /// When this balancer was last so cut off that it may have missed the worker's waking.
+    out_of_touch: Time,
     /// A balancer that reaches it, and when the last probe left that has shown so.
     pub relay: Option<(SocketAddr, Time)>,
     /// When the first probe through the relay left that has yet to come back.
@@ -58,7 +62,8 @@ impl Search {
         Box::new(Self {
             since: now,
             is_lost: false,
-            is_doubted: false,
+            doubt: None,
+            out_of_touch: Time::ZERO,
             witnessed: None,
             relay: None,
             relay_asked: None,
@@ -101,7 +106,7 @@ impl Search {
         if self.port_closed.is_some() || !self.relay.is_none_or(is_better) {
             return false;
         }
-        (self.is_lost, self.is_doubted, self.relay_asked) = (false, false, None);
+        (self.is_lost, self.doubt, self.relay_asked) = (false, None, None);
         self.next_probe = self.next_probe.min(now + PROBE_WAIT);
         (self.relay.replace((peer, sent))).is_none_or(|(relay, _)| relay != peer)
     }
@@ -131,6 +136,7 @@ impl Balancer {
             .filter(|at| keeps_up && now - *at < UNHEARD && now - self.reaching_since >= CATCH_UP);
         let is_survivor =
             keeps_up && now - self.woke >= UNHEARD && self.has_outlived_the_backends(now);
+        let is_in_touch = self.hears_a_backend(now) || self.has_outlived_the_backends(now);
         // A worker in doubt is routed outside the kernel, which under overload would lose more heartbeats.
         let late = if self.shedding().lets_all_in() {
             NEXT_BEAT
@@ -146,7 +152,8 @@ impl Balancer {
             {
                 member.search = Some(Search::new(now));
             }
-            let reached = member.reached().unwrap_or_default();
+            let last_reached = member.reached();
+            let reached = last_reached.unwrap_or_default();
             let Some(search) = &mut member.search else {
                 continue;
             };
@@ -163,9 +170,17 @@ impl Balancer {
                     is_routine,
                 }));
             }
-            let is_doubted =
-                search.is_lost && (is_survivor || reached_another > Some(reached + BEAT));
-            self.changed |= std::mem::replace(&mut search.is_doubted, is_doubted) != is_doubted;
+            if !is_in_touch {
+                search.out_of_touch = now;
+            }
+            let watched_since = search.out_of_touch.max(self.woke);
+            let is_long =
+                now - last_reached.unwrap_or(search.since).max(watched_since) >= LONG_DOUBT;
+            let is_plain = is_survivor || reached_another > Some(reached + BEAT);
+            let doubt = (is_long.then_some(Doubt::Long))
+                .or(is_plain.then_some(Doubt::Plain))
+                .filter(|_| search.is_lost);
+            self.changed |= std::mem::replace(&mut search.doubt, doubt) != doubt;
         }
         let salt = self.node.stamp(now).run;
         let mut helpers = None;

@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use homing_quic::Time;
 
 use super::Balancer;
-use crate::admin::{NodeStatus, Request, Response, Status};
+use crate::admin::{Details, NodeStatus, Request, Response, Status};
 use crate::epoch::whole_millis;
 use crate::message::{Body, Message};
 use crate::node::Contact;
 use crate::timing::SILENCE;
-use crate::{Event, State};
+use crate::{Event, Report, State};
 
 /// A page takes two round trips, and about ten datagrams, of which none may be lost.
 const NODES_PER_PAGE: usize = 256;
@@ -33,7 +33,15 @@ impl Balancer {
                 let next =
                     (nodes.len() > NODES_PER_PAGE).then(|| nodes[NODES_PER_PAGE - 1].address);
                 nodes.truncate(NODES_PER_PAGE);
-                let page = postcard::to_extend(&Response::Nodes { nodes, next }, Vec::new());
+                let details = nodes.iter().map(|it| it.details.clone()).collect();
+                let page = Response::Nodes {
+                    nodes,
+                    next,
+                    details,
+                    pools: Vec::from_iter(self.pools.keys().copied().filter(|_| next.is_none())),
+                    outdated: self.outdated.addresses(now),
+                };
+                let page = postcard::to_extend(&page, Vec::new());
                 for part in Response::parts(&page.expect("plain data always encodes")) {
                     (self.node).send(now, from, message.stamp, Body::Response(part));
                 }
@@ -52,7 +60,8 @@ impl Balancer {
             Request::Goodbye { of } => {
                 let drained = self.peers.get(of).filter(|it| it.has_drained(now));
                 let millis_ago = drained.and_then(|it| Some(whole_millis(now - it.contact.heard?)));
-                Response::Goodbye { millis_ago }
+                let run = drained.map(|it| it.contact.stamp.run);
+                Response::Goodbye { millis_ago, run }
             }
         };
         self.node
@@ -82,6 +91,10 @@ impl Balancer {
                 report: peer.report.filter(|_| !peer.has_drained(now))?,
                 silent_millis: whole_millis(now - peer.contact.heard?),
                 suspect: !peer.is_heard(now),
+                details: Details {
+                    run: Some(peer.contact.stamp.run),
+                    ..Details::default()
+                },
             })
         });
         let own = NodeStatus {
@@ -89,6 +102,10 @@ impl Balancer {
             report: self.report(),
             silent_millis: 0,
             suspect: false,
+            details: Details {
+                run: Some(self.node.stamp(now).run),
+                ..Details::default()
+            },
         };
         let mut nodes = self.backends_after(now, after, most);
         let others = peers.chain([own]).chain(self.bridges.statuses(now));
@@ -117,6 +134,13 @@ impl Balancer {
                 report,
                 silent_millis,
                 suspect: !member.is_direct(),
+                details: Details {
+                    run: Some(run),
+                    refuses_some: member.refuses_some,
+                    is_holding: member.is_holding,
+                    applications: member.applications,
+                    serves: member.serves.clone(),
+                },
             };
             let is_new_machine = backends
                 .last()
@@ -142,6 +166,13 @@ impl Balancer {
 impl NodeStatus {
     fn add(&mut self, worker: Self) {
         let (sum, report) = (&mut self.report, worker.report);
+        // A worker that rests or is full gives the refused address no place either.
+        let has_room = |report: &Report, details: &Details| {
+            report.state != State::Full && report.weight > 0 && !details.refuses_some
+        };
+        self.details.refuses_some = (self.details.refuses_some || worker.details.refuses_some)
+            && !has_room(sum, &self.details)
+            && !has_room(&report, &worker.details);
         if sum.state == State::Ready {
             sum.state = report.state;
         }

@@ -3,17 +3,19 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
-use homing_quic::Time;
-use homing_route::tunnel::TunnelKeys;
-use homing_route::{BackendRange, Decision, KeyTable, Owner, Unroutable, route};
+use homing_quic::{Doubt, Time};
+use homing_route::tunnel::{Header, TunnelKeys};
+use homing_route::watch::Pace;
+use homing_route::{BackendRange, Decision, KeyTable, Owner, ResetKey, Unroutable, route};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lost_epoch::Search;
 use super::placement::Placement;
+use super::pools::ByPool;
 use super::way_out::WayOut;
 use super::{Balancer, BalancerConfig};
-use crate::Report;
 use crate::keys::Keys;
+use crate::message::Offer;
 use crate::shed::SharedShed;
 
 /// Its size follows the number of workers, never of sessions. However stale it is, it sends an
@@ -26,24 +28,32 @@ pub struct View {
     pub(super) range: BackendRange,
     /// The balancer's own.
     pub(super) address: SocketAddr,
+    pub(super) known_as: Option<SocketAddr>,
     pub(super) shedding: Arc<SharedShed>,
     /// Packets for a worker that is not here go straight to it too, and their IDs are reported.
     pub(super) reach: FxHashMap<SocketAddrV4, Reach>,
+    /// The running lives of the workers that are reached directly.
+    pub(super) sound: FxHashSet<Owner>,
+    pub(super) pace: Pace,
     /// The workers that have said that they take bundles.
     bundling: FxHashSet<SocketAddrV4>,
     /// The workers whose phones' packets wait for a verdict.
     pub(super) undecided: FxHashSet<SocketAddrV4>,
     /// The workers whose phones get doubts.
-    pub(super) doubted: FxHashSet<SocketAddrV4>,
+    pub(super) doubted: FxHashMap<SocketAddrV4, Doubt>,
     /// The owners whose phones get resets.
     pub(super) dead: FxHashSet<Owner>,
     /// The workers that IDs name by another range than this balancer's, if it can reach them at all.
     aliases: FxHashMap<Owner, Option<SocketAddrV4>>,
     /// The public addresses that this balancer lacks, and another balancer that has each.
     pub(super) elsewhere: FxHashMap<SocketAddr, WayOut>,
-    pub(super) placement: Placement,
+    placements: ByPool<Arc<Placement>>,
+    /// Even the best worker that it hears is so impaired that it admits nobody.
+    is_held: ByPool<bool>,
     /// Another balancer that places new sessions for it, since that one hears better workers.
-    pub(super) placer: Option<SocketAddr>,
+    placers: ByPool<Option<SocketAddr>>,
+    /// The public address that each bridge's socket stands for.
+    entrances: FxHashMap<SocketAddr, SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,39 +70,46 @@ impl View {
         search: Option<Arc<Search>>,
     ) -> Self {
         Self {
-            placement: Placement::new(keys.placement, &[]),
+            placements: ByPool::same(Arc::new(Placement::new(keys.placement, &[]))),
             keys,
             stranded: None,
             search,
             range: config.range,
             address: config.address,
+            known_as: config.known_as,
             shedding: Arc::default(),
             reach: FxHashMap::default(),
+            sound: FxHashSet::default(),
+            pace: Pace::default(),
             bundling: FxHashSet::default(),
             undecided: FxHashSet::default(),
-            doubted: FxHashSet::default(),
+            doubted: FxHashMap::default(),
             dead: FxHashSet::default(),
             aliases: FxHashMap::default(),
             elsewhere: FxHashMap::default(),
-            placer: None,
+            is_held: ByPool::default(),
+            placers: ByPool::default(),
+            entrances: FxHashMap::default(),
         }
     }
 
-    /// `takers` are the workers that get the sessions which this balancer places.
-    pub(super) fn new(now: Time, balancer: &Balancer, takers: &[(SocketAddrV4, Report)]) -> Self {
+    pub(super) fn new(now: Time, balancer: &Balancer, placements: ByPool<Arc<Placement>>) -> Self {
         let (keys, members) = (&balancer.node.keys, &balancer.members);
         let mut view = Self {
             stranded: (balancer.stranded_epoch(now))
                 .map(|epoch| Keys::new(keys.secrets.clone(), epoch)),
             shedding: balancer.view.shedding.clone(),
-
+            pace: balancer.pacer.pace,
             dead: members.deaths.keys().copied().collect(),
             aliases: members
                 .aliases
                 .iter()
                 .map(|(named, it)| (*named, it.worker))
                 .collect(),
-            placer: balancer.placer,
+            placements,
+            is_held: balancer.offers.map(|it| *it == Offer::Holding),
+            placers: balancer.placers.clone(),
+            entrances: balancer.bridges.entrances(),
             elsewhere: balancer.ways_out.elsewhere.clone(),
             ..Self::empty(&balancer.config, keys.clone(), balancer.search.clone())
         };
@@ -103,12 +120,18 @@ impl View {
                 .then_some(Reach::Direct)
                 .or(member.relay().map(Reach::Relay));
             view.reach.extend(reach.map(|it| (worker, it)));
+            let life = member.lives.iter().rfind(|it| it.is_reported);
+            let owner = life.map(|it| Owner {
+                worker,
+                incarnation: it.incarnation,
+            });
+            view.sound.extend(owner.filter(|_| member.is_direct()));
             let may_bundle = member.takes_bundles && member.is_direct();
             view.bundling.extend(may_bundle.then_some(worker));
             if let Some(search) = &member.search {
                 let since = search.port_closed.or(search.retried);
                 view.undecided.extend(since.map(|_| worker));
-                view.doubted.extend(search.is_doubted.then_some(worker));
+                view.doubted.extend(search.doubt.map(|it| (worker, it)));
                 let silent = member.lives.iter().filter(|it| it.ballot.is_carried);
                 view.dead.extend(silent.map(|it| Owner {
                     worker,
@@ -117,9 +140,7 @@ impl View {
             }
         }
 
-        let zone = balancer.config.zone;
-        let is_near = |it: &SocketAddrV4| zone.is_some() && members.by_address[it].zone == zone;
-        view.placement = Placement::preferring(keys.placement, takers, is_near);
+        view.sound.retain(|owner| !view.dead.contains(owner));
         view
     }
 
@@ -182,6 +203,21 @@ impl View {
         &self.keys.tunnel
     }
 
+    /// That of the secret in use, and that of any other.
+    pub fn reset_keys(&self) -> [ResetKey; 2] {
+        self.keys.reset
+    }
+
+    /// The owners whose phones' watches need only their proofs checked. No two share a worker.
+    pub fn sound(&self) -> impl Iterator<Item = Owner> {
+        self.sound.iter().copied()
+    }
+
+    /// The pace that it asks of watches.
+    pub fn pace(&self) -> Pace {
+        self.pace
+    }
+
     pub fn range(&self) -> &BackendRange {
         &self.range
     }
@@ -197,10 +233,34 @@ impl View {
         direct.map(|(worker, _)| *worker)
     }
 
-    /// The worker that would get a session with this first ID.
-    pub fn place(&self, first_id: &[u8]) -> Option<SocketAddr> {
-        self.placement
-            .place(first_id)
-            .map(|worker| self.range.expand(worker))
+    /// The worker that would get a session with this first ID, at this public address. `None` is any that no backend names.
+    pub fn place(&self, public: Option<SocketAddr>, first_id: &[u8]) -> Option<SocketAddr> {
+        let worker = self.placements.get(public).place(first_id)?;
+        Some(self.range.expand(worker))
+    }
+
+    /// The balancer that should place this first packet instead, if any, and the worker that this one would choose.
+    pub(super) fn place_or_pass(
+        &self,
+        header: &Header,
+        first_id: &[u8],
+    ) -> (Option<SocketAddr>, Option<SocketAddr>) {
+        let public = match header.bridged {
+            true => self.entrances.get(&header.public).copied(),
+            false => Some(header.public),
+        };
+        (*self.placers.get(public), self.place(public, first_id))
+    }
+
+    /// The public addresses that backends have named, to this balancer or to one that it hears.
+    pub fn pools(&self) -> impl Iterator<Item = SocketAddr> {
+        self.placers.named.keys().copied()
+    }
+
+    /// Whether it has anywhere to send a new session that comes to this address, but for workers that admit nobody.
+    pub fn can_place(&self, public: SocketAddr) -> bool {
+        let public = Some(public);
+        self.placers.get(public).is_some()
+            || (!self.is_held.get(public) && self.place(public, &[]).is_some())
     }
 }

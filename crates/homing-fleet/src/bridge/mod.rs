@@ -16,15 +16,17 @@ use homing_route::tunnel::{Header, Kind, TunnelKeys};
 
 pub use self::phone::{Due, Flooding, OPENING, Phone};
 use crate::admin::{Request, Response, Status};
-use crate::message::{Body, Message};
+use crate::message::{Body, BridgeBeat, Entrance, Message};
 use crate::node::{Contact, Node};
 use crate::timing::MEMORY;
-use crate::{AddressError, Event, Fingerprint, Report, Role, Secrets, State};
+use crate::{AddressError, Event, Fingerprint, Region, Report, Role, Secrets, State};
 
 /// A phone cannot try another port behind a bridge, so heartbeats are quick. A balancer that has
 /// missed two which another has answered gets no datagrams.
 const BEAT: Duration = Duration::from_millis(50);
 const MAX_BALANCERS: usize = 1024;
+/// So many ports fit in a heartbeat.
+pub const MAX_SOCKETS: usize = 320;
 
 /// The control part. After any call that takes the time, drain `poll_transmit`, hand out the `view`
 /// if it has changed, and read `next_timeout`.
@@ -35,6 +37,8 @@ pub struct Bridge {
     view: Arc<View>,
     state: State,
     phones: u32,
+    region: Option<Region>,
+    entrance: Option<Entrance>,
     next_beat: Time,
 }
 
@@ -42,6 +46,7 @@ struct Known {
     contact: Contact,
     state: State,
     new_secret: Option<Fingerprint>,
+    region: Option<Region>,
     added: Time,
 }
 
@@ -111,6 +116,8 @@ impl Bridge {
             balancers: BTreeMap::new(),
             state: State::Starting,
             phones: 0,
+            region: None,
+            entrance: None,
             next_beat: now,
         };
         bridge.set_seeds(now, seeds);
@@ -188,6 +195,18 @@ impl Bridge {
         Arc::make_mut(&mut self.view).keys = self.node.keys.tunnel;
     }
 
+    /// Has it use that region's balancers while one of them is fit and answers, since they place sessions there.
+    pub fn set_region(&mut self, region: Option<Region>) {
+        self.region = region;
+    }
+
+    /// Has the balancers give its phones' new sessions to the pool of `public`. `ports` are those of the
+    /// sockets that each [`Phone`] is given. The phones of any past [`MAX_SOCKETS`] are of no named pool.
+    pub fn stand_for(&mut self, public: SocketAddr, ports: impl IntoIterator<Item = u16>) {
+        let ports = ports.into_iter().take(MAX_SOCKETS).collect();
+        self.entrance = Some(Entrance { public, ports });
+    }
+
     /// Call when a seed's name resolves to other addresses.
     pub fn set_seeds(&mut self, now: Time, seeds: Vec<SocketAddr>) {
         seeds.iter().for_each(|seed| self.add(now, *seed));
@@ -214,6 +233,7 @@ impl Bridge {
                 contact: Contact::default(),
                 state: State::Starting,
                 new_secret: None,
+                region: None,
                 added: now,
             });
         }
@@ -221,7 +241,8 @@ impl Bridge {
 
     fn beat(&mut self, now: Time, to: SocketAddr) {
         let (echo, report) = (self.balancers[&to].contact.stamp, self.report(now));
-        self.node.send(now, to, echo, Body::Bridge(report));
+        let entrance = self.entrance.clone();
+        (self.node).send(now, to, echo, Body::Bridge(BridgeBeat { report, entrance }));
     }
 
     fn hear(&mut self, now: Time, sender: SocketAddr, message: &Message) {
@@ -234,6 +255,7 @@ impl Bridge {
         }
         if let Body::Balancer(beat) = &message.body {
             (known.state, known.new_secret) = (beat.report.state, beat.report.secrets.new);
+            known.region = beat.region;
             (beat.news.balancers.iter()).for_each(|it| self.add(now, *it));
         } else if run != message.stamp.run {
             known.state = State::Starting;
@@ -271,10 +293,14 @@ impl Bridge {
     fn review(&mut self, now: Time) {
         let answered =
             || (self.balancers.iter()).filter_map(|(at, it)| Some((at, it, it.contact.reached?)));
+        let is_near = |it: &Known| !Region::are_apart(self.region, it.region);
         let latest = answered().map(|it| it.2).max().unwrap_or_default();
         let ranked = answered().map(|(address, it, reached)| {
             let is_timely = latest - reached < 2 * BEAT;
-            ((it.is_fit(now), is_timely, it.state.grade()), *address)
+            (
+                (it.is_fit(now), is_timely, it.state.grade(), is_near(it)),
+                *address,
+            )
         });
         let best = ranked.clone().map(|it| it.0).max().unwrap_or_default();
         let chosen = ranked.filter(|it| it.0 == best).map(|it| it.1);

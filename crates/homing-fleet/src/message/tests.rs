@@ -65,10 +65,19 @@ fn largest() -> Vec<Message> {
             workers: vec![worker; PAGE],
             has_no_other: true,
             zone: Some(Zone::named("a")),
-            ledger_unread_ms: Some(u32::MAX),
+            note_age_ms: Some(u32::MAX),
             is_holding: true,
-            unix_s: Some(u32::MAX),
+            vacant: Some(u32::MAX),
             refusers: u32::MAX,
+            region: Some(Region::named("a")),
+            applications: Some(Applications::of(&[])),
+            pools: Some(Membership {
+                serves: Serves::new(
+                    (0..Serves::MOST as u16).map(|it| (address.ip(), u16::MAX - it).into()),
+                )
+                .unwrap(),
+                has_room: u32::MAX,
+            }),
         }),
         Body::Balancer(BalancerBeat {
             news: news(GOSSIP_TO_NEWCOMER),
@@ -83,7 +92,7 @@ fn largest() -> Vec<Message> {
             answer: Some(Answer {
                 can_route: true,
                 dead: vec![u32::MAX; PAGE],
-                ready: Pool {
+                ready: Loads {
                     sessions: u32::MAX,
                     weight: u32::MAX,
                     is_busy: true,
@@ -95,9 +104,28 @@ fn largest() -> Vec<Message> {
                 },
             }),
             offer: Offer::Ready,
-            ledger_unread_ms: Some(u32::MAX),
+            note_age_ms: Some(u32::MAX),
             workers_reached: (u32::MAX, u32::MAX),
-            fleet_unix_s: Some([u32::MAX; 2]),
+            vacant: Some([u32::MAX; 2]),
+            region: Some(Region::named("a")),
+            ready_in_region: Some(Loads {
+                sessions: u32::MAX,
+                weight: u32::MAX,
+                is_busy: true,
+            }),
+        }),
+        Body::Offers(Offers {
+            rest: Some(Offer::Ready),
+            named: vec![(address, Offer::Ready); PAGE],
+        }),
+        Body::Bridge(BridgeBeat {
+            report: report(Role::Bridge {
+                balancers: u16::MAX,
+            }),
+            entrance: Some(Entrance {
+                public: address,
+                ports: vec![u16::MAX; crate::bridge::MAX_SOCKETS],
+            }),
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {
@@ -130,25 +158,16 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
 }
 
 #[test]
-fn a_heartbeat_of_a_release_that_made_no_offer_is_read() {
-    let is_beat = |it: &Message| matches!(it.body, Body::Balancer(_));
-    let sealed = (largest().into_iter().find(is_beat).unwrap()).seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 28]).unwrap();
-    let Body::Balancer(beat) = earlier.body else {
-        panic!("{earlier:?}")
-    };
-    assert!(beat.offer == Offer::Nothing && beat.answer.is_some());
-    assert!(beat.ledger_unread_ms.is_none() && beat.workers_reached == (0, 0));
-}
-
-#[test]
-fn a_backend_of_a_release_that_did_not_speak_of_the_ledger_is_no_reader() {
-    let sealed = largest()[0].seal(&KEYS.current, 0);
-    let earlier = Message::parse(&sealed[HEADER_LEN..sealed.len() - 18]).unwrap();
-    let Body::Backend(beat) = earlier.body else {
-        panic!("{earlier:?}")
-    };
-    assert!(beat.ledger_unread_ms.is_none() && !beat.is_holding && beat.zone.is_some());
+fn a_heartbeat_is_outdated_if_it_lacks_any_byte_that_cf46680e_sends() {
+    for (message, later_bytes) in largest().into_iter().zip([177, 17]) {
+        let sealed = message.seal(&KEYS.current, 0);
+        for lacking in 0..later_bytes + 33 {
+            let parsed = Message::parse(&sealed[HEADER_LEN..sealed.len() - lacking]).unwrap();
+            let is_outdated = matches!(parsed.body, Body::Outdated);
+            assert_eq!(is_outdated, lacking > later_bytes, "{lacking}: {parsed:?}");
+            assert_eq!((parsed.from, parsed.echo), (message.from, message.echo));
+        }
+    }
 }
 
 #[test]

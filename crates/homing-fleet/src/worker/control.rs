@@ -112,7 +112,6 @@ impl Worker {
 
     fn news(&self, progress: Progress) -> WorkerNews {
         let issuer = self.listener.issuer();
-        let mut keys = issuer.keys_in_use(self.listener.oldest_generation());
         WorkerNews {
             port: self.config.address.port(),
             incarnation: issuer.owner().incarnation,
@@ -123,11 +122,14 @@ impl Worker {
             busy: self.intake.is_busy(),
             weight: self.weight(),
             sessions: self.sessions(),
-            oldest_epoch: keys.next().map(|(epoch, _)| epoch),
+            oldest_epoch: (self.keys_of_ids().next()).map(|(epoch, _)| epoch),
         }
     }
 
     pub(super) fn sessions(&self) -> u32 {
+        if let Some(guest) = &self.guest {
+            return guest.sessions();
+        }
         self.listener
             .stats()
             .sessions
@@ -137,8 +139,13 @@ impl Worker {
 
     /// The secrets of the IDs that its sessions hold, and of those that it would mint.
     pub(super) fn secrets_of_ids(&self) -> impl Iterator<Item = Fingerprint> {
-        let keys = (self.listener.issuer()).keys_in_use(self.listener.oldest_generation());
-        keys.map(|(_, secret)| secret)
+        self.keys_of_ids().map(|(_, secret)| secret)
+    }
+
+    /// The same with each key's epoch, the oldest first.
+    fn keys_of_ids(&self) -> impl Iterator<Item = (u32, Fingerprint)> {
+        let own = (self.listener.issuer()).keys_in_use(self.listener.oldest_generation());
+        self.guest.iter().flat_map(|it| it.keys_in_use()).chain(own)
     }
 
     /// Whether replies through this balancer may share a datagram.
@@ -194,6 +201,7 @@ impl Worker {
             self.mint_under_keys(now);
         }
 
+        self.review_guest(now);
         let progress = if is_deaf {
             Progress::Deaf
         } else {
@@ -251,6 +259,10 @@ impl Worker {
                     && let Some(link) = self.links.find(path[1])
                 {
                     self.links.note_answer(path[1]);
+                    // A guest sheds its own load.
+                    if self.guest.is_some() {
+                        return;
+                    }
                     self.time_answer(
                         now,
                         link,

@@ -36,19 +36,25 @@ const NOTICE_STEP: Duration = Duration::from_millis(2);
 /// An upload that has brought nothing for this long holds up no drain.
 const STANDSTILL: Duration = Duration::from_secs(10);
 
-/// Nothing marks an upload to a service. It advances by this much at a time, so that chatter is not taken for one.
+/// Nothing marks a transfer to or from a service. It advances by this much at a time, so that chatter is not taken for one.
 const RELAYED_STEP: u64 = 16 << 10;
 
+/// Long streams to services are cut at ten sessions a second, ending at the deadline, so that their apps
+/// do not all reconnect together. It is faster if that would begin in the part of the grace period that is for asking.
+const CUTTING_GAP: Duration = Duration::from_millis(100);
+
 pub(super) struct Drain {
-    /// When sessions are closed, unless they have an upload that advances.
+    /// When sessions are closed, unless they are busy.
     deadline: Time,
     /// When all that remain are closed.
     limit: Time,
-    /// How much each session with a stream to a service had brought at its last step, and when that stops counting.
+    /// How much each session with a stream to a service had carried at its last step, and when that stops counting.
     relayed: BTreeMap<u32, (u64, Time)>,
     next_step: Time,
     asking: Pass,
     next_pass: Time,
+    cutting: Pass,
+    next_cuts: Time,
     notifying: Pass,
     next_notice: Time,
     /// How many sessions had ever started when the last pass of notices began.
@@ -81,6 +87,8 @@ impl Drain {
             next_step: deadline.min(now + HEAD_START),
             asking: Pass::default(),
             next_pass: now,
+            cutting: Pass::default(),
+            next_cuts: now + grace / ASKING_PART,
             notifying: Pass::default(),
             next_notice: now,
             notified: 0,
@@ -96,6 +104,7 @@ impl Drain {
             self.asking.ends = self.asking.ends.min(self.asking_limit(now));
             self.next_pass = self.next_pass.min(self.asking.ends + PASS);
             self.notifying.ends = self.notifying.ends.min(self.asking.ends);
+            self.next_cuts = self.next_cuts.min(to.next_cuts);
         }
     }
 
@@ -147,7 +156,7 @@ impl Worker {
             drain.next_step = Time::NEVER;
         } else if now >= drain.limit
             || self.is_empty(now)
-            || now >= drain.deadline && !self.keep_only_uploads(now, drain)
+            || now >= drain.deadline && !self.keep_only_busy(now, drain)
         {
             self.listener.set_accepting(false);
             self.close_all(now, self.open_sessions().collect());
@@ -159,6 +168,7 @@ impl Worker {
             drain.next_step = drain.limit.min(now + PASS);
         } else {
             self.ask_some(now, drain);
+            self.cut_some(now, drain);
             drain.next_step = drain.next_step.min(drain.deadline);
         }
     }
@@ -171,18 +181,45 @@ impl Worker {
             drain.next_pass = drain.asking.ends + PASS;
         }
         for id in drain.asking.take_step(now, STEP) {
-            self.is_uploading(now, drain, id);
+            self.is_busy(now, drain, id);
             self.send_away(now, id, false);
         }
     }
 
-    /// Closes each session but those whose uploads advance, and says whether there are any. A closed session's
+    /// Sessions come and go, so each pass takes its share of those that are left.
+    fn cut_some(&mut self, now: Time, drain: &mut Drain) {
+        if drain.cutting.left.is_empty() && now >= drain.next_cuts {
+            let all = self.open_sessions();
+            let mut left = Vec::from_iter(all.filter(|&id| self.may_cut(now, drain, id)));
+            let (count, time) = (left.len() as u32, drain.deadline - now);
+            let is_due = CUTTING_GAP * count >= time;
+            let share = (PASS * count).as_micros().div_ceil(time.as_micros().max(1));
+            left.truncate(if is_due { share as usize } else { 0 });
+            drain.next_cuts = now + PASS;
+            let ends = drain.deadline.min(now + (PASS - STEP));
+            drain.cutting = Pass { left, ends };
+        }
+        let mut due = drain.cutting.take_step(now, STEP);
+        due.retain(|&id| self.may_cut(now, drain, id));
+        if !due.is_empty() {
+            self.close_all(now, due);
+        }
+    }
+
+    /// Its app has been warned, and only long streams keep it here.
+    fn may_cut(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {
+        self.listener.session(id).is_some_and(|it| {
+            it.knows_to_move() && it.relayed_bytes().is_some() && it.uploaded_bytes().is_none()
+        }) && !self.is_busy(now, drain, id)
+    }
+
+    /// Closes each session but those that are busy, and says whether there are any. A closed session's
     /// connection to a service counts as one, since it lasts only while the service is owed something.
-    fn keep_only_uploads(&mut self, now: Time, drain: &mut Drain) -> bool {
+    fn keep_only_busy(&mut self, now: Time, drain: &mut Drain) -> bool {
         self.listener.set_accepting(false);
         let (kept, idle): (Vec<_>, _) = self
             .open_sessions()
-            .partition(|&id| self.is_uploading(now, drain, id));
+            .partition(|&id| self.is_busy(now, drain, id));
         let goes_on = !kept.is_empty() || self.listener.sessions().any(|it| it.1.is_relaying());
         if goes_on && !idle.is_empty() {
             self.close_all(now, idle);
@@ -191,10 +228,12 @@ impl Worker {
         goes_on
     }
 
-    fn is_uploading(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {
+    /// A transfer advances, or a request waits for its answer.
+    fn is_busy(&self, now: Time, drain: &mut Drain, id: SessionId) -> bool {
         self.listener.session(id).is_some_and(|it| {
             it.upload_advanced().is_some_and(|at| now < at + STANDSTILL)
                 | drain.has_relayed(now, id, it.relayed_bytes())
+                | it.owes_answer()
         })
     }
 
@@ -247,6 +286,7 @@ impl Worker {
         self.listener.stats().handshakes_in_progress == 0
             && !self.listener.awaits_retried(now)
             && self.listener.sessions().next().is_none()
+            && self.guest.as_ref().is_none_or(|it| it.sessions() == 0)
     }
 
     pub(super) fn open_sessions(&self) -> impl Iterator<Item = SessionId> {

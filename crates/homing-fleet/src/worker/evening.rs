@@ -1,6 +1,7 @@
 //! A worker that holds more than its share asks idle sessions to move, one by one.
 //!
-//! Placement favours the emptier workers, so most of them land there. See `journal/evening-out.md`.
+//! Placement favours the emptier workers of a region, so most of them land there.
+//! See `journal/evening-out.md`.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use homing_quic::{SessionId, Time};
 
 use super::Worker;
 use super::drain::ASKING_GAP;
-use crate::State;
+use crate::{Serves, State};
 
 /// An excess must last this long, so that a restart or a failover has settled first.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -36,9 +37,21 @@ impl Worker {
         }
     }
 
+    /// Replaces [`WorkerConfig::serves`](super::WorkerConfig::serves). Its sessions stay, wherever they began.
+    pub fn set_serves(&mut self, now: Time, serves: &Serves) {
+        if self.config.serves != *serves {
+            self.config.serves = serves.clone();
+            self.heartbeat().serves = serves.clone();
+            self.announce(now);
+        }
+    }
+
     pub(super) fn even_out(&mut self, now: Time) {
         let mut evening = std::mem::take(&mut self.evening);
-        let pool = self.heartbeat().ready_pool(now).filter(|it| it.weight > 0);
+        let pool = self
+            .heartbeat()
+            .sharing_pool(now)
+            .filter(|it| it.weight > 0);
         let (Some(pool), State::Ready | State::Full) = (pool, self.state) else {
             return;
         };

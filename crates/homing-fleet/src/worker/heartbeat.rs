@@ -11,14 +11,14 @@ use homing_quic::Time;
 use homing_route::Owner;
 use rand_chacha::rand_core::RngCore;
 
+use crate::admin::Applications;
 use crate::message::{
     Answer, BackendBeat, BalancerBeat, Body, Message, PAGE, Progress, WorkerNews,
 };
 use crate::node::{Contact, Node};
-use crate::share::Pool;
+use crate::share::Loads;
 use crate::timing::{BEAT, FRESH, MEMORY, UNANSWERED};
-use crate::wall_clocks::WallClock;
-use crate::{Event, Fingerprint, Role, SecretUse, State, Takers, Zone};
+use crate::{Event, Fingerprint, Region, Role, SecretUse, Serves, State, Takers, Zone};
 
 pub(super) const MAX_BALANCERS: usize = 1024;
 /// Anyone inside the network can replay a tunnel packet from another address.
@@ -39,9 +39,11 @@ pub(super) struct Heartbeat {
     /// When the last heartbeat left that a balancer with a quorum has answered.
     pub vouched: Time,
     pub zone: Option<Zone>,
-    pub reads: super::reads::Reads,
+    pub region: Option<Region>,
+    pub serves: Serves,
+    pub applications: Option<Applications>,
+    pub note: crate::note::Note,
     pub is_holding: bool,
-    pub wall_clock: Option<WallClock>,
     pub packing: super::packing::Packing,
     seeds: Vec<SocketAddr>,
     balancers: BTreeMap<SocketAddr, Known>,
@@ -53,6 +55,8 @@ pub(super) struct Heartbeat {
     dead: Vec<u32>,
     /// A recent answer from the balancer that reaches the most workers, and when it came.
     counted: Option<(Time, Answer)>,
+    /// What that balancer said of this backend's region.
+    ready_in_region: Option<Loads>,
 }
 
 struct Post {
@@ -67,14 +71,13 @@ struct Post {
 /// One balancer.
 #[derive(Default)]
 pub(super) struct Known {
-    pub standing: Standing,
+    pub usability: Usability,
     pub publics: Vec<SocketAddr>,
     pub takes_bundles: bool,
+    pub region: Option<Region>,
     contact: Contact,
     /// Its state by its last answer, and whether it can route this backend's IDs.
     answer: Option<(State, bool)>,
-    /// The middle two of its own and the backends' clocks.
-    fleet_clocks: Option<[WallClock; 2]>,
     /// The new secret that it held then.
     new_secret: Option<Fingerprint>,
     /// How many balancers it heard then, if they were a quorum.
@@ -82,15 +85,13 @@ pub(super) struct Known {
     /// When the first heartbeat that is still unanswered was sent.
     asked: Option<Time>,
     added: Time,
-    /// When its present process was first heard.
-    met: Time,
     /// It is known only as the source of a tunnel packet.
     is_hearsay: bool,
 }
 
 /// How good a way to phones a balancer is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum Usability {
     /// It is quiet, leaving, or yet to answer.
     #[default]
     Absent,
@@ -124,10 +125,13 @@ impl Heartbeat {
             posts: Vec::new(),
             dead: Vec::new(),
             counted: None,
-            reads: Default::default(),
+            note: Default::default(),
             is_holding: false,
-            wall_clock: None,
             zone: None,
+            region: None,
+            serves: Serves::default(),
+            applications: None,
+            ready_in_region: None,
         };
         remembered.iter().for_each(|it| heartbeat.hear_of(now, *it));
         heartbeat.set_seeds(now, seeds);
@@ -189,17 +193,6 @@ impl Heartbeat {
         (self.balancers.values()).any(|it| it.is_quiet(now) || it.quorum_heard.is_some())
     }
 
-    /// The earliest and the latest that the fleet's time can be, by the word of most balancers.
-    pub fn fleet_clocks(&self, now: Time) -> Option<[WallClock; 2]> {
-        let heard = (self.balancers.values()).filter(|it| !it.is_quiet(now) && !it.is_hearsay);
-        let words = heard.clone().filter_map(|it| it.fleet_clocks);
-        if 2 * words.clone().count() <= heard.count() {
-            return None;
-        }
-        let bound = |end: usize| Some(WallClock::middle(words.clone().map(|it| it[end]))?[end]);
-        Some([bound(0)?, bound(1)?])
-    }
-
     pub fn worker_count(&self) -> u16 {
         self.posts.len() as u16
     }
@@ -230,8 +223,13 @@ impl Heartbeat {
         ready.map(|it| u32::from(it.news.weight)).sum()
     }
 
-    pub fn ready_pool(&self, now: Time) -> Option<Pool> {
+    pub fn ready_pool(&self, now: Time) -> Option<Loads> {
         self.count(now).map(|it| it.ready)
+    }
+
+    /// The ready workers that this backend shares sessions with: its region's, or else all.
+    pub fn sharing_pool(&self, now: Time) -> Option<Loads> {
+        (self.ready_pool(now)).map(|all| self.ready_in_region.unwrap_or(all))
     }
 
     pub fn is_dead(&self, incarnation: u32) -> bool {
@@ -312,7 +310,6 @@ impl Heartbeat {
         };
         if known.run() != contact.stamp.run {
             self.version += 1;
-            known.met = now;
         }
         known.contact = contact;
         match beat {
@@ -335,23 +332,23 @@ impl Heartbeat {
             return;
         };
         let state = beat.report.state;
-        let standing = match state {
-            State::Draining | State::Stopped => Standing::Absent,
-            _ if beat.lacks_route => Standing::LacksRoute,
-            _ => Standing::Usable,
+        let usability = match state {
+            State::Draining | State::Stopped => Usability::Absent,
+            _ if beat.lacks_route => Usability::LacksRoute,
+            _ => Usability::Usable,
         };
-        if known.standing != standing
+        if known.usability != usability
             || known.publics != beat.publics
             || known.takes_bundles != beat.takes_bundles
+            || known.region != beat.region
         {
-            known.takes_bundles = beat.takes_bundles;
-            (known.standing, known.publics) = (standing, beat.publics.clone());
+            (known.takes_bundles, known.region) = (beat.takes_bundles, beat.region);
+            (known.usability, known.publics) = (usability, beat.publics.clone());
             self.version += 1;
         }
         // A balancer that speaks unasked may not hear this backend.
         let Some(answer) = &beat.answer else { return };
         known.asked = None;
-        self.reads.hear(asked, known.met, beat);
         known.new_secret = beat.report.secrets.new;
         let before = known.answer.replace((state, answer.can_route));
         if !answer.can_route && before.is_none_or(|(_, could)| could) {
@@ -374,9 +371,8 @@ impl Heartbeat {
         };
         if state.is_fit() && self.counted.as_ref().is_none_or(gives_way) {
             self.counted = Some((now, answer.clone()));
+            self.ready_in_region = beat.ready_in_region;
         }
-        let unix_s = beat.fleet_unix_s.filter(|_| state.is_fit());
-        known.fleet_clocks = unix_s.map(|both| both.map(|it| WallClock::new(asked, it)));
     }
 
     /// Stops replying through quiet balancers, and forgets long-silent ones if others are heard.
@@ -384,7 +380,7 @@ impl Heartbeat {
         let hears_one = self
             .balancers
             .values()
-            .any(|it| it.standing == Standing::Usable);
+            .any(|it| it.usability == Usability::Usable);
         self.next_quiet = Time::NEVER;
         self.balancers.retain(|address, known| {
             if !known.is_quiet(now) {
@@ -395,7 +391,7 @@ impl Heartbeat {
             let last = known.contact.heard.unwrap_or(known.added);
             let stays = now - last <= MEMORY || !hears_one || self.seeds.contains(address);
             self.version +=
-                u64::from(std::mem::take(&mut known.standing) != Standing::Absent || !stays);
+                u64::from(std::mem::take(&mut known.usability) != Usability::Absent || !stays);
             stays
         });
     }
@@ -463,7 +459,7 @@ impl Heartbeat {
         // A balancer may be unknown to another, when their seeds have gone.
         let heard = self
             .balancers()
-            .filter(|(_, it)| it.standing != Standing::Absent);
+            .filter(|(_, it)| it.usability != Usability::Absent);
         let heard: Vec<_> = heard.map(|(address, _)| address).collect();
         let one = (self.node.rng.next_u32() as usize).checked_rem(heard.len());
         let news = self.node.news(now, Vec::from_iter(one.map(|it| heard[it])));
@@ -483,11 +479,17 @@ impl Heartbeat {
             workers: posts.iter().map(as_it_stands).collect(),
             has_no_other: false,
             zone: self.zone,
-            ledger_unread_ms: self.reads.own.age_ms(now),
+            region: self.region,
+            applications: self.applications,
+            pools: None,
+            note_age_ms: self.note.age_ms(now),
             is_holding: self.is_holding,
-            unix_s: self.wall_clock.map(|it| it.unix_s(now)),
+            vacant: None,
             refusers: (posts.iter()).rfold(0, |bits, it| bits << 1 | u32::from(it.refuses_some)),
         };
-        self.posts.chunks(PAGE).map(page).collect()
+        self.posts
+            .chunks(PAGE)
+            .map(|it| page(it).only_for(&self.serves))
+            .collect()
     }
 }

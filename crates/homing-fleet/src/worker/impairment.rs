@@ -7,7 +7,6 @@ use homing_quic::{SessionId, Time};
 use super::Worker;
 use super::drain::{ASKING_GAP, STEP};
 use crate::Takers;
-use crate::wall_clocks::WallClock;
 
 /// The wait before each pass over the sessions.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -76,22 +75,9 @@ impl Worker {
         self.heartbeat().is_holding = holding;
     }
 
-    /// Has the whole backend say that it read the ledger this long ago.
-    pub fn note_ledger_read(&mut self, now: Time, ago: Duration) {
-        (self.heartbeat().reads.own).hear(now, ago.as_millis().try_into().ok());
-    }
-
-    /// For how long no backend had read the ledger, when a balancer last spoke for the whole fleet.
-    /// `None` if that was over 3 s ago.
-    pub fn ledger_unread_for(&self, now: Time) -> Option<Duration> {
-        self.heartbeat().reads.unread_for(now)
-    }
-
-    /// Takes this backend's Unix time, and gives the middle two of the fleet's clocks.
-    pub fn compare_clocks(&self, now: Time, unix_s: u32) -> Option<[u32; 2]> {
-        let mut heartbeat = self.heartbeat();
-        heartbeat.wall_clock = Some(WallClock::new(now, unix_s));
-        Some(heartbeat.fleet_clocks(now)?.map(|it| it.unix_s(now)))
+    /// Has the backend's heartbeats carry a moment of its application's, which was this long ago.
+    pub fn set_note(&mut self, now: Time, ago: Duration) {
+        (self.heartbeat().note).hear(now, ago.as_millis().try_into().ok());
     }
 
     pub(super) fn shed_sessions(&mut self, now: Time) {

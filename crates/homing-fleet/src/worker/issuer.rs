@@ -3,11 +3,11 @@
 use std::net::SocketAddrV4;
 
 use homing_quic::{ID_BLOCK, IdIssuer, ResetToken, Serial};
-use homing_route::{ID_LEN, Id, IdKey, Owner};
+use homing_route::{ID_LEN, Id, IdKey, Owner, ResetKey};
 
 use crate::Fingerprint;
 use crate::epoch::oldest_routable;
-use crate::keys::{Keys, ResetKey};
+use crate::keys::Keys;
 
 /// Counters start below this, and the worker begins a new incarnation at the next heartbeat after
 /// they pass [`COUNTER_NEARLY_SPENT`].
@@ -64,6 +64,9 @@ impl Issuer {
     /// Call [`Issuer::follow`] next. Neither disk nor clock has a say, so neither can repeat an ID.
     pub(super) fn reincarnate(&mut self, random: u64) {
         self.owner.incarnation = (random >> 32) as u32;
+        if self.owner.is_guest() {
+            self.owner.incarnation = !self.owner.incarnation;
+        }
         self.counter = random as u32 % COUNTER_START_BELOW / ID_BLOCK * ID_BLOCK;
     }
 

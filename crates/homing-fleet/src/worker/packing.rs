@@ -67,7 +67,7 @@ impl Worker {
         let mut heartbeat = self.heartbeat();
         let workers = usize::from(heartbeat.worker_count());
         let weight = usize::from(self.config.weight) * workers;
-        let share = (heartbeat.ready_pool(now))
+        let share = (heartbeat.sharing_pool(now))
             .map(|pool| pool.share(weight as u64).min(pool.sessions.into()) as usize);
         let sessions = heartbeat.sessions().max(share.unwrap_or(0));
         // The weights of those in use must fit in their field.

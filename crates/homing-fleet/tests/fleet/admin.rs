@@ -12,7 +12,7 @@ fn a_balancer_lists_every_node_in_pages() {
     rig.run(secs(2));
     let (mut all, mut after) = (Vec::new(), None);
     loop {
-        let Some(Response::Nodes { nodes, next }) =
+        let Some(Response::Nodes { nodes, next, .. }) =
             rig.ask(&secrets(), balancer(1), Request::Nodes { after })
         else {
             panic!("no list");

@@ -27,7 +27,7 @@ fn a_paused_owners_packets_draw_doubts_within_400_ms_and_no_session_ends() {
         assert!(is_doubted(&mut rig, phone) && !is_doubted(&mut rig, other));
         // A second session must not go there.
         let view = rig.balancers[0].core.view();
-        assert!((0..=255).all(|id| view.place(&[id; 8]) != Some(worker(0))));
+        assert!((0..=255).all(|id| view.place(None, &[id; 8]) != Some(worker(0))));
         assert!(
             view.direct().all(|it| worker(0) != it.into()),
             "the kernel would forward it"
@@ -157,5 +157,75 @@ fn a_balancer_that_is_reconnected_does_not_doubt_the_backends_that_it_hears_last
             rig.run(ms(10));
             assert!(!(0..12).any(|phone| is_doubted(&mut rig, phone)));
         }
+    }
+}
+
+/// Whether a packet of this phone draws a long doubt, in which a mark takes the place of noise.
+fn is_long_doubted(rig: &mut Rig, phone: usize) -> bool {
+    let (from, packet) = (
+        rig.phones[phone].address(0),
+        rig.phones[phone].last_sent.clone(),
+    );
+    let ends = [(); 2].map(|()| {
+        let action = rig.arrive(0, from, &packet);
+        assert!(matches!(action, Action::Doubted { .. }));
+        *rig.balancers[0]
+            .forwarder
+            .doubt()
+            .last_chunk::<24>()
+            .unwrap()
+    });
+    ends[0] == ends[1]
+}
+
+/// Two of four balancers are left, so nobody is reset. Worker 0 has just paused, and its phone only listens.
+fn without_a_quorum() -> (Rig, usize) {
+    let mut rig = Rig::busy(4, 2, 8);
+    let phone = rig.phones_of(0)[0];
+    (2..4).for_each(|index| rig.balancers[index].life = Life::Vanished);
+    rig.phones[phone].dark = true;
+    rig.run(secs(3));
+    rig.workers[0].life = Life::Paused;
+    (rig, phone)
+}
+
+#[test]
+fn doubts_grow_long_after_nine_seconds_with_no_quorum() {
+    let (mut rig, phone) = without_a_quorum();
+    rig.run(ms(8500));
+    assert!(!is_long_doubted(&mut rig, phone));
+    rig.run(ms(600));
+    assert!(is_long_doubted(&mut rig, phone));
+}
+
+#[test]
+fn a_waking_that_only_another_balancer_has_heard_starts_the_count_again() {
+    let (mut rig, phone) = without_a_quorum();
+    rig.lose = Box::new(|sent| sent.from == worker(0) && sent.to == balancer(0));
+    rig.run(secs(8));
+    rig.workers[0].life = Life::Running;
+    rig.run(secs(1));
+    rig.workers[0].life = Life::Paused;
+    rig.run(secs(8));
+    assert!(!is_long_doubted(&mut rig, phone));
+    rig.run(secs(2));
+    assert!(is_long_doubted(&mut rig, phone));
+}
+
+#[test]
+fn a_balancer_counts_no_silence_in_which_it_was_paused_or_cut_off() {
+    for is_paused in [true, false] {
+        let (mut rig, phone) = without_a_quorum();
+        match is_paused {
+            true => rig.balancers[0].life = Life::Paused,
+            false => rig.cut_off([balancer(0)]),
+        }
+        rig.run(secs(20));
+        rig.balancers[0].life = Life::Running;
+        rig.heal();
+        rig.run(ms(8500));
+        assert!(!is_long_doubted(&mut rig, phone));
+        rig.run(secs(1));
+        assert!(is_long_doubted(&mut rig, phone));
     }
 }

@@ -1,7 +1,7 @@
 //! Planned stops.
 
 use homing_fleet::{Cause, Event, State};
-use homing_quic::{CloseReason, DropReason};
+use homing_quic::{CloseReason, Dir, DropReason, StreamId};
 
 use crate::rig::{Disk, Life, Rig, balancer, ms, secs, worker};
 
@@ -255,4 +255,36 @@ fn an_empty_backend_waits_for_the_phones_that_it_has_sent_a_retry() {
     rig.until(secs(11), "the backend stops", |rig| {
         rig.workers[0].core.state() == State::Stopped
     });
+}
+
+#[test]
+fn long_streams_are_cut_evenly_in_the_second_half_and_an_owed_answer_is_waited_for() {
+    let mut rig = Rig::busy(2, 1, 200);
+    let (start, listener) = (rig.now, rig.workers[0].core.listener_mut());
+    let sessions = Vec::from_iter(listener.sessions().map(|it| it.0));
+    for &id in &sessions {
+        let session = listener.session_mut(id).unwrap();
+        session.mark_lasting(StreamId::new(false, Dir::Bidi, 0));
+        session.set_answer_owed(id == sessions[0]);
+    }
+    rig.workers[0].core.drain_up_to(start, secs(10), secs(60));
+    let open_by_second = Vec::from_iter((0..12).map(|_| {
+        rig.run(secs(1));
+        let phones = rig.phones.iter();
+        phones
+            .filter(|it| it.session.close_reason().is_none())
+            .count()
+    }));
+    let cuts = Vec::from_iter(open_by_second.windows(2).map(|it| it[0] - it[1]));
+    assert_eq!(open_by_second[4], 200);
+    assert!(
+        cuts[4..9].iter().all(|it| (30..=50).contains(it)),
+        "{cuts:?}"
+    );
+    assert_eq!(open_by_second[11], 1);
+
+    let owing = rig.workers[0].core.listener_mut().session_mut(sessions[0]);
+    owing.unwrap().set_answer_owed(false);
+    rig.run(secs(1));
+    assert_eq!(rig.workers[0].core.state(), State::Stopped);
 }

@@ -159,7 +159,7 @@ fn a_fast_upload_with_a_networks_duplicates_is_never_limited() {
 #[test]
 fn made_up_packets_from_forged_addresses_cost_a_quiet_phone_nothing_at_its_address() {
     const PHONE: u32 = 0x6440_0000;
-    // Of a thousand addresses, each is used often enough to earn every standing.
+    // Of a thousand addresses, each is used often enough to earn every degree of familiarity.
     for (addresses, most_a_second) in [(1_000_000, 15_000), (1_000, 100_000)] {
         let mut front = Front::new();
         let mut passed = 0;

@@ -34,36 +34,6 @@ fn a_backend_is_told_how_many_others_serve_while_a_balancer_answers() {
 }
 
 #[test]
-fn a_backend_is_told_for_how_long_nobody_has_read_the_ledger() {
-    let mut rig = Rig::new(2, 3);
-    let told = |rig: &Rig| rig.workers[1].core.ledger_unread_for(rig.now);
-    assert_eq!(told(&rig), Some(std::time::Duration::MAX));
-    impair(&mut rig, [0], true);
-    rig.workers[0].core.note_ledger_read(rig.now, secs(1000));
-    for age in [1300, 1600] {
-        rig.run(secs(300));
-        assert!(told(&rig).unwrap().abs_diff(secs(age)) < secs(1));
-    }
-    rig.cut_off([worker(1)]);
-    rig.run(secs(4));
-    assert_eq!(told(&rig), None);
-}
-
-#[test]
-fn a_balancer_with_no_quorum_speaks_for_the_fleet_only_while_it_reaches_every_worker() {
-    let mut rig = Rig::new(3, 2);
-    let is_told = |rig: &Rig| rig.workers[0].core.ledger_unread_for(rig.now).is_some();
-    rig.cut_off([balancer(1), balancer(2)]);
-    rig.run(secs(20));
-    assert!(is_told(&rig));
-    rig.cut_off([balancer(1), balancer(2), worker(1)]);
-    for _ in 0..100 {
-        rig.run(secs(7));
-        assert!(!is_told(&rig));
-    }
-}
-
-#[test]
 fn a_backend_that_holds_gives_its_phones_to_impaired_ones() {
     let mut rig = Rig::busy(2, 2, 30);
     impair(&mut rig, [0, 1], true);

@@ -11,7 +11,7 @@ use crate::rig::{Disk, Life, Phone, Rig, ms, secs, worker};
 fn placements(rig: &Rig, balancer: usize, count: u64) -> Vec<SocketAddr> {
     let view = rig.balancers[balancer].core.view();
     (0..count)
-        .map(|id| view.place(&id.to_be_bytes()).unwrap())
+        .map(|id| view.place(None, &id.to_be_bytes()).unwrap())
         .collect()
 }
 

@@ -6,12 +6,12 @@ use homing_fleet::{WorkerConfig, Zone};
 
 use crate::rig::*;
 
-fn loads(rig: &Rig) -> Vec<u32> {
+pub fn loads(rig: &Rig) -> Vec<u32> {
     Vec::from_iter(rig.workers.iter().map(|it| it.core.report().sessions))
 }
 
 /// Each phone keeps one stream open, and dials again when it is asked to. Gives how many did.
-fn live(rig: &mut Rig, seconds: u64, lasting_streams: u8) -> usize {
+pub fn live(rig: &mut Rig, seconds: u64, lasting_streams: u8) -> usize {
     let before = rig.phones.len();
     for _ in 0..seconds {
         for worker in &mut rig.workers {
@@ -41,7 +41,7 @@ fn assert_near(rig: &Rig, shares: &[u32]) {
     assert!(loads.iter().zip(shares).all(is_near), "{loads:?}");
 }
 
-fn weigh(rig: &mut Rig, weights: &[u16]) {
+pub fn weigh(rig: &mut Rig, weights: &[u16]) {
     for (worker, weight) in rig.workers.iter_mut().zip(weights) {
         worker.core.set_weight(rig.now, *weight);
     }
@@ -149,7 +149,7 @@ fn a_balancer_prefers_its_zone_while_that_has_room() {
     rig.run(secs(2));
     let in_first_zone = |rig: &Rig, balancer: usize| {
         let view = rig.balancers[balancer].core.view();
-        let placed = (0..100u64).map(|id| view.place(&id.to_be_bytes()).unwrap());
+        let placed = (0..100u64).map(|id| view.place(None, &id.to_be_bytes()).unwrap());
         placed
             .filter(|it| [worker(0), worker(1)].contains(it))
             .count()

@@ -1,7 +1,6 @@
 //! A local TCP port whose connections ride one roaming session.
 
 mod follow;
-mod netlink;
 mod route;
 mod uplink;
 

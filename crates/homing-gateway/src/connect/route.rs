@@ -6,10 +6,9 @@ use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 
 use homing::Network;
+use homing_netlink::{Message, attribute};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpSocket;
-
-use super::netlink::{Message, attribute};
 
 /// An `rtmsg`, with the places of its fields. A rule's head has the same length.
 type RouteMessage = Message<12>;

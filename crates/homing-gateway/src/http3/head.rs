@@ -1,9 +1,11 @@
 //! Turns the head of an HTTP/3 request into one for an HTTP/1.1 service.
 
 use h3::error::Code;
+use h3::ext::Protocol;
 use h3::qpack::{self, DecoderError, HeaderField};
 use http::{HeaderMap, Method, StatusCode, Uri, header};
 
+use super::websocket::Key;
 use super::{Failure, MAX_HEADER_BYTES};
 use crate::SigningKey;
 use crate::caller::{Header, field, is_misspelt_framing, is_vouched};
@@ -22,6 +24,16 @@ pub(super) const HOP_BY_HOP: [&[u8]; 6] = [
     b"upgrade",
 ];
 
+/// As its client sent it.
+pub(super) struct Request {
+    pub method: Method,
+    uri: Uri,
+    /// With its query.
+    pub path: String,
+    pub headers: HeaderMap,
+    protocol: Option<Protocol>,
+}
+
 pub(super) struct Head {
     /// It lacks its last lines until [`Self::finish`].
     pub text: Vec<u8>,
@@ -29,19 +41,29 @@ pub(super) struct Head {
     pub length: Option<u64>,
     /// The client holds its body back until it gets a 100 (RFC 9110 §10.1.1).
     pub expects_100: bool,
+    /// It asks for a WebSocket.
+    pub upgrade: Option<Key>,
     signing: Option<Box<Signing>>,
 }
 
 impl Head {
     pub fn translate(
-        block: &[u8],
-        vouched: &[Header],
+        request: &Request,
+        vouched: [&[Header]; 2],
         key: Option<&SigningKey>,
     ) -> Result<Self, Failure> {
-        let (method, uri, path, headers) = decode(block)?;
-        if method.as_str().eq_ignore_ascii_case("CONNECT") {
-            return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
-        }
+        let Request {
+            uri, path, headers, ..
+        } = request;
+        let upgrade = (request.protocol == Some(Protocol::WEBSOCKET)).then(Key::new);
+        let method = match upgrade {
+            Some(_) if headers.contains_key(header::CONTENT_LENGTH) => return Err(BAD_REQUEST),
+            Some(_) => Method::GET,
+            None if request.method.as_str().eq_ignore_ascii_case("CONNECT") => {
+                return Err(Failure::Status(StatusCode::NOT_IMPLEMENTED));
+            }
+            None => request.method.clone(),
+        };
         let host = uri.authority().ok_or(BAD_REQUEST)?;
         let path = path.as_str();
         if !(path.starts_with('/') || path == "*" && method == Method::OPTIONS) {
@@ -53,10 +75,10 @@ impl Head {
         }
         write_header(&mut text, "host", host.as_str().as_bytes());
         let (mut fields, mut crumbs) = (Vec::new(), Vec::new());
-        for (name, value) in &headers {
+        for (name, value) in headers {
             match name.as_str() {
                 "cookie" => crumbs.push(value.as_bytes()),
-                "host" | "te" => {}
+                "host" | "te" | "sec-websocket-key" => {}
                 name if is_vouched(name) || is_misspelt_framing(name) => {}
                 name => fields.push((name, value.as_bytes())),
             }
@@ -64,30 +86,30 @@ impl Head {
         // RFC 9114 §4.2.1.
         let cookie = crumbs.join(&b"; "[..]);
         fields.extend((!crumbs.is_empty()).then_some(("cookie", &cookie[..])));
-        fields.extend(vouched.iter().map(field));
+        fields.extend(vouched.into_iter().flatten().map(field));
+        if let Some(Key(key)) = &upgrade {
+            fields.push(("sec-websocket-key", key.as_bytes()));
+            text.extend(b"connection: upgrade\r\nupgrade: websocket\r\n");
+        }
         let signing = key.map(|it| it.begin(method.as_str(), path, fields.iter().copied()));
         for (name, value) in fields {
             write_header(&mut text, name, value);
         }
         text.extend(b"x-forwarded-proto: https\r\nvia: 3 homing\r\n");
-        let expected = headers.get(header::EXPECT);
         Ok(Self {
             text,
             method,
             signing: signing.map(Box::new),
-            length: content_length(&headers)?,
-            expects_100: expected
-                .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue")),
+            length: request.length()?,
+            expects_100: request.expects_100(),
+            upgrade,
         })
     }
 
     /// Says how a body whose length the client left open is framed.
-    pub fn finish(&mut self, has_body: bool, closes: bool) {
+    pub fn finish(&mut self, has_body: bool) {
         if let Some((name, value)) = self.signing.take().map(|it| it.finish(has_body)) {
             write_header(&mut self.text, name.as_str(), value.as_bytes());
-        }
-        if closes {
-            write_header(&mut self.text, "connection", b"close");
         }
         let framing = match (self.length, has_body, &self.method) {
             (None, true, _) => "transfer-encoding: chunked\r\n\r\n",
@@ -101,7 +123,26 @@ impl Head {
     }
 }
 
-fn decode(mut block: &[u8]) -> Result<(Method, Uri, String, HeaderMap), Failure> {
+impl Request {
+    pub fn expects_100(&self) -> bool {
+        (self.headers.get(header::EXPECT))
+            .is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
+    }
+
+    /// About the memory that it takes.
+    pub fn size(&self) -> usize {
+        let fields = self.headers.iter();
+        fields.fold(self.path.len(), |sum, (name, value)| {
+            sum + name.as_str().len() + value.len() + 128
+        })
+    }
+
+    pub fn length(&self) -> Result<Option<u64>, Failure> {
+        content_length(&self.headers)
+    }
+}
+
+pub(super) fn decode(mut block: &[u8]) -> Result<Request, Failure> {
     let malformed = |error: &dyn std::fmt::Display| {
         tracing::debug!(%error, "a request's head is malformed");
         Failure::Reset(Code::H3_MESSAGE_ERROR)
@@ -126,7 +167,13 @@ fn decode(mut block: &[u8]) -> Result<(Method, Uri, String, HeaderMap), Failure>
     if protocol.is_some() && method != Method::CONNECT {
         return Err(malformed(&"a protocol with no CONNECT"));
     }
-    Ok((method, uri, path, headers))
+    Ok(Request {
+        method,
+        uri,
+        path,
+        headers,
+        protocol,
+    })
 }
 
 /// What RFC 9114 §4.2 and §4.3 forbid, and `h3` would let through.

@@ -1,6 +1,6 @@
 //! One session's connections to the service, which are kept between its requests.
 //!
-//! No other client ever uses them, and none is kept once it has carried a body.
+//! No other client ever uses them.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -21,31 +21,50 @@ const IDLE: Duration = Duration::from_secs(1);
 const PHONE_PATIENCE: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Default)]
-pub(super) struct Pool(Arc<Mutex<Kept>>);
+pub(super) struct ConnectionPool(Arc<Mutex<Kept>>);
+
+/// A connection whose last request has been answered.
+pub(super) struct Spent {
+    pub tcp: Line,
+    pub had_body: bool,
+    /// That request was too small for any of it to be waiting in a proxy.
+    pub is_light: bool,
+}
+
+impl Spent {
+    /// An orderly close holds a port for a minute, so 500 clients a second would use them all.
+    pub fn close(self) {
+        if self.is_light {
+            self.tcp.abandon();
+        }
+    }
+}
 
 #[derive(Default)]
 struct Kept {
     /// With the times at which they are closed, which rise. A reload may change the service.
-    connections: VecDeque<(Line, Instant, Service)>,
+    connections: VecDeque<(Spent, Instant, Service)>,
     is_swept: bool,
 }
 
-impl Pool {
+impl ConnectionPool {
     /// One on which the service has said nothing since its last response.
-    pub fn take(&self, service: &Service) -> Option<Line> {
+    pub fn take(&self, service: &Service) -> Option<Spent> {
         let connections = &mut self.0.lock().connections;
-        let is_quiet = |tcp: &Line| {
-            tcp.try_read(&mut [0])
+        let is_quiet = |spent: &Spent| {
+            spent
+                .tcp
+                .try_read(&mut [0])
                 .is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
         };
         std::iter::from_fn(|| connections.pop_back())
-            .filter_map(|(tcp, _, to)| (to == *service).then_some(tcp))
+            .filter_map(|(spent, _, to)| (to == *service).then_some(spent))
             .find(is_quiet)
     }
 
-    pub fn keep(&self, service: &Service, tcp: Line) {
+    pub fn keep(&self, service: &Service, spent: Spent) {
         let mut kept = self.0.lock();
-        (kept.connections).push_back((tcp, Instant::now() + IDLE, service.clone()));
+        (kept.connections).push_back((spent, Instant::now() + IDLE, service.clone()));
         if !std::mem::replace(&mut kept.is_swept, true) {
             tokio::spawn(sweep(self.0.clone()));
         }
@@ -67,9 +86,8 @@ pub(super) async fn connect(
 async fn sweep(kept: Arc<Mutex<Kept>>) {
     let next_expiry = || {
         let (mut kept, now) = (kept.lock(), Instant::now());
-        while let Some((tcp, ..)) = kept.connections.pop_front_if(|it| it.1 <= now) {
-            // An orderly close holds a port for a minute, so 500 clients a second would use them all.
-            _ = crate::relay::prepare(&tcp);
+        while let Some((spent, ..)) = kept.connections.pop_front_if(|it| it.1 <= now) {
+            spent.close();
         }
         kept.is_swept = !kept.connections.is_empty();
         kept.connections.front().map(|it| it.1)

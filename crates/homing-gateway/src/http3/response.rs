@@ -1,12 +1,15 @@
 //! Passes the service's response to the client.
 
+use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use h3::error::Code;
+use h3::qpack::HeaderField;
 use homing::{SendStream, StreamError};
-use http::{Method, StatusCode};
+use http::StatusCode;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
 use super::frames::{self, DATA, HEADERS};
@@ -30,7 +33,7 @@ pub(super) struct Reply {
     reserve: Charge,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Unanswered,
     Begun,
@@ -41,12 +44,40 @@ enum Stage {
 pub(super) struct Link {
     pub socket: Socket,
     pub has_body: bool,
+    /// The request before this one had a body, which the service may have answered before it read it.
+    pub follows_body: bool,
     pub awaits_client: AtomicBool,
     /// A write has had the socket's error, so its end of file is no orderly one.
     pub is_reset: AtomicBool,
+    /// The service has agreed to a WebSocket.
+    pub is_upgraded: SetOnce<()>,
+}
+
+impl Link {
+    pub fn new(socket: Socket, has_body: bool, follows_body: bool) -> Self {
+        Self {
+            socket,
+            has_body,
+            follows_body,
+            awaits_client: false.into(),
+            is_reset: false.into(),
+            is_upgraded: SetOnce::new(),
+        }
+    }
+
+    /// If the service takes no more, that is no failure, since a response may have come first.
+    pub fn note_failed_write(&self, error: &io::Error) -> Result<(), Failure> {
+        match error.kind() {
+            ErrorKind::OutOfMemory => return Err(Failure::Reset(Code::H3_INTERNAL_ERROR)),
+            // A broken pipe means that an orderly close came before the reset.
+            kind => self.is_reset.store(kind != ErrorKind::BrokenPipe, Relaxed),
+        }
+        Ok(())
+    }
 }
 
 /// How a whole response ended.
+#[derive(Clone, Copy)]
 pub(super) struct Ending {
     pub is_success: bool,
     pub keeps_alive: bool,
@@ -64,6 +95,22 @@ struct Response<'a> {
     go_ahead: Option<Instant>,
     /// How far the service had read at the last deadline.
     progress: Option<(u64, libc::c_int)>,
+}
+
+/// Counts a request among its session's unanswered ones.
+pub(super) struct Unanswered<'a>(&'a Client);
+
+impl<'a> Unanswered<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        client.requests.lock().unanswered += 1;
+        Self(client)
+    }
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.0.requests.lock().unanswered -= 1;
+    }
 }
 
 impl Reply {
@@ -96,7 +143,12 @@ impl Reply {
             go_ahead: request.expects_100.then(|| now + PATIENCE_FOR_100),
             progress: None,
         };
-        let head = response.pass_head(request.method == Method::HEAD).await?;
+        let unanswered = Unanswered::new(client);
+        let head = response.pass_head(request).await?;
+        if head.is_upgrade {
+            _ = link.is_upgraded.set(());
+        }
+        drop(unanswered);
         response.pass_body(&head).await?;
         let ending = Ending {
             is_success: head.status < 300,
@@ -107,6 +159,29 @@ impl Reply {
         Ok(ending)
     }
 
+    pub async fn go_ahead(&mut self) -> Result<(), Failure> {
+        let block = response_head::own(100, Vec::new(), 0);
+        Ok(frames::write(&mut self.send, HEADERS, &block).await?)
+    }
+
+    /// Sends a whole response of the gateway's own.
+    pub async fn answer(
+        &mut self,
+        status: StatusCode,
+        fields: Vec<HeaderField>,
+        body: &[u8],
+    ) -> Result<(), Failure> {
+        self.stage = Stage::Begun;
+        let block = response_head::own(status.into(), fields, body.len());
+        frames::write(&mut self.send, HEADERS, &block).await?;
+        if !body.is_empty() {
+            frames::write(&mut self.send, DATA, body).await?;
+        }
+        self.send.finish()?;
+        self.stage = Stage::Finished;
+        Ok(())
+    }
+
     pub async fn fail(mut self, failure: Failure) {
         match (failure, self.stage) {
             (Failure::Session(code), _) => {
@@ -114,9 +189,15 @@ impl Reply {
             }
             (_, Stage::Finished) => {}
             (Failure::Status(status), Stage::Unanswered) => {
-                _ = frames::write(&mut self.send, HEADERS, &response_head::bare(status.into()))
-                    .await;
-                _ = self.send.finish();
+                _ = self.answer(status, Vec::new(), &[]).await;
+            }
+            (Failure::Challenge(challenge), Stage::Unanswered) => {
+                let fields = vec![
+                    HeaderField::new("www-authenticate", challenge),
+                    // Otherwise a page of another origin could not tell that it needs a new token.
+                    HeaderField::new("access-control-allow-origin", "*"),
+                ];
+                _ = self.answer(StatusCode::UNAUTHORIZED, fields, &[]).await;
             }
             (Failure::Reset(code), _) => self.send.reset(code.value()),
             _ => self.send.reset(Code::H3_INTERNAL_ERROR.value()),
@@ -125,9 +206,9 @@ impl Reply {
 }
 
 impl Response<'_> {
-    async fn pass_head(&mut self, is_for_head: bool) -> Result<ResponseHead, Failure> {
+    async fn pass_head(&mut self, request: &Head) -> Result<ResponseHead, Failure> {
         loop {
-            let parsed = ResponseHead::parse(self.unread(), is_for_head);
+            let parsed = ResponseHead::parse(self.unread(), request);
             let Some((length, mut head)) = parsed.map_err(|it| self.client.bad_gateway(it))? else {
                 let is_untouched = self.input.is_empty();
                 match self.read().await? {
@@ -138,6 +219,7 @@ impl Response<'_> {
             };
             self.done += length;
             if head.status >= 200 {
+                self.client.lull.pass().await;
                 (self.reply.stage, self.go_ahead) = (Stage::Begun, None);
             } else if head.status != 100 || self.go_ahead.take().is_none() {
                 continue;
@@ -179,6 +261,9 @@ impl Response<'_> {
                 Step::Replace(length) => length,
                 _ => {
                     self.deadline = Instant::now() + self.client.gateway.response_timeout;
+                    // An answer that has named its length is no endless stream, however long it pauses.
+                    let _owed =
+                        matches!(body, Body::Bytes(_)).then(|| Unanswered::new(self.client));
                     match self.read().await? {
                         Ok(1..) => continue,
                         Ok(0) if body == Body::Endless && !self.link.is_reset.load(Relaxed) => {
@@ -225,14 +310,12 @@ impl Response<'_> {
             .await;
             match read {
                 Ok(read) => return Ok(read?),
-                Err(_) if self.go_ahead.take().is_some() => {
-                    frames::write(&mut self.reply.send, HEADERS, &response_head::bare(100)).await?
-                }
+                Err(_) if self.go_ahead.take().is_some() => self.reply.go_ahead().await?,
                 Err(_) if self.has_progressed() => {
                     self.deadline = Instant::now() + self.client.gateway.response_timeout
                 }
                 Err(_) => {
-                    tracing::warn!(service = %self.client.gateway.service, "the service did not answer in time");
+                    tracing::warn!(service = %self.client.gateway.to.service, "the service did not answer in time");
                     return Err(Failure::Status(StatusCode::GATEWAY_TIMEOUT));
                 }
             }
@@ -273,7 +356,7 @@ async fn write(
 
 impl Client {
     pub(super) fn bad_gateway(&self, error: impl std::fmt::Display) -> Failure {
-        tracing::warn!(service = %self.gateway.service, %error, "the service gave no whole response");
+        tracing::warn!(service = %self.gateway.to.service, %error, "the service gave no whole response");
         Failure::Status(StatusCode::BAD_GATEWAY)
     }
 }

@@ -1,15 +1,18 @@
 //! Turns the head and the trailers of an HTTP/1 response into HTTP/3's.
 
 use h3::qpack::{self, HeaderField};
+use http::Method;
 use httparse::{Header, ParserConfig, Status};
 
 use super::MAX_HEADER_BYTES;
-use super::head::HOP_BY_HOP;
+use super::head::{HOP_BY_HOP, Head};
 use crate::http1::{Body, NotHttp, items};
 
 /// HTTP/3 counts 32 bytes for each header beside its text, so no more fit in [`MAX_HEADER_BYTES`].
 const MAX_HEADERS: usize = MAX_HEADER_BYTES / 32;
 const SHORTEST_HEADER: usize = "a:\n".len();
+
+const ACCEPT: &str = "sec-websocket-accept";
 
 const MALFORMED: NotHttp = NotHttp("no HTTP response");
 
@@ -17,6 +20,7 @@ pub(super) struct ResponseHead {
     pub status: u16,
     pub block: Vec<u8>,
     pub body: Body,
+    pub is_upgrade: bool,
     /// The connection may carry another request.
     pub keeps_alive: bool,
     /// The names under `connection`, which are removed from trailers too.
@@ -25,36 +29,46 @@ pub(super) struct ResponseHead {
 
 impl ResponseHead {
     /// Gives the head and its length, once it is whole.
-    pub fn parse(input: &[u8], is_for_head: bool) -> Result<Option<(usize, Self)>, NotHttp> {
+    pub fn parse(input: &[u8], request: &Head) -> Result<Option<(usize, Self)>, NotHttp> {
         let mut room = Vec::with_capacity(MAX_HEADERS.min(input.len() / SHORTEST_HEADER));
         let mut response = httparse::Response::new(&mut []);
-        let parsed = ParserConfig::default().parse_response_with_uninit_headers(
-            &mut response,
-            input,
-            room.spare_capacity_mut(),
-        );
+        let parsed = ParserConfig::default()
+            // RFC 9112 §5.1 has a proxy remove these.
+            .allow_spaces_after_header_name_in_responses(true)
+            .parse_response_with_uninit_headers(&mut response, input, room.spare_capacity_mut());
         let Status::Complete(length) = parsed.or(Err(MALFORMED))? else {
             return Ok(None);
         };
         check_size(length)?;
-        // HTTP/3 has no upgrades, and none was asked for.
-        let status = response
-            .code
-            .filter(|&it| it >= 100 && it != 101)
-            .ok_or(MALFORMED)?;
         let headers = &*response.headers;
-        let body = match is_for_head || matches!(status, 100..200 | 204 | 304) {
+        let (status, is_upgrade) = match (response.code, &request.upgrade) {
+            (Some(101), Some(key)) if items(headers, ACCEPT).any(|it| key.is_answered_by(it)) => {
+                (200, true)
+            }
+            // Its client would take any success for an upgrade.
+            (Some(101 | 200..300), Some(_)) => {
+                return Err(NotHttp("no answer to a WebSocket's key"));
+            }
+            (Some(status @ (100 | 102..)), _) => (status, false),
+            _ => return Err(MALFORMED),
+        };
+        let body = match request.method == Method::HEAD || matches!(status, 100..200 | 204 | 304) {
+            _ if is_upgrade => Body::Endless,
             true => Body::Over,
             false => Body::of_response(headers)?,
         };
-        let listed = Vec::from_iter(items(headers, "connection").map(<[u8]>::to_ascii_lowercase));
+        let mut listed =
+            Vec::from_iter(items(headers, "connection").map(<[u8]>::to_ascii_lowercase));
+        listed.extend(is_upgrade.then(|| ACCEPT.into()));
         // RFC 9110 §8.6 forbids passing on any other length, and some clients end the session at one.
-        let keeps_length = !matches!(status, 100..200 | 204) && Body::announced(headers).is_ok();
+        let keeps_length =
+            !is_upgrade && !matches!(status, 100..200 | 204) && Body::announced(headers).is_ok();
         let fields = fields(headers, &listed, keeps_length);
         let head = Self {
             status,
             block: encode([status_field(status)].into_iter().chain(fields)),
             body,
+            is_upgrade,
             keeps_alive: response.version == Some(1)
                 && body != Body::Endless
                 && listed.iter().all(|it| it != b"close"),
@@ -93,9 +107,14 @@ pub(super) fn check_size(length: usize) -> Result<(), NotHttp> {
 }
 
 /// The block of a response of the gateway's own.
-pub(super) fn bare(status: u16) -> Vec<u8> {
-    let length = (status >= 200).then(|| HeaderField::new("content-length", "0"));
-    encode([status_field(status)].into_iter().chain(length))
+pub(super) fn own(status: u16, fields: Vec<HeaderField>, length: usize) -> Vec<u8> {
+    let length = (status >= 200).then(|| HeaderField::new("content-length", length.to_string()));
+    encode(
+        [status_field(status)]
+            .into_iter()
+            .chain(length)
+            .chain(fields),
+    )
 }
 
 fn fields(

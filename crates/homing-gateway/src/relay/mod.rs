@@ -4,6 +4,7 @@
 //! failure at either end resets both, behind the bytes that came before it. A stream that has arrived whole is owed to the socket, even
 //! after its sender has gone.
 
+mod drain;
 mod last_bytes;
 mod requests;
 mod socket;
@@ -20,14 +21,16 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, SetOnce};
 
+pub(crate) use self::drain::AnswerOwed;
 use self::last_bytes::Until;
 pub(crate) use self::requests::{Requests, Route};
 pub(crate) use self::socket::{Owner, STALL, Socket};
 use crate::StreamCode;
 use crate::http1::NotHttp;
 use crate::line::Line;
-use crate::rewrite::{LastAnswer, Pulled};
+use crate::rewrite::Pulled;
 use crate::tab::Tab;
+use crate::windows::Window;
 
 /// The most that one direction holds. An idle connection holds nothing.
 pub(crate) const CHUNK_BYTES: usize = 64 * 1024;
@@ -70,7 +73,7 @@ pub(crate) async fn relay(
             socket: Socket::new(tcp, owner, tab.clone()),
             requests,
             reset: SetOnce::new(),
-            spent: SetOnce::new(),
+            retired: SetOnce::new(),
         };
         let end = relay.carry(send, recv).await.inspect_err(|error| {
             if error.get_ref().is_some_and(|it| it.is::<NotHttp>()) {
@@ -78,14 +81,14 @@ pub(crate) async fn relay(
                 StreamCode::NotHttp.abort(send, recv);
             }
         })?;
-        let Some(requests) = requests.filter(|_| relay.spent.initialized()) else {
-            relay.socket.close()?;
+        let is_retired = relay.retired.initialized();
+        relay.socket.close()?;
+        let Some(requests) = requests.filter(|_| is_retired) else {
             break;
         };
-        relay.socket.leave();
         if end != End::Finished
             && let Some(place) = place
-            && let Some(next) = Box::pin(requests.reconnect(place)).await
+            && let Some(next) = Box::pin(requests.follow(place)).await
         {
             tcp = next;
             continue;
@@ -119,8 +122,8 @@ impl Drop for Stream {
 enum End {
     Finished,
     Unwanted,
-    /// The stream goes on with another connection.
-    Answered,
+    /// The stream goes on at the service's new address.
+    Moved,
 }
 
 struct Relay<'a> {
@@ -128,8 +131,8 @@ struct Relay<'a> {
     requests: Option<&'a Requests>,
     /// The socket has failed. The kernel says so once, and what follows its last bytes then reads as an end.
     reset: SetOnce<ErrorKind>,
-    /// The socket has been written its last request, and another waits.
-    spent: SetOnce<()>,
+    /// A request waits that this connection may not take, after a reload or in a drain.
+    retired: SetOnce<()>,
 }
 
 impl Relay<'_> {
@@ -185,10 +188,12 @@ impl Relay<'_> {
                 Err(error) = socket.failure() => self.note_reset(error).kind(),
             };
             last_bytes::of_stream(&session, id, Until::Stalled).await;
-            if self.is_answered() {
-                std::future::pending().await
-            }
             io::Error::from(kind)
+        };
+        let sent_away = async {
+            let requests = self.requests?;
+            session.draining().await;
+            Some(Box::pin(drain::see_out(requests, &session, id)).await)
         };
         tokio::select! {
             biased;
@@ -196,6 +201,7 @@ impl Relay<'_> {
             error = stream_failed => Err(error),
             error = socket_failed => Err(error),
             outcome = deserted => outcome.map(|()| End::Unwanted),
+            Some(never) = sent_away => match never {},
         }
     }
 
@@ -204,21 +210,10 @@ impl Relay<'_> {
         error
     }
 
-    fn last_answer(&self) -> LastAnswer {
-        self.requests
-            .map_or(LastAnswer::Awaited, Requests::last_answer)
-    }
-
-    fn is_answered(&self) -> bool {
-        matches!(
-            self.last_answer(),
-            LastAnswer::KeepsAlive | LastAnswer::Closes
-        )
-    }
-
     async fn write_from(&self, recv: &mut RecvStream) -> io::Result<()> {
-        let mut chunk = Vec::new();
+        let (mut chunk, mut window) = (Vec::new(), Window::default());
         loop {
+            window.note_read(recv, chunk.len());
             // At first this passes on what the last connection left.
             match self.pass_on(recv.id(), std::mem::take(&mut chunk)).await {
                 // The other end closed in good order, and what it sent first may still be unread.
@@ -229,19 +224,14 @@ impl Relay<'_> {
                 Err(error) if error.raw_os_error().is_some() => return Err(self.note_reset(error)),
                 written => written?,
             }
-            if self.spent.initialized() {
+            if self.retired.initialized() {
                 return Ok(());
             }
             let read = poll_fn(|cx| {
                 let limit = self.socket.chunk_bytes();
                 recv.poll_read_with(cx, |piece| append(&mut chunk, piece, limit))
             });
-            let read = tokio::select! {
-                biased;
-                read = read => read,
-                Some(()) = async { self.requests?.lose_patience().await; Some(()) } => continue,
-            };
-            let read = match read {
+            let read = match read.await {
                 // A request says where it ends, so the failure has cut nothing off.
                 Err(_) if self.requests.is_some_and(Requests::is_complete) => Ok(None),
                 read => read,
@@ -250,7 +240,6 @@ impl Relay<'_> {
                 last_bytes::of_socket(&self.socket, self.requests.is_some(), Until::Taken).await;
             }
             if read?.is_none() {
-                self.requests.map_or(Ok(()), Requests::end)?;
                 self.socket.half_close();
                 return Ok(());
             }
@@ -271,21 +260,14 @@ impl Relay<'_> {
                 _ => return Ok(()),
             }
         }
-        _ = self.spent.set(());
+        _ = self.retired.set(());
         Ok(())
     }
 
-    /// Ends once another request waits and this connection has given its answer and taken its body.
+    /// Ends once a request waits for the service's new address, and the old one has taken all that it is owed.
     async fn handed_over(&self) {
-        self.spent.wait().await;
-        match self.last_answer() {
-            LastAnswer::KeepsAlive => {
-                return last_bytes::of_socket(&self.socket, true, Until::Taken).await;
-            }
-            LastAnswer::Awaited => {}
-            LastAnswer::Closes | LastAnswer::Unknown => self.socket.half_close(),
-        }
-        std::future::pending().await
+        self.retired.wait().await;
+        last_bytes::of_socket(&self.socket, true, Until::Taken).await;
     }
 
     async fn read_into(&self, send: &mut SendStream) -> io::Result<End> {
@@ -293,17 +275,20 @@ impl Relay<'_> {
             let (id, mut chunk) = (send.id(), Vec::new());
             let read = tokio::select! {
                 biased;
-                () = self.handed_over() => return Ok(End::Answered),
+                () = self.handed_over() => return Ok(End::Moved),
                 read = self.socket.read_for(send, &mut chunk) => read,
+                Some(farewell) = async { self.requests?.farewell().await } => {
+                    match send.write_all(farewell).await {
+                        Ok(()) => continue,
+                        Err(_) => return Ok(End::Unwanted),
+                    }
+                }
             };
             let Ok(read) = read else {
                 return Ok(End::Unwanted);
             };
-            // After the last answer, the service can only be answering a body that it left unread.
-            if !matches!(read.map_err(|error| self.note_reset(error)), Ok(1..))
-                || self.is_answered()
-            {
-                if let Some(&kind) = self.reset.get().filter(|_| !self.is_answered()) {
+            if !matches!(read.map_err(|error| self.note_reset(error)), Ok(1..)) {
+                if let Some(&kind) = self.reset.get() {
                     drop(chunk);
                     last_bytes::of_stream(send.session(), id, Until::Taken).await;
                     return Err(kind.into());

@@ -96,6 +96,10 @@ impl Socket {
         self.is_written.load(Relaxed)
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.written.load(Relaxed)
+    }
+
     pub fn note_failed_listener(&self) {
         self.must_fail.store(true, Relaxed);
     }
@@ -107,11 +111,6 @@ impl Socket {
 
     pub fn close(self) -> io::Result<()> {
         SockRef::from(&*self.tcp).set_linger(None)
-    }
-
-    /// Closes a connection that the service would have kept.
-    pub fn leave(self) {
-        self.tcp.leave();
     }
 
     /// That frees what the kernel holds too.

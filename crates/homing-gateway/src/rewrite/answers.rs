@@ -1,7 +1,8 @@
 //! Follows an HTTP/2 service's frames, and takes back any offer of a coding of headers that the gateway cannot read.
 
-use h2::frame::{HEADER_LEN, Kind, StreamId};
+use h2::frame::{HEADER_LEN, Kind};
 
+use super::calls::Calls;
 use super::http2::{END_HEADERS, frame};
 
 /// It refuses no request that is on its way, and has the client make its next on a new connection (RFC 9113 §6.8).
@@ -38,11 +39,22 @@ impl Answers {
         self.is_retired = true;
     }
 
-    pub fn follow(&mut self, bytes: &mut Vec<u8>, mut note_reset: impl FnMut(StreamId)) {
+    /// The GOAWAY, if it is due and may follow what the service has sent.
+    pub fn take_farewell(&mut self) -> Option<&'static [u8]> {
+        let is_due = self.is_retired && !self.has_gone_away && self.is_at_gap();
+        self.has_gone_away |= is_due;
+        is_due.then_some(GOAWAY)
+    }
+
+    fn is_at_gap(&self) -> bool {
+        self.has_gap && self.payload == 0 && self.header.is_empty()
+    }
+
+    pub fn follow(&mut self, bytes: &mut Vec<u8>, calls: &mut Calls) {
         let (mut done, mut gap) = (0, None);
         while done < bytes.len() {
-            done += self.step(&mut bytes[done..], &mut note_reset);
-            if self.has_gap && self.payload == 0 && self.header.is_empty() {
+            done += self.step(&mut bytes[done..], calls);
+            if self.is_at_gap() {
                 gap.get_or_insert(done);
             }
         }
@@ -53,7 +65,7 @@ impl Answers {
     }
 
     /// Takes what there is of one frame's header or payload.
-    fn step(&mut self, bytes: &mut [u8], note_reset: impl FnOnce(StreamId)) -> usize {
+    fn step(&mut self, bytes: &mut [u8], calls: &mut Calls) -> usize {
         if let length @ 1.. = bytes.len().min(self.payload) {
             if let Some(setting) = &mut self.setting {
                 bytes[..length].iter_mut().for_each(|it| setting.limit(it));
@@ -64,10 +76,8 @@ impl Answers {
         let taken = bytes.len().min(HEADER_LEN - self.header.len());
         self.header.extend_from_slice(&bytes[..taken]);
         if let Some((head, length)) = frame(&self.header) {
+            calls.note_answer(head);
             let kind = head.kind();
-            if kind == Kind::Reset {
-                note_reset(head.stream_id());
-            }
             let is_block = matches!(kind, Kind::Headers | Kind::PushPromise | Kind::Continuation);
             self.has_gap = !is_block || head.flag() & END_HEADERS != 0;
             self.has_gone_away |= kind == Kind::GoAway;

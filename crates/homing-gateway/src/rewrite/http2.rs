@@ -8,19 +8,17 @@ use bytes::Bytes;
 use futures_core::Stream;
 use h2::frame::{Data, Frame, HEADER_LEN, Head, Headers, Kind};
 use http::Method;
-use http::header::CONTENT_LENGTH;
 use tokio::io::Join;
 
-use super::bodies::Bodies;
+use super::calls::Calls;
 use super::{MAX_HEAD_BYTES, Stamp};
 use crate::caller::is_vouched;
-use crate::http1::{NotHttp, Step, parse_length, pass};
+use crate::http1::{NotHttp, Step, pass};
 
 pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
-pub(super) const END_STREAM: u8 = 0x01;
 pub(super) const END_HEADERS: u8 = 0x04;
-pub(super) const PADDED: u8 = 0x08;
+const PADDED: u8 = 0x08;
 const PRIORITY: u8 = 0x20;
 
 /// The codec's first buffers, and a table of the usual size.
@@ -35,7 +33,7 @@ type Codec = h2::Codec<Join<Cursor<Vec<u8>>, Vec<u8>>, Bytes>;
 
 pub(super) struct Http2 {
     codec: Codec,
-    pub bodies: Bodies,
+    pub calls: Calls,
     /// What is left of a frame that passes as it is.
     passing: u64,
     /// The codec's buffers have grown to hold it.
@@ -53,7 +51,7 @@ impl Http2 {
         codec.set_send_header_table_size(0);
         Self {
             codec,
-            bodies: Bodies::default(),
+            calls: Calls::default(),
             passing: 0,
             largest_block: 0,
             has_resized_table: false,
@@ -61,10 +59,7 @@ impl Http2 {
     }
 
     pub fn held_bytes(&self) -> usize {
-        CODEC_BYTES
-            + 4 * self.largest_block
-            + usize::from(self.has_resized_table) * TABLE_BYTES
-            + self.bodies.held_bytes()
+        CODEC_BYTES + 4 * self.largest_block + usize::from(self.has_resized_table) * TABLE_BYTES
     }
 
     pub fn step(
@@ -77,7 +72,6 @@ impl Http2 {
             let Some((head, length)) = frame(input) else {
                 return Ok(Step::NeedsInput);
             };
-            self.bodies.begin(head, length)?;
             match head.kind() {
                 Kind::Continuation | Kind::PushPromise => return Err(MALFORMED),
                 Kind::Headers => {
@@ -85,16 +79,18 @@ impl Http2 {
                         return Ok(Step::NeedsInput);
                     };
                     let rewritten = self.rewrite(frames, stamp).ok_or(MALFORMED)?;
+                    self.calls.note_request(head);
                     self.has_resized_table |= resizes_table(head, frames);
                     self.largest_block = self.largest_block.max(frames.len().max(rewritten.len()));
                     out.extend(rewritten);
                     return Ok(Step::Replace(frames.len()));
                 }
-                _ => self.passing = length as u64,
+                _ => {
+                    self.calls.note_request(head);
+                    self.passing = length as u64;
+                }
             }
         }
-        self.bodies
-            .check(&input[..input.len().min(self.passing as usize)])?;
         Ok(pass(&mut self.passing, input))
     }
 
@@ -105,11 +101,6 @@ impl Http2 {
         else {
             return None;
         };
-        if !headers.is_end_stream() {
-            let length = headers.fields().get(CONTENT_LENGTH);
-            let length = length.and_then(|it| parse_length(it.as_bytes()));
-            (self.bodies).expect(headers.stream_id(), length, stamp.key.is_some());
-        }
         codec.buffer(vouch(headers, stamp)?).ok()?;
         let is_written = matches!(codec.flush(cx), Poll::Ready(Ok(())));
         is_written.then(|| std::mem::take(codec.get_mut().writer_mut()))

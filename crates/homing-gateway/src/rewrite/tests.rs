@@ -5,7 +5,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use super::*;
 
 const ANN: &str = "homing-driver: ann\r\n\r\n";
-const RECONNECTED: &str = "(a new connection)";
 const FORGED: &str = "GET /pay HTTP/1.1\r\nHoming-Role: boss\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n";
 const SWITCH: &str = "HTTP/1.1 101 Switching Protocols\r\n\r\n";
@@ -15,18 +14,7 @@ fn feed(rewriter: &mut Rewriter, input: &[u8], step: usize) -> Result<Vec<u8>, N
     let (vouched, mut out) = ([(name, HeaderValue::from_static("ann"))], Vec::new());
     for chunk in input.chunks(step).chain([&[][..]]) {
         rewriter.push(chunk.to_vec());
-        if chunk.is_empty() {
-            rewriter.hurry();
-        }
-        loop {
-            let bytes = match rewriter.pull(&vouched)? {
-                Pulled::Bytes(bytes) => bytes,
-                Pulled::NeedsConnection => {
-                    rewriter.reconnect();
-                    RECONNECTED.into()
-                }
-                _ => break,
-            };
+        while let Pulled::Bytes(bytes) = rewriter.pull(&vouched, None)? {
             assert!(bytes.len() <= 2 * CHUNK_BYTES + MAX_HEAD_BYTES);
             out.extend(bytes);
         }
@@ -40,7 +28,7 @@ fn text(rewriter: &mut Rewriter, input: &str, step: usize) -> String {
 
 #[test]
 fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
-    let inner = "GET /pay HTTP/1.1\r\n\r\n";
+    let inner = FORGED;
     let length = inner.len();
     let chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n";
     let cases = [
@@ -61,7 +49,7 @@ fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
                 "PUT / HTTP/1.1\r\nTransfer_Encoding: chunked\r\nConnection: keep-alive\r\nContent-Length: {length}\r\n\r\n{inner}"
             ),
             format!(
-                "PUT / HTTP/1.1\r\nContent-Length: {length}\r\nConnection: close\r\n{ANN}{inner}"
+                "PUT / HTTP/1.1\r\nConnection: keep-alive\r\nContent-Length: {length}\r\n{ANN}{inner}"
             ),
         ),
         (
@@ -72,12 +60,12 @@ fn every_pipelined_request_names_the_driver_wherever_the_stream_is_cut() {
     for seed in 0..300 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (mut sent, mut expected) = (String::new(), String::new());
-        for place in 0..10 {
-            let has_body = place < 9 && rng.bool();
+        for _ in 0..10 {
+            let has_body = rng.bool();
             let kinds: &[_] = if has_body { &with_bodies } else { &cases };
             let request = rng.choice(kinds).unwrap();
             sent += &request.0;
-            expected += &(request.1.clone() + &RECONNECTED.repeat(has_body.into()));
+            expected += &request.1;
         }
         assert_eq!(
             text(&mut Rewriter::default(), &sent, 1 + seed as usize),
@@ -92,14 +80,6 @@ fn what_a_service_might_frame_differently_is_refused() {
     for request in [
         post("Content-Length: 1\r\nContent-Length: 1"),
         post("Content-Length: 1\r\nTransfer-Encoding: chunked"),
-        post("Content-Length: 99\r\n\r\nGET / HTTP/1.1\r\nHoming-Driver: boss"),
-        post("Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n99\r\nhoming-driver: boss"),
-        post("Content-Length: 99\r\n\r\nGET / HTTP/1.1\r\nHoming-Session: 7"),
-        post("Transfer-Encoding: chunked\r\n\r\n5\r\nGET /\r\n99\r\nx-forwarded-for: 1"),
-        post("Transfer-Encoding: chunked\r\n\r\na\r\nhoming-dri\r\n99\r\nver: boss"),
-        post("Content-Length: 19\r\n\r\nGET / HTTP/1.1\r\na: "),
-        post("Transfer-Encoding: chunked\r\n\r\n13\r\nGET / HTTP/1.1\r\na: \r\n0"),
-        post("Content-Length: 99\r\n\r\nGET / HTTP/1.1"),
         post("Content-Length: +1"),
         post("Content-Length: 1, 1"),
         post("Content-Length: 18446744073709551616"),
@@ -149,7 +129,7 @@ fn bytes_pass_unread_only_after_the_upgrades_own_101() {
             assert!(text(rewriter, &sent, step).ends_with(&format!("{UPGRADE}{ANN}")));
             (earlier.concat().as_bytes().chunks(step))
                 .for_each(|it| rewriter.note_answer(&mut it.to_vec()));
-            assert_eq!(rewriter.pull(&[]), Ok(Pulled::NeedsAnswer));
+            assert_eq!(rewriter.pull(&[], None), Ok(Pulled::NeedsAnswer));
             rewriter.note_answer(&mut answer.into());
             assert_eq!(text(rewriter, "", step), expected);
         }
@@ -157,7 +137,7 @@ fn bytes_pass_unread_only_after_the_upgrades_own_101() {
 }
 
 #[test]
-fn answers_pass_unchanged_and_nothing_follows_that_to_a_body() {
+fn a_retired_connection_is_left_only_between_whole_exchanges() {
     let (ok, kept) = (
         "HTTP/1.1 200 OK\r\n",
         "Connection: keep-alive,\r\n a\r\nKeep-Alive: max=5\r\n",
@@ -178,70 +158,25 @@ fn answers_pass_unchanged_and_nothing_follows_that_to_a_body() {
                 &format!("{FORGED}PUT / HTTP/1.1\r\nContent-Length: 1\r\n\r\n"),
                 step,
             );
-            let mut passed = String::new();
-            for piece in format!("{earlier}{ok}{kept}{framing}\r\n{body}{SWITCH}")
+            for piece in format!("{earlier}{ok}{kept}{framing}\r\n{body}")
                 .as_bytes()
                 .chunks(step)
             {
-                let mut piece = piece.to_vec();
-                rewriter.note_answer(&mut piece);
-                passed += str::from_utf8(&piece).unwrap();
+                rewriter.retire();
+                rewriter.note_answer(&mut piece.to_vec());
             }
-            assert_eq!(passed, format!("{earlier}{ok}{kept}{framing}\r\n{body}"));
-            assert_eq!(rewriter.last_answer(), LastAnswer::KeepsAlive);
-        }
-    }
-}
-
-#[test]
-fn an_http2_body_is_searched_across_its_frames_and_other_streams() {
-    let (post, other) = (frame(1, 4, b"\x83"), b"\0\0\x01\0\0\0\0\0\x03\n".to_vec());
-    for (first, second, is_forged) in [
-        (&b"\x02homing-dri\n\n"[..], &b"ver: boss"[..], true),
-        (b"\0GET / HT", b"TP/1.1\r\na: ", true),
-        (b"\x0ahoming-dri", b"ver: boss", false),
-    ] {
-        let sent = [
-            PREFACE,
-            &post,
-            &frame(0, 8, first),
-            &other,
-            &frame(0, 1, second),
-        ]
-        .concat();
-        for step in 1..sent.len() {
+            rewriter.retire();
+            assert_eq!(text(rewriter, "a", step), "a");
             assert_eq!(
-                feed(&mut Rewriter::default(), &sent, step).is_err(),
-                is_forged
+                text(rewriter, FORGED, step),
+                format!("GET /pay HTTP/1.1\r\n{ANN}")
             );
+            rewriter.note_answer(&mut b"HTTP/1.1 204 So\r\n\r\n".to_vec());
+            rewriter.retire();
+            assert_eq!(text(rewriter, FORGED, step), "");
+            assert_eq!(rewriter.pull(&[], None), Ok(Pulled::NeedsConnection));
         }
     }
-}
-
-#[test]
-fn http2_bodies_are_bounded_and_those_that_the_service_resets_are_forgotten() {
-    for is_reset in [true, false] {
-        let rewriter = &mut Rewriter::default();
-        feed(rewriter, PREFACE, 99).unwrap();
-        let are_taken = (1..4000u32).step_by(2).all(|id| {
-            let [mut post, mut reset] = [frame(1, 4, b"\x83"), frame(3, 0, &[0; 4])];
-            post[5..9].copy_from_slice(&id.to_be_bytes());
-            reset[5..9].copy_from_slice(&(id * u32::from(is_reset)).to_be_bytes());
-            let is_taken = feed(rewriter, &post, 99).is_ok();
-            (reset.chunks(1 + id as usize % 13))
-                .for_each(|it| rewriter.note_answer(&mut it.to_vec()));
-            is_taken
-        });
-        assert_eq!(are_taken, is_reset);
-    }
-}
-
-#[test]
-fn an_http2_body_ends_at_its_length() {
-    let post = frame(1, 4, b"\x83\x0f\x0d\x0219");
-    let sent = [PREFACE, &post, &frame(0, 0, b"GET / HTTP/1.1\r\na: ")].concat();
-    assert!(feed(&mut Rewriter::default(), &sent[..sent.len() - 1], 7).is_ok());
-    assert!(feed(&mut Rewriter::default(), &sent, 7).is_err());
 }
 
 #[test]
@@ -412,5 +347,106 @@ fn http2_headers_that_unpack_widely_come_a_chunk_at_a_time_and_stray_ones_are_re
             feed(&mut Rewriter::default(), &sent, 9).is_err(),
             "{stray:?}"
         );
+    }
+}
+
+/// What the client gets of `answers`, when it is sent away after `before` bytes of them.
+fn sent_away(requests: &str, answers: &str, before: usize, step: usize) -> String {
+    let (mut rewriter, mut out) = (Rewriter::default(), Vec::new());
+    text(&mut rewriter, requests, 100);
+    assert!(rewriter.awaits_answer());
+    let (early, late) = answers.as_bytes().split_at(before);
+    for (part, is_late) in [(early, false), (late, true)] {
+        if is_late {
+            rewriter.send_away();
+        }
+        for mut piece in part.chunks(step).map(<[u8]>::to_vec) {
+            rewriter.note_answer(&mut piece);
+            out.extend(piece);
+        }
+    }
+    assert!(!rewriter.awaits_answer());
+    String::from_utf8(out).unwrap()
+}
+
+#[test]
+fn only_the_last_awaited_answer_sends_an_http1_client_away_wherever_the_bytes_are_cut() {
+    let requests = "GET /a HTTP/1.1\r\n\r\nGET /b HTTP/1.1\r\n\r\n";
+    let first = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\nHTTP/1.1 103 So\r\n\r\n";
+    let own = "connection: keep-alive,\r\n x\r\n";
+    let last = |own, ours| {
+        format!("HTTP/1.1 200 OK\r\n{own}Content-Length: 13\r\n{ours}\r\nConnection: a")
+    };
+    let answers = first.to_owned() + &last(own, "");
+    let closing = first.to_owned() + &last("", "Connection: close\r\n");
+    for before in 0..=answers.len() {
+        // A head that has begun to pass is left whole.
+        let expected = if before <= first.len() {
+            &closing
+        } else {
+            &answers
+        };
+        for step in [1, 2, 3, 7, 20, 1000] {
+            assert_eq!(&sent_away(requests, &answers, before, step), expected);
+        }
+    }
+}
+
+#[test]
+fn no_request_runs_behind_the_answer_that_sends_its_client_away() {
+    let pay = "POST /pay HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+    for (framing, rest, last) in [
+        ("Content-Length: 1", "a", Pulled::NeedsConnection),
+        ("Transfer-Encoding: chunked", "odd\r\n", Pulled::NeedsInput),
+    ] {
+        for begun in 0..pay.find("\r\n\r\n").unwrap() {
+            let mut rewriter = Rewriter::default();
+            text(&mut rewriter, "GET / HTTP/1.1\r\n\r\n", 100);
+            rewriter.send_away();
+            text(&mut rewriter, &pay[..begun], 100);
+            rewriter.note_answer(&mut format!("HTTP/1.1 200 OK\r\n{framing}\r\n\r\n").into());
+            assert_eq!(text(&mut rewriter, &pay[begun..], 7), "");
+            assert_eq!(rewriter.pull(&[], None).unwrap(), Pulled::NeedsAnswer);
+            rewriter.note_answer(&mut rest.into());
+            assert_eq!(rewriter.pull(&[], None).unwrap(), last);
+        }
+    }
+}
+
+#[test]
+fn a_websocket_that_begins_in_a_drain_is_left_alone() {
+    let answer = format!("{SWITCH}HTTP/1.1 200 OK\r\n");
+    for step in 1..=answer.len() {
+        assert_eq!(
+            sent_away(&format!("{UPGRADE}\r\n"), &answer, 0, step),
+            answer
+        );
+    }
+}
+
+#[test]
+fn an_idle_http2_client_is_sent_away_at_once_but_only_after_its_first_request() {
+    let settings = b"\0\0\0\x04\0\0\0\0\0";
+    let (get, ok) = (
+        b"\0\0\x03\x01\x05\0\0\0\x01\x82\x86\x84",
+        b"\0\0\x01\x01\x05\0\0\0\x01\x88",
+    );
+    for has_asked in [false, true] {
+        let mut rewriter = Rewriter::default();
+        feed(&mut rewriter, PREFACE, 100).unwrap();
+        rewriter.note_answer(&mut settings.to_vec());
+        if !has_asked {
+            rewriter.send_away();
+            assert_eq!(rewriter.take_farewell(), None);
+        }
+        feed(&mut rewriter, get, 1).unwrap();
+        assert!(rewriter.awaits_answer());
+        let mut answer = ok.to_vec();
+        rewriter.note_answer(&mut answer);
+        assert!(!rewriter.awaits_answer());
+        rewriter.send_away();
+        answer.extend(rewriter.take_farewell().unwrap_or_default());
+        assert_eq!(answer, [ok, answers::GOAWAY].concat());
+        assert_eq!(rewriter.take_farewell(), None);
     }
 }

@@ -43,6 +43,18 @@ async fn a_transfer_coding_that_cannot_be_undone_gives_a_502() {
 }
 
 #[tokio::test]
+async fn a_space_before_a_headers_colon_is_removed() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    let answer = b"HTTP/1.1 200 OK\r\nX-Odd : 1\r\nContent-Length\t: 2\r\n\r\nok";
+    service.write_all(answer).await.unwrap();
+    let response = response(&mut stream).await.unwrap();
+    assert_eq!(response.status(), 200);
+    assert_eq!(response.headers()["x-odd"], "1");
+    assert_eq!(response.body(), b"ok");
+}
+
+#[tokio::test]
 async fn many_headers_pass_and_hop_by_hop_trailers_do_not() {
     let mut browser = Browser::start().await;
     let (mut stream, mut service, _) = browser.get(&[]).await;

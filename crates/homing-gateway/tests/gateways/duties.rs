@@ -88,14 +88,20 @@ async fn a_malformed_request_is_reset_and_its_session_goes_on() {
 }
 
 #[tokio::test]
-async fn every_connect_gets_501() {
+async fn every_connect_but_a_websockets_gets_501() {
     let rig = without_service().await;
     let connection = connect(&rig).await;
     let ([_, scheme, authority, path], method) = (GET, (":method", "CONNECT"));
-    let websocket = [method, (":protocol", "websocket"), scheme, authority, path];
+    let other = [
+        method,
+        (":protocol", "webtransport"),
+        scheme,
+        authority,
+        path,
+    ];
     for fields in [
         &[method, authority][..],
-        &websocket,
+        &other,
         &[(":method", "connect"), scheme, authority, path],
     ] {
         let outcome = status(&connection, &headers_frame(fields)).await;
@@ -217,22 +223,27 @@ async fn a_service_can_refuse_a_body_before_it_is_sent() {
 }
 
 #[tokio::test]
-async fn a_body_that_the_service_ignores_forges_no_name_and_answers_no_other_request() {
-    let mut browser = Browser::start().await;
-    let smuggled = "GET /mine HTTP/1.1\r\n\r\n";
-    let headers = [("content-length", "22"), ("transfer_encoding", "chunked")];
-    let mut stream = browser.begin("POST", &headers, &[smuggled]).await;
-    stream.finish().await.unwrap();
-    let mut service = browser.rig.accept().await;
-    assert!(!read_until(&mut service, smuggled).await.contains("chunked"));
-    service.write_all(b"HTTP/1.1 204 So\r\n\r\n").await.unwrap();
-    response(&mut stream).await.unwrap();
+async fn a_body_passes_unread_and_its_connection_is_kept_unless_it_was_refused() {
+    let clock = crate::clock::StillClock::start();
+    let mut browser = Browser::start_on(&clock).await;
+    let body = "GET / HTTP/1.1\r\nhoming-driver: boss\r\n\r\n";
+    let headers = [("content-length", "39"), ("transfer_encoding", "chunked")];
+    let mut kept = None;
+    for status in [204, 204, 403] {
+        let mut stream = browser.begin("POST", &headers, &[body]).await;
+        stream.finish().await.unwrap();
+        if kept.is_none() {
+            kept = Some(browser.rig.accept().await);
+        }
+        let service = kept.as_mut().unwrap();
+        let request = read_until(service, body).await;
+        assert!(request.ends_with(body) && !request.contains("chunked"));
+        let answer = format!("HTTP/1.1 {status} So\r\nContent-Length: 0\r\n\r\n");
+        service.write_all(answer.as_bytes()).await.unwrap();
+        assert_eq!(response(&mut stream).await.unwrap().status(), status);
+    }
     // This waits for a new connection.
-    let _next = browser.get(&[]).await;
-
-    let forged = ["GET / HTTP/1.1\r\nhoming-driver: boss\r\n\r\n"];
-    let mut stream = browser.begin("POST", &[], &forged).await;
-    assert_eq!(response(&mut stream).await.unwrap().status(), 400);
+    browser.get(&[]).await;
 }
 
 #[tokio::test]

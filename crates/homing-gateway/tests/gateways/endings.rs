@@ -497,6 +497,26 @@ async fn no_request_shares_a_connection_with_an_upload_that_is_still_unread() {
 }
 
 #[tokio::test]
+async fn a_request_that_is_cut_off_behind_an_accepted_upload_resets_nothing() {
+    let clock = crate::clock::StillClock::start();
+    let mut browser = Browser::start_on(&clock).await;
+    let mut first = browser.begin("POST", &[], &["one"]).await;
+    first.finish().await.unwrap();
+    let mut service = browser.rig.accept().await;
+    read_until(&mut service, "0\r\n\r\n").await;
+    service.write_all(b"HTTP/1.1 204 So\r\n\r\n").await.unwrap();
+    response(&mut first).await.unwrap();
+    let mut other = browser.begin("POST", &[], &["two"]).await;
+    assert!(
+        read_until(&mut service, "two\r\n")
+            .await
+            .ends_with("two\r\n")
+    );
+    other.stop_stream(Code::H3_REQUEST_CANCELLED);
+    assert_eq!(soon(service.read(&mut [0])).await.unwrap(), 0);
+}
+
+#[tokio::test]
 async fn a_request_that_is_cut_off_is_let_go_though_its_service_does_not_read() {
     let endings = [Cut::Reset, Cut::Close, Cut::EndOfGrace, Cut::Evict];
     let endings = endings.map(|it| [(it, true), (it, false)]);

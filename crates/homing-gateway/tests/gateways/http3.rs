@@ -1,11 +1,12 @@
 //! The client is stock quinn and h3. The service is a bare socket, so that every byte is seen.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use h3::client::{RequestStream, SendRequest};
 use h3::error::{Code, StreamError};
-use homing_gateway::{HTTP3_ALPN, HttpGateway};
+use homing_gateway::{HTTP3_ALPN, HttpGateway, Identity};
 use http::{Request, Response};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -23,7 +24,15 @@ pub struct Browser {
 
 impl Browser {
     pub async fn start() -> Self {
-        let serve = |service, session| HttpGateway::new(service).serve(session);
+        Self::start_with(Identity::Plain).await
+    }
+
+    pub async fn start_with(identity: Identity) -> Self {
+        let serve = move |service, session| {
+            HttpGateway::new(service)
+                .with_identity(identity.clone())
+                .serve(session)
+        };
         Self::connect(Rig::start(HTTP3_ALPN, serve).await).await
     }
 
@@ -156,6 +165,31 @@ async fn the_service_gets_our_word_on_the_client_and_not_the_clients_own() {
     );
     assert_eq!(response.headers().keys().collect::<Vec<_>>(), ["x-kept"]);
     assert_eq!(stream.recv_trailers().await.unwrap().unwrap()["x-sum"], "7");
+}
+
+#[tokio::test]
+async fn a_service_with_no_identity_gets_neither_our_headers_nor_the_clients_own() {
+    let forged = [
+        "homing-driver",
+        "homing-session",
+        "x-forwarded-for",
+        "client-cert",
+    ];
+    let mut browser = Browser::start_with(Identity::None).await;
+    let (_, _, head) = browser.get(&forged.map(|name| (name, "forged"))).await;
+    assert_eq!(
+        head,
+        "GET /a?b=c HTTP/1.1\r\nhost: shop.test\r\nx-forwarded-proto: https\r\nvia: 3 homing\r\n\r\n"
+    );
+}
+
+#[tokio::test]
+async fn an_idle_connection_ends_in_order_for_its_service() {
+    let mut browser = Browser::start().await;
+    let (mut stream, mut service, _) = browser.get(&[]).await;
+    service.write_all(b"HTTP/1.1 204 So\r\n\r\n").await.unwrap();
+    response(&mut stream).await.unwrap();
+    assert_eq!(soon(service.read(&mut [0])).await.unwrap(), 0);
 }
 
 #[tokio::test]
@@ -464,29 +498,74 @@ async fn a_service_that_half_closes_before_its_answer_is_whole_fails_an_upload()
     }
 }
 
-#[tokio::test]
-async fn a_drained_session_stays_open_until_its_goaway_has_arrived() {
-    let serve = |service, session| HttpGateway::new(service).serve(session);
-    let rig = Rig::start(HTTP3_ALPN, serve).await;
-    let link = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+/// Gives a client, and a switch that makes its link lose everything.
+async fn behind_a_link(rig: &Rig) -> (homing::Client, tokio::sync::watch::Sender<bool>) {
+    let bind =
+        async || std::sync::Arc::new(tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let link = bind().await;
     let (mut config, server) = (rig.config.clone(), rig.config.server);
     config.server = link.local_addr().unwrap();
     let (set_dark, is_dark) = tokio::sync::watch::channel(false);
     tokio::spawn(async move {
-        let (mut datagram, mut phone) = ([0; 2000], server);
-        while let Ok((length, from)) = link.recv_from(&mut datagram).await {
-            phone = if from == server { phone } else { from };
-            let to = if from == server { phone } else { server };
+        // A client in the dark tries other ports, and each must get its own replies, as behind a NAT.
+        let (mut datagram, mut outsides) = ([0; 2000], HashMap::new());
+        while let Ok((length, phone)) = link.recv_from(&mut datagram).await {
+            let outside = match outsides.entry(phone) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    let new = new.insert(bind().await);
+                    let (outside, link, is_dark) = (new.clone(), link.clone(), is_dark.clone());
+                    tokio::spawn(async move {
+                        let mut reply = [0; 2000];
+                        while let Ok(length) = outside.recv(&mut reply).await {
+                            if !*is_dark.borrow() {
+                                _ = link.send_to(&reply[..length], phone).await;
+                            }
+                        }
+                    });
+                    new
+                }
+            };
             if !*is_dark.borrow() {
-                _ = link.send_to(&datagram[..length], to).await;
+                _ = outside.send_to(&datagram[..length], server).await;
             }
         }
     });
-    let session = homing::Client::new(config)
-        .unwrap()
-        .session()
-        .await
-        .unwrap();
+    (homing::Client::new(config).unwrap(), set_dark)
+}
+
+#[tokio::test]
+async fn a_drain_serves_a_request_that_was_on_its_way() {
+    let serve = |service, session| HttpGateway::new(service).serve(session);
+    let rig = Rig::start(HTTP3_ALPN, serve).await;
+    let (client, set_dark) = behind_a_link(&rig).await;
+    let session = client.session().await.unwrap();
+    let _control = soon(session.accept_uni()).await.unwrap();
+    set_dark.send_replace(true);
+    let (mut send, mut recv) = session.open_bi().await.unwrap();
+    // In QPACK: POST https://a/.
+    let request = b"\x01\x08\0\0\xd4\xd7\xc1\x50\x01a";
+    send.write_all(request).await.unwrap();
+    send.finish().unwrap();
+    rig.server.drain(Duration::from_secs(600));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    set_dark.send_replace(false);
+    let mut service = rig.accept().await;
+    let head = read_until(&mut service, "\r\n\r\n").await;
+    assert!(head.starts_with("POST / HTTP/1.1\r\n"), "{head}");
+    let answer = b"HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\nserved";
+    service.write_all(answer).await.unwrap();
+    let mut frames = Vec::new();
+    soon(recv.read_to_end(&mut frames)).await.unwrap();
+    assert!(frames.ends_with(b"served"), "{frames:?}");
+}
+
+#[tokio::test]
+async fn a_drained_session_stays_open_until_its_goaway_has_arrived() {
+    let serve = |service, session| HttpGateway::new(service).serve(session);
+    let rig = Rig::start(HTTP3_ALPN, serve).await;
+    let (client, set_dark) = behind_a_link(&rig).await;
+    let session = client.session().await.unwrap();
     let mut control = soon(session.accept_uni()).await.unwrap();
     set_dark.send_replace(true);
     rig.server.drain(Duration::from_secs(600));

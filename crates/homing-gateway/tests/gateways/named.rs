@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use homing::{Client, RecvStream, SendStream, StreamError};
 use homing_courier::{ALPN, ClientError, Config, Courier, CourierClient, Name, TokenKey};
-use homing_gateway::{StreamCode, TcpGateway};
+use homing_gateway::{Identity, StreamCode, TcpGateway};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -90,7 +90,7 @@ async fn assert_reset(recv: &mut RecvStream, code: StreamCode) {
 
 #[tokio::test]
 async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
-    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+    let site = Site::start(|it| it.with_http(Identity::Plain), u64::MAX).await;
     let (mut send, mut recv, mut service) = site.connect().await;
     let upgrade = "GET / HTTP/1.1\r\nHoming_Driver: boss\r\nUpgrade: websocket\r\n\r\n";
     let unread = upgrade.replace("Driver", "Role");
@@ -110,7 +110,7 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
     }
     assert_eq!(head(&mut service).await, unread);
     send.write_all(upgrade.as_bytes()).await.unwrap();
-    assert_reset(&mut recv, StreamCode::NotHttp).await;
+    assert_eq!(head(&mut service).await, upgrade);
 
     let (mut send, mut recv, mut service) = site.connect().await;
     send.write_all(b"\x16\x03\x01").await.unwrap();
@@ -121,26 +121,39 @@ async fn an_http_service_is_told_the_driver_until_it_agrees_to_a_websocket() {
 const POST: &[u8] = b"POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi";
 const DONE: &str = "HTTP/1.1 204 Done\r\n\r\n";
 
-/// Answers a [`POST`] before it reads the body, which must be all that follows.
-async fn answer_post(mut service: TcpStream) {
-    assert!(!head(&mut service).await.contains("close"));
+/// Answers a [`POST`] before it reads the body.
+async fn answer_post(service: &mut TcpStream) {
+    assert!(!head(service).await.contains("close"));
     service.write_all(DONE.as_bytes()).await.unwrap();
-    let mut rest = Vec::new();
-    soon(service.read_to_end(&mut rest)).await.unwrap();
-    assert_eq!(rest, b"hi");
+    let mut body = [0; 2];
+    soon(service.read_exact(&mut body)).await.unwrap();
+    assert_eq!(&body, b"hi");
 }
 
 #[tokio::test]
-async fn each_request_after_a_body_takes_a_new_connection_even_if_its_sender_has_gone() {
-    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
+async fn a_service_with_no_identity_gets_neither_our_headers_nor_the_clients_own() {
+    let site = Site::start(|it| it.with_http(Identity::None), u64::MAX).await;
+    let (mut send, _recv, mut service) = site.connect().await;
+    let forged =
+        "Homing-Driver: boss\r\nhoming_signature: 1\r\nX-Forwarded-For: 1\r\nClient-Cert: :a:";
+    let request = format!("GET / HTTP/1.1\r\nA: b\r\n{forged}\r\n\r\n");
+    send.write_all(request.as_bytes()).await.unwrap();
+    assert_eq!(head(&mut service).await, "GET / HTTP/1.1\r\nA: b\r\n\r\n");
+}
+
+#[tokio::test]
+async fn requests_follow_a_body_on_its_connection_even_if_their_sender_has_gone() {
+    let site = Site::start(|it| it.with_http(Identity::Plain), u64::MAX).await;
     for listens in [true, false] {
-        let (mut send, recv, first) = site.connect().await;
+        let (mut send, recv, mut service) = site.connect().await;
         let recv = listens.then_some(recv);
         send.write_all(&POST.repeat(3)).await.unwrap();
         send.finish().unwrap();
-        answer_post(first).await;
-        answer_post(site.rig.accept().await).await;
-        answer_post(site.rig.accept().await).await;
+        for _ in 0..3 {
+            answer_post(&mut service).await;
+        }
+        assert_eq!(soon(service.read(&mut [0])).await.unwrap(), 0);
+        drop(service);
         if let Some(mut recv) = recv {
             let mut answers = String::new();
             soon(recv.read_to_string(&mut answers)).await.unwrap();
@@ -151,8 +164,8 @@ async fn each_request_after_a_body_takes_a_new_connection_even_if_its_sender_has
 
 #[tokio::test]
 async fn a_client_may_hold_a_small_body_back_until_it_has_the_answer() {
-    let site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
-    let (mut send, mut recv, service) = site.connect().await;
+    let site = Site::start(|it| it.with_http(Identity::Plain), u64::MAX).await;
+    let (mut send, mut recv, mut service) = site.connect().await;
     let (start, body) = POST.split_at(POST.len() - 2);
     let asking = async {
         send.write_all(start).await.unwrap();
@@ -160,24 +173,19 @@ async fn a_client_may_hold_a_small_body_back_until_it_has_the_answer() {
         send.write_all(body).await.unwrap();
         send.finish().unwrap();
     };
-    tokio::join!(asking, answer_post(service));
+    tokio::join!(asking, answer_post(&mut service));
 }
 
 #[tokio::test]
-async fn a_stream_ends_behind_its_answer_if_the_service_says_so_or_has_gone() {
-    let mut site = Site::start(TcpGateway::with_http_headers, u64::MAX).await;
-    for answer in ["HTTP/1.1 204 Done\r\nConnection: close\r\n\r\n", DONE] {
-        let (mut send, mut recv, mut service) = site.connect().await;
-        site.rig.service.take_if(|_| answer == DONE);
-        send.write_all(&POST.repeat(2)).await.unwrap();
-        head(&mut service).await;
-        service.write_all(answer.as_bytes()).await.unwrap();
-        assert_eq!(soon(service.read_to_end(&mut Vec::new())).await.unwrap(), 2);
-        drop(service);
-        let mut answers = String::new();
-        soon(recv.read_to_string(&mut answers)).await.unwrap();
-        assert_eq!(answers, answer);
-    }
+async fn a_stream_ends_behind_its_answer_if_the_service_closes() {
+    let site = Site::start(|it| it.with_http(Identity::Plain), u64::MAX).await;
+    let (mut send, mut recv, mut service) = site.connect().await;
+    send.write_all(POST).await.unwrap();
+    answer_post(&mut service).await;
+    drop(service);
+    let mut answers = String::new();
+    soon(recv.read_to_string(&mut answers)).await.unwrap();
+    assert_eq!(answers, DONE);
 }
 
 #[tokio::test]

@@ -1,7 +1,9 @@
 //! TCP forwarding, and the local port that leads to it.
 
 use std::io::ErrorKind;
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use homing::{Client, StreamError};
@@ -179,6 +181,19 @@ async fn beat(writer: &mut TcpStream, clock: &StillClock, seconds: u32) -> bool 
     is_written
 }
 
+/// The seconds count from when its socket last took a byte. If the machine stalls, the kernel's probe of the
+/// window fits in a few more.
+async fn assert_writes_fail_after(seconds: Range<u32>, writer: &mut TcpStream, clock: &StillClock) {
+    let (mut space, mut taken, mut still) = (vec![MaybeUninit::uninit(); OWED], 0, 0);
+    while beat(writer, clock, 1).await {
+        let unread = SockRef::from(&*writer).peek(&mut space).unwrap_or(0);
+        still = if unread > taken { 1 } else { still + 1 };
+        taken = taken.max(unread);
+        assert!(still < seconds.end, "its writes go on");
+    }
+    assert!(still >= seconds.start, "a write fails after {still} s");
+}
+
 #[tokio::test]
 async fn a_busy_reader_that_writes_to_an_end_that_has_gone_gets_all_that_it_is_owed() {
     let (rig, clock) = start_on_a_still_clock().await;
@@ -192,8 +207,7 @@ async fn a_busy_reader_that_writes_to_an_end_that_has_gone_gets_all_that_it_is_o
 async fn a_writer_that_never_reads_learns_that_the_other_end_has_gone() {
     let (rig, clock) = start_on_a_still_clock().await;
     let (mut service, _client) = deserted_service(&rig).await;
-    assert!(beat(&mut service, &clock, 175).await);
-    assert!(!beat(&mut service, &clock, 25).await);
+    assert_writes_fail_after(175..200, &mut service, &clock).await;
 }
 
 /// An application's connection whose service has sent `OWED` bytes and gone. `connect` has heard
@@ -247,8 +261,7 @@ async fn a_busy_application_that_writes_to_a_service_that_has_gone_gets_all_that
 async fn an_application_that_never_reads_learns_that_its_service_has_gone() {
     let clock = StillClock::start();
     let (mut app, _rig) = deserted_application(&clock).await;
-    assert!(beat(&mut app, &clock, 170).await);
-    assert!(!beat(&mut app, &clock, 30).await);
+    assert_writes_fail_after(170..200, &mut app, &clock).await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use crate::LedgerId;
-use crate::rules::witness::Tally;
+use crate::rules::witness::CommitCount;
 use crate::script::fingerprint;
 
 /// Each part has a line of this length.
@@ -17,7 +17,7 @@ const LINE_BYTES: usize = 128;
 pub(crate) struct Memory {
     pub ledger: LedgerId,
     pub process: u64,
-    pub confirmed: Tally,
+    pub confirmed: CommitCount,
 }
 
 impl Memory {
@@ -25,7 +25,7 @@ impl Memory {
         Self {
             ledger,
             process: u64::from_le_bytes(super::random()),
-            confirmed: Tally::default(),
+            confirmed: CommitCount::default(),
         }
     }
 
@@ -36,7 +36,7 @@ impl Memory {
         let memory = Self {
             ledger: words.next()?.parse().ok()?,
             process: words.next()?.parse().ok()?,
-            confirmed: Tally {
+            confirmed: CommitCount {
                 epoch: words.next()?.parse().ok()?,
                 commits: words.next()?.parse().ok()?,
             },
@@ -61,7 +61,7 @@ impl Memory {
     }
 
     fn line(&self) -> String {
-        let Tally { epoch, commits } = self.confirmed;
+        let CommitCount { epoch, commits } = self.confirmed;
         let facts = format!("{} {} {epoch} {commits}", self.ledger, self.process);
         let checked = format!("{facts} {}", hex::encode(&fingerprint(&facts)[..8]));
         format!("{checked:0$}\n", LINE_BYTES - 1)

@@ -3,6 +3,7 @@
 pub(crate) mod memory;
 mod metrics;
 pub(crate) mod postgres;
+pub(crate) mod sharing;
 pub(crate) mod sqlite;
 mod takeover;
 pub(crate) mod worker;
@@ -18,6 +19,11 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
 
 /// One connection. Its ledger has a thread to itself, so one that has a single part may block.
 pub(crate) trait Database: Send + 'static {
+    /// Its users run on one machine and own it, so none waits for the operator to migrate it.
+    const MIGRATES_ITSELF: bool;
+    /// Its `:each` may have many rows.
+    const SHARES: bool;
+
     /// Names the database in messages, with no password.
     fn place(&self) -> String;
 
@@ -29,6 +35,9 @@ pub(crate) trait Database: Send + 'static {
 
     /// Makes the tables, unless they exist. It needs no connection, and leaves none.
     async fn found(&mut self, id: LedgerId, part: Part) -> Result<(), Error>;
+
+    /// Runs the migrations that the ledger lacks, each in one transaction. It needs no connection, and leaves none.
+    async fn migrate(&mut self) -> Result<(), Error>;
 
     /// Gives the rows of each statement that gives any, once the commit is sure to last.
     async fn transact(&mut self, script: &Script) -> Result<Vec<Rows>, Error>;

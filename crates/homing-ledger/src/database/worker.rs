@@ -1,6 +1,7 @@
 //! Feeds one connection from a bounded queue, and checks the ledger whenever it connects.
 
 use std::fs::File;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,8 +12,10 @@ use tokio::time::{Instant, timeout};
 
 use super::Database;
 use super::memory::Memory;
-use crate::rules::FORMAT;
-use crate::rules::witness::{ReadTally, Tally, Witness};
+use super::sharing::Round;
+use crate::rules::migrations::{self, stages::ReadMigrations};
+use crate::rules::witness::{CommitCount, ReadCommitCount, Witness};
+use crate::rules::{FIRST_FORMAT, FORMAT};
 use crate::script::{Operation, Results, Rows, Script, sql};
 use crate::{Error, LedgerId, Part, ReadHead, Refusal, SetState, State};
 
@@ -25,9 +28,12 @@ const QUEUE: usize = 1024;
 const BATCH_STATEMENTS: usize = 320;
 /// Past this much in large values, only requests that have none join it.
 const BATCH_BULK_BYTES: usize = 512 << 10;
+/// The longest that a request waits for the claims that are [expected](Queue::expect_claim).
+const LINGER: Duration = Duration::from_millis(15);
 
 enum Task {
     Found(LedgerId),
+    Migrate,
     Run(Script),
 }
 
@@ -40,8 +46,17 @@ impl Request {
     fn script(&self) -> Option<&Script> {
         match &self.task {
             Task::Run(script) => Some(script),
-            Task::Found(_) => None,
+            Task::Found(_) | Task::Migrate => None,
         }
+    }
+
+    fn may_be_shared(&self) -> bool {
+        self.script().is_some_and(Script::may_be_shared)
+    }
+
+    fn is_a_claim(&self) -> bool {
+        self.script()
+            .is_some_and(|it| it.must_last && it.may_be_shared())
     }
 }
 
@@ -58,6 +73,7 @@ pub(crate) struct Shared {
 #[derive(Clone, Debug)]
 pub(crate) struct Queue {
     requests: mpsc::Sender<Request>,
+    expected: Arc<AtomicUsize>,
     pub(crate) part: Part,
     pub(crate) place: Arc<str>,
 }
@@ -70,7 +86,9 @@ impl Queue {
             .map(|(index, database)| {
                 let (requests, queue) = mpsc::channel(QUEUE);
                 let (part, place) = (Part { index, of }, database.place().into());
+                let expected = Arc::<AtomicUsize>::default();
                 let worker = Worker {
+                    expected: expected.clone(),
                     database,
                     part,
                     shared: shared.clone(),
@@ -81,6 +99,7 @@ impl Queue {
                 (
                     Self {
                         requests,
+                        expected,
                         part,
                         place,
                     },
@@ -105,8 +124,16 @@ impl Queue {
         queues
     }
 
+    pub(crate) fn expect_claim(&self) {
+        self.expected.fetch_add(1, Relaxed);
+    }
+
     pub(crate) async fn found(&self, id: LedgerId) -> Result<(), Error> {
         self.ask(Task::Found(id)).await.map(drop)
+    }
+
+    pub(crate) async fn migrate(&self) -> Result<(), Error> {
+        self.ask(Task::Migrate).await.map(drop)
     }
 
     pub(crate) async fn run(&self, script: Script) -> Result<Results, Error> {
@@ -142,6 +169,8 @@ impl Queue {
 }
 
 struct Worker<D> {
+    /// How many claims are about to come, counting those that wait.
+    expected: Arc<AtomicUsize>,
     database: D,
     part: Part,
     shared: Arc<Shared>,
@@ -157,6 +186,10 @@ impl<D: Database> Worker<D> {
     async fn serve(mut self, mut queue: mpsc::Receiver<Request>) {
         let mut waiting = Vec::new();
         while !waiting.is_empty() || queue.recv_many(&mut waiting, QUEUE).await > 0 {
+            _ = timeout(LINGER, self.gather(&mut queue, &mut waiting)).await;
+            if waiting.iter().any(Request::is_a_claim) {
+                self.expected.store(0, Relaxed);
+            }
             let room = QUEUE - waiting.len();
             waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
             // Leases, revocations and events pass photos.
@@ -182,9 +215,22 @@ impl<D: Database> Worker<D> {
         }
     }
 
+    /// Only requests that can share their statements wait for others.
+    async fn gather(&self, queue: &mut mpsc::Receiver<Request>, waiting: &mut Vec<Request>) {
+        loop {
+            let claims = waiting.iter().filter(|it| it.is_a_claim()).count();
+            let room = QUEUE - waiting.len();
+            let is_due = claims >= self.expected.load(Relaxed)
+                || !waiting.iter().all(Request::may_be_shared);
+            if is_due || queue.recv_many(waiting, room).await == 0 {
+                return;
+            }
+        }
+    }
+
     /// Runs the requests whose callers still wait, in one round trip.
     async fn answer(&mut self, requests: Vec<Request>) {
-        let (mut whole, mut callers) = (Script::default(), Vec::new());
+        let mut round = Round::new(D::SHARES);
         for Request { task, answer } in requests {
             match task {
                 _ if answer.is_closed() => {}
@@ -197,28 +243,26 @@ impl<D: Database> Worker<D> {
                             .map(|()| Vec::new()),
                     );
                 }
-                Task::Run(script) => {
-                    if let Err(error) = self.admit(&script, callers.is_empty()).await {
-                        _ = answer.send(Err(error));
-                        continue;
-                    }
-                    callers.push((script.results(), answer));
-                    whole.must_last |= script.must_last;
-                    whole.checkpoint = whole.checkpoint.max(script.checkpoint);
-                    let start = whole.statements.len();
-                    whole.ends.extend(script.ends.iter().map(|end| start + end));
-                    whole.statements.extend(script.statements);
-                    whole.ends.push(whole.statements.len());
+                Task::Migrate => {
+                    self.failure = None;
+                    _ = answer.send(self.database.migrate().await.map(|()| Vec::new()));
                 }
+                Task::Run(script) => match self.admit(&script, round.is_empty()).await {
+                    Ok(()) => round.add(script, answer),
+                    Err(error) => _ = answer.send(Err(error)),
+                },
             }
         }
-        if callers.is_empty() {
+        if round.is_empty() {
             return;
         }
-        let mut outcome = self.transact(whole).await.map(Vec::into_iter);
-        for (results, answer) in callers {
-            let rows = outcome.as_mut().map(|rows| rows.take(results).collect());
-            let _ = answer.send(rows.map_err(|error| error.clone()));
+        let (whole, groups) = round.join();
+        let (mut results, error) = match self.transact(whole).await {
+            Ok(results) => (results.into_iter(), None),
+            Err(error) => (Vec::new().into_iter(), Some(error)),
+        };
+        for (answer, rows) in groups.into_iter().flat_map(|it| it.deal(&mut results)) {
+            _ = answer.send(error.clone().map_or(Ok(rows), Err));
         }
     }
 
@@ -294,7 +338,7 @@ impl<D: Database> Worker<D> {
         sql!(script, "SELECT format FROM head");
         let format = Results::new(self.database.transact(&script).await?).optional();
         match format.map(|mut row| row.int()) {
-            Some(FORMAT) => {}
+            Some(FIRST_FORMAT..=FORMAT) => {}
             Some(found) => return Err(Refusal::Format { place, found }.into()),
             None => return Err(Refusal::Missing(place).into()),
         }
@@ -318,22 +362,38 @@ impl<D: Database> Worker<D> {
             }
             .into());
         }
+        self.expect_migrations().await?;
         let saved = || Memory::load(self.shared.memory_file.get()?, self.part.index);
         let memory = (self.memory.or_else(saved)).filter(|it| it.ledger == head.id);
         let memory @ Memory { process, .. } = memory.unwrap_or_else(|| Memory::new(head.id));
-        let tally = self.run(&ReadTally { process }).await?;
-        if memory.confirmed.is_lost_in(tally) {
+        let count = self.run(&ReadCommitCount { process }).await?;
+        if memory.confirmed.is_lost_in(count) {
             self.run(&SetState(State::Restored)).await?;
             tracing::error!(
                 ledger = place,
                 "the ledger has lost commits that it had confirmed, and gives no receipts until it is mended"
             );
         }
-        self.remember(memory, tally);
+        self.remember(memory, count);
         Ok(())
     }
 
-    fn remember(&mut self, mut memory: Memory, confirmed: Tally) {
+    async fn expect_migrations(&mut self) -> Result<(), Error> {
+        let had = match self.run(&ReadMigrations).await {
+            Err(Error::Refused(Refusal::Missing(_))) => Vec::new(),
+            had => had?,
+        };
+        if migrations::lacking(&had).next().is_none() {
+            return Ok(());
+        }
+        if !D::MIGRATES_ITSELF {
+            return Err(Refusal::Unmigrated(self.database.place()).into());
+        }
+        self.database.migrate().await?;
+        self.database.connect().await
+    }
+
+    fn remember(&mut self, mut memory: Memory, confirmed: CommitCount) {
         memory.confirmed = confirmed;
         self.memory = Some(memory);
         if let Some(file) = self.shared.memory_file.get() {

@@ -276,17 +276,25 @@ impl Operation for FindDrafts {
     type Output = Vec<Draft>;
 
     fn write(&self, script: &mut Script) {
-        script.drivers.push(fingerprint(&self.driver));
+        let id = fingerprint(&self.driver);
+        script.drivers.push(id);
         sql!(
             script,
-            "SELECT driver, number, delivery, bytes, at_us, ended FROM drafts
-             WHERE driver = :driver AND delivery = :delivery AND ended = 0 LIMIT 256",
+            "SELECT :id, driver, number, delivery, bytes, at_us, ended
+             FROM :each LEFT JOIN drafts ON driver = :driver AND delivery = :delivery AND ended = 0
+             WHERE coalesce(ended, 1) = 0 AND (number IN (
+                 SELECT number FROM drafts AS first WHERE driver = :driver AND delivery = :delivery AND ended = 0 LIMIT 256
+             )) IS TRUE",
+            id = &id[..],
             driver = &self.driver,
             delivery = &self.item,
         );
     }
 
     fn read(&self, results: &mut Results) -> Vec<Draft> {
-        results.rows().map(Draft::from_row).collect()
+        results
+            .rows()
+            .map(|it| Draft::from_row(it.without_driver()))
+            .collect()
     }
 }

@@ -1,39 +1,112 @@
 //! The epochs that a ledger never had, though another restore of it may have, and where its own ended.
 //!
-//! Each record is a row of `barred`, whose ID is longer than any key's. So moves and splits carry it.
+//! The release before keeps each record in the ID of a row of `barred`. So those rows are read too, and are
+//! written until that release is shut out.
 
 use std::ops::Range;
 
+use super::FIRST_FORMAT;
 use super::bars::NEVER;
-use crate::Head;
 use crate::script::{Operation, Results, Script, sql};
+use crate::{Head, LedgerId};
 
-fn id(start: u64, end: u64) -> Vec<u8> {
-    [*b"skipped.", start.to_be_bytes(), end.to_be_bytes()].concat()
+const SKIPPED: &[u8] = b"skipped.";
+const ENDED: &[u8] = b"ended.";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Record {
+    /// A range's start and end.
+    Skipped([u64; 2]),
+    /// A part's index, its epoch, and its last event's number.
+    Ended(LedgerId, [u64; 3]),
 }
 
-/// A move or a split carries it to parts that number their events anew, so it names its own.
-fn end_id(head: &Head, numbered: u64) -> Vec<u8> {
-    let numbers = [head.part.index as u64, head.epoch, numbered].map(u64::to_be_bytes);
-    [&b"ended."[..], &head.id.0, numbers.as_flattened()].concat()
-}
+impl Record {
+    pub fn write(self, script: &mut Script) {
+        match self {
+            Self::Skipped([start, stop]) => sql!(
+                script,
+                "INSERT INTO skipped_epochs (start, stop) VALUES (:start, :stop) ON CONFLICT DO NOTHING",
+                start = start,
+                stop = stop,
+            ),
+            Self::Ended(ledger, [part, epoch, numbered]) => sql!(
+                script,
+                "INSERT INTO epoch_ends (ledger, part, epoch, numbered) VALUES (:ledger, :part, :epoch, :numbered)
+                 ON CONFLICT DO NOTHING",
+                ledger = &ledger.0[..],
+                part = part,
+                epoch = epoch,
+                numbered = numbered,
+            ),
+        }
+        sql!(
+            script,
+            "INSERT INTO barred (id, until_age) SELECT :id, :never FROM head WHERE format = :first ON CONFLICT DO NOTHING",
+            id = &self.to_old()[..],
+            never = NEVER,
+            first = FIRST_FORMAT,
+        );
+    }
 
-fn record(script: &mut Script, id: &[u8]) {
-    sql!(
-        script,
-        "INSERT INTO barred (id, until_age) VALUES (:id, :never) ON CONFLICT DO NOTHING",
-        id = id,
-        never = NEVER,
-    );
-}
+    fn to_old(self) -> Vec<u8> {
+        match self {
+            Self::Skipped(numbers) => {
+                [SKIPPED, numbers.map(u64::to_be_bytes).as_flattened()].concat()
+            }
+            Self::Ended(ledger, numbers) => [
+                ENDED,
+                &ledger.0,
+                numbers.map(u64::to_be_bytes).as_flattened(),
+            ]
+            .concat(),
+        }
+    }
 
-fn select(script: &mut Script, least: &[u8], most: &[u8]) {
-    sql!(
-        script,
-        "SELECT id FROM barred WHERE id >= :least AND id <= :most",
-        least = least,
-        most = most,
-    );
+    pub fn from_old(id: &[u8]) -> Option<Self> {
+        fn numbers<const N: usize>(bytes: &[u8]) -> Option<[u64; N]> {
+            let chunks = <[_; N]>::try_from(bytes.as_chunks().0).ok()?;
+            Some(chunks.map(u64::from_be_bytes))
+        }
+        if let Some(rest) = id.strip_prefix(SKIPPED) {
+            return numbers(rest).map(Self::Skipped);
+        }
+        let (ledger, rest) = id.strip_prefix(ENDED)?.split_first_chunk()?;
+        Some(Self::Ended(LedgerId(*ledger), numbers(rest)?))
+    }
+
+    /// There are two for each recovery. A key's bar has a shorter ID.
+    pub fn select_old(script: &mut Script) {
+        sql!(
+            script,
+            "SELECT id FROM barred WHERE id > :skipped AND id < :after_skipped AND length(id) > 16
+             UNION ALL SELECT id FROM barred WHERE id > :ended AND id < :after_ended AND length(id) > 16",
+            skipped = SKIPPED,
+            after_skipped = &b"skipped/"[..],
+            ended = ENDED,
+            after_ended = &b"ended/"[..],
+        );
+    }
+
+    /// The old rows come first, since a migration may be moving them.
+    fn select_all(script: &mut Script) {
+        Self::select_old(script);
+        sql!(
+            script,
+            "SELECT start, stop FROM skipped_epochs",
+            "SELECT ledger, part, epoch, numbered FROM epoch_ends",
+        );
+    }
+
+    fn read_all(results: &mut Results) -> impl Iterator<Item = Self> {
+        let old = (results.rows()).filter_map(|mut it| Self::from_old(&it.bytes()));
+        let skipped = (results.rows()).map(|mut it| Self::Skipped([it.count(), it.count()]));
+        let ended = results.rows().map(|mut it| {
+            let ledger = LedgerId(it.bytes().try_into().unwrap_or_default());
+            Self::Ended(ledger, [it.count(), it.count(), it.count()])
+        });
+        old.chain(skipped).chain(ended)
+    }
 }
 
 /// Records that a recovery has passed over these epochs.
@@ -44,7 +117,7 @@ impl Operation for SkipEpochs {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
-        record(script, &id(self.0.start, self.0.end));
+        Record::Skipped([self.0.start, self.0.end]).write(script);
     }
 
     fn read(&self, _: &mut Results) {}
@@ -58,11 +131,13 @@ impl Operation for WasSkipped {
     type Output = bool;
 
     fn write(&self, script: &mut Script) {
-        select(script, &id(0, 0), &id(self.0, u64::MAX));
+        Record::select_all(script);
     }
 
     fn read(&self, results: &mut Results) -> bool {
-        (results.rows()).any(|mut row| row.bytes().last_chunk() > Some(&self.0.to_be_bytes()))
+        Record::read_all(results).any(
+            |it| matches!(it, Record::Skipped([start, stop]) if (start..stop).contains(&self.0)),
+        )
     }
 }
 
@@ -74,7 +149,8 @@ impl Operation for EndEpoch {
     type Output = ();
 
     fn write(&self, script: &mut Script) {
-        record(script, &end_id(&self.0, self.1));
+        let Self(head, numbered) = self;
+        Record::Ended(head.id, [head.part.index as u64, head.epoch, *numbered]).write(script);
     }
 
     fn read(&self, _: &mut Results) {}
@@ -88,11 +164,63 @@ impl Operation for ReadEpochEnd {
     type Output = u64;
 
     fn write(&self, script: &mut Script) {
-        select(script, &end_id(&self.0, 0), &end_id(&self.0, u64::MAX));
+        Record::select_all(script);
     }
 
     fn read(&self, results: &mut Results) -> u64 {
-        let numbers = (results.rows()).filter_map(|mut it| it.bytes().last_chunk().copied());
-        numbers.map(u64::from_be_bytes).max().unwrap_or(0)
+        let own = (self.0.id, self.0.part.index as u64, self.0.epoch);
+        let numbers = Record::read_all(results).filter_map(|it| match it {
+            Record::Ended(id, [part, epoch, numbered]) if (id, part, epoch) == own => {
+                Some(numbered)
+            }
+            _ => None,
+        });
+        numbers.max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Model, ReadHead};
+
+    #[test]
+    fn records_of_either_release_outlast_the_migration() {
+        let mut ledger = Model::unfinished(LedgerId([1; 16]));
+        let head = ledger.run(0, &ReadHead);
+        let old_rows = |ledger: &Model| -> Vec<String> {
+            let mut ids = ledger
+                .0
+                .prepare("SELECT hex(id) FROM barred ORDER BY id")
+                .unwrap();
+            Vec::from_iter(ids.query_map([], |it| it.get(0)).unwrap().flatten())
+        };
+        ledger.run(0, &(SkipEpochs(2..5), EndEpoch(head.clone(), 7)));
+        let ended = format!("656E6465642E{}{:016}{:016}{:016}", "01".repeat(16), 0, 1, 7);
+        let skipped = format!("736B69707065642E{:016}{:016}", 2, 5);
+        assert_eq!(old_rows(&ledger), [ended, skipped]);
+        // That is all that the release before writes.
+        (ledger
+            .0
+            .execute_batch("DELETE FROM skipped_epochs; DELETE FROM epoch_ends"))
+        .unwrap();
+        for is_finished in [false, true] {
+            let skipped = [1, 2, 4, 5].map(|it| ledger.run(0, &WasSkipped(it)));
+            assert_eq!(skipped, [false, true, true, false]);
+            let ends = [1, 2].map(|epoch| {
+                ledger.run(
+                    0,
+                    &ReadEpochEnd(Head {
+                        epoch,
+                        ..head.clone()
+                    }),
+                )
+            });
+            assert_eq!(ends, [7, 0]);
+            assert_eq!(old_rows(&ledger).is_empty(), is_finished);
+            assert!(ledger.finish_migrations(0));
+        }
+        ledger.run(0, &SkipEpochs(8..9));
+        assert!(ledger.run(0, &WasSkipped(8)) && old_rows(&ledger).is_empty());
     }
 }

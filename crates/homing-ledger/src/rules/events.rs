@@ -24,7 +24,7 @@ pub struct Event {
     pub origin: Origin,
     /// Counts the events of `origin.backend` in this part, from 1.
     pub backend_number: u64,
-    /// They are kept only with the receipt, so an item that has since been erased has none.
+    /// They are kept only with the receipt, so an item that has since been erased has none, or empty ones.
     pub extras: Option<Extras>,
 }
 
@@ -225,7 +225,10 @@ impl Operation for ReadWithin {
                             coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
                                       AND photos.delivery = events.delivery
                                       AND (photos.at_us + 0 IN (events.at_us, -1 - events.at_us)
-                                           OR (photos.object = events.object AND photos.digest = events.digest))), :unknown) AS extras
+                                           OR (photos.object = events.object AND photos.digest = events.digest))),
+                                     (SELECT extras FROM remnants WHERE remnants.driver = events.driver
+                                      AND remnants.delivery = events.delivery AND remnants.at_us = events.at_us),
+                                     :unknown) AS extras
                          FROM events WHERE number > :after ORDER BY number LIMIT :limit) AS page) AS sized
              WHERE earlier < :room ORDER BY number",
             unknown = Extras::column(None),
@@ -282,6 +285,8 @@ impl Operation for TrimEvents {
                   WHERE number > trimmed AND number <= trimmed + :limit AND (at_us >= :before OR number > published)),
                  CASE WHEN published < trimmed + :limit THEN published ELSE trimmed + :limit END)
              RETURNING trimmed",
+            "DELETE FROM remnants WHERE (driver, delivery, at_us) IN (
+                 SELECT driver, delivery, at_us FROM events WHERE number <= (SELECT trimmed FROM relay))",
             "DELETE FROM events WHERE number <= (SELECT trimmed FROM relay)",
             // A fleet with no dispatch never has a relay, so nothing else would remove its events.
             "DELETE FROM pending WHERE (SELECT version FROM relay) = 0 AND at_us < :before

@@ -1,7 +1,7 @@
 //! Leases, which put backends on the roll.
 //!
 //! The ledger ends no lease by itself. Its clock only points out quiet leases. A backend that then
-//! watches one go unrenewed for a whole term, by its own clock, may [`Lapse`] it.
+//! watches one go unrenewed for long enough, by its own clock, may [`Lapse`] it.
 //!
 //! Joining, leaving and revoking all lock the head, so they happen in one order. An ordinary
 //! renewal locks only its own row.
@@ -24,6 +24,10 @@ pub struct Renew {
     pub name: String,
     /// Is shown to the others in the roll.
     pub note: u16,
+    /// For how long after a renewal the backend passes traffic to services.
+    pub term_us: u64,
+    /// Rises with each change of `note`. A renewal that arrives after one of a later turn changes nothing.
+    pub turn: u64,
     /// It publishes events, so its lapse is to be announced.
     pub publishes: bool,
     /// The version of the roll that the caller has.
@@ -77,10 +81,12 @@ impl Operation for Renew {
         sql!(
             script,
             "SELECT :queue WHERE NOT EXISTS (SELECT 1 FROM leases WHERE backend = :backend AND state = 0 AND note = :note)",
+            "INSERT INTO terms (backend, term_us, turn) VALUES (:backend, :term, :turn)
+             ON CONFLICT (backend) DO UPDATE SET turn = excluded.turn WHERE excluded.turn > terms.turn",
             // Renewals are counted from the clock, so that a lease that was forgotten repeats no count.
             "INSERT INTO leases (backend, name, state, note, owes_events, renewals, joined, at_us, applied)
              SELECT :backend, :name, 0, :note, :owes, :now, 0, :now, CASE epoch WHEN :epoch THEN :revision ELSE 0 END
-             FROM head WHERE true
+             FROM head WHERE (SELECT turn FROM terms WHERE backend = :backend) = :turn
              ON CONFLICT (backend) DO UPDATE SET state = 0, renewals = leases.renewals + 1, at_us = excluded.at_us,
                  applied = excluded.applied, name = excluded.name, note = :note, owes_events = :owes,
                  joined = CASE leases.state WHEN 0 THEN leases.joined ELSE 0 END,
@@ -89,6 +95,8 @@ impl Operation for Renew {
             queue = QUEUE,
             backend = wide(self.backend),
             note = i64::from(self.note),
+            term = self.term_us,
+            turn = self.turn,
             name = &self.name,
             owes = self.publishes,
             epoch = self.epoch,
@@ -138,7 +146,7 @@ impl Operation for Renew {
 #[derive(Clone, Copy, Debug)]
 pub struct Goodbye {
     pub backend: u64,
-    /// It takes unpublished events with it, so its end is to be announced as a lapse is.
+    /// It has unpublished events, so its end is to be announced as a lapse is. Otherwise its deposits are stale.
     pub owes_events: bool,
 }
 
@@ -150,7 +158,11 @@ impl Operation for Goodbye {
         sql!(
             script,
             "SELECT :queue",
+            "DELETE FROM deposits WHERE backend IN
+                 (SELECT backend FROM leases WHERE state <> 0 AND owes_events = 0 AND at_us < :now - :remembered)",
+            "DELETE FROM deposits WHERE backend = :backend AND :owes = 0",
             "DELETE FROM leases WHERE state <> 0 AND owes_events = 0 AND at_us < :now - :remembered",
+            "DELETE FROM terms WHERE backend NOT IN (SELECT backend FROM leases)",
             "INSERT INTO leases (backend, name, state, renewals, joined, at_us, owes_events)
              VALUES (:backend, :none, 2, 0, 0, :now, :owes)
              ON CONFLICT (backend) DO UPDATE SET state = 2, at_us = excluded.at_us, owes_events = :owes, changed = 0",
@@ -228,40 +240,6 @@ impl Operation for Lapse {
     }
 
     fn read(&self, results: &mut Results) -> bool {
-        results.optional().is_some()
-    }
-}
-
-/// Records a lapse for a backend that served with no lease, unless the ledger knows of it. Gives
-/// `true` if it turns out to have said goodbye.
-#[derive(Clone, Copy, Debug)]
-pub struct Vanished {
-    pub backend: u64,
-}
-
-impl Operation for Vanished {
-    type Output = bool;
-
-    fn write(&self, script: &mut Script) {
-        sql!(
-            script,
-            "SELECT :queue",
-            "INSERT INTO leases (backend, name, state, renewals, joined, at_us, owes_events)
-             VALUES (:backend, :none, 1, :now, 0, :now, 1) ON CONFLICT (backend) DO NOTHING",
-            queue = QUEUE,
-            backend = wide(self.backend),
-            none = &b""[..],
-        );
-        number_change(script, self.backend);
-        sql!(
-            script,
-            "SELECT 1 FROM leases WHERE backend = :backend AND state = 2",
-            backend = wide(self.backend),
-        );
-    }
-
-    fn read(&self, results: &mut Results) -> bool {
-        let _queue = results.optional();
         results.optional().is_some()
     }
 }

@@ -73,8 +73,6 @@ impl Operation for ReadClock {
 pub struct ReadNewestPhoto {
     pub after_us: u64,
     pub until_us: u64,
-    /// Only the photos of the first release with a ledger count. Their keys have no time.
-    pub is_undated: bool,
 }
 
 impl Operation for ReadNewestPhoto {
@@ -86,14 +84,11 @@ impl Operation for ReadNewestPhoto {
             "SELECT driver, delivery, digest, bytes, object, at_us, erased, extras
              FROM (SELECT * FROM photos WHERE at_us > :after AND at_us <= :until ORDER BY at_us DESC LIMIT 100000) AS latest
              WHERE erased = 0 AND (length(extras) = 0 OR substr(extras, 1, 1) = :headers)
-               AND (:is_undated = 0 OR substr(object, length(object) - 24, 2) = :undated)
              ORDER BY at_us DESC LIMIT 1",
             "SELECT at_us FROM photos WHERE at_us > :after AND at_us <= :until ORDER BY at_us DESC LIMIT 1 OFFSET 100000",
             after = self.after_us,
             until = self.until_us,
             headers = &[super::items::HEADERS][..],
-            is_undated = self.is_undated,
-            undated = &b".0"[..],
         );
     }
 

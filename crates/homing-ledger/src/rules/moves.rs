@@ -1,6 +1,7 @@
 //! What a move or a recovery needs of a ledger, besides copying [its tables](super::tables).
 
 use super::items::Extras;
+use super::{FIRST_FORMAT, FORMAT};
 use crate::script::{Operation, Results, Script, Value, fingerprint, sql, wide};
 use crate::{EventPage, LedgerId};
 
@@ -111,6 +112,31 @@ impl Operation for HoldCopy<'_> {
             "UPDATE head SET label_written = CASE WHEN label_written = :token THEN :next END",
             token = self.token,
             next = self.then,
+        );
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
+/// Gives a part that a move has filled the format of its source, whose rows may be those of the release before.
+pub(crate) struct InheritFormat {
+    pub is_finished: bool,
+}
+
+impl Operation for InheritFormat {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        sql!(
+            script,
+            "UPDATE head SET format = :format",
+            "UPDATE migrations SET finished = :is_finished",
+            format = if self.is_finished {
+                FORMAT
+            } else {
+                FIRST_FORMAT
+            },
+            is_finished = self.is_finished,
         );
     }
 

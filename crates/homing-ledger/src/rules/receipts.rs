@@ -1,8 +1,8 @@
 //! The decision that gives a receipt.
 
 use super::bars::barred_at;
-use super::lock_driver;
-use super::photos::{Digest, Photo, select_photo};
+use super::photos::{Digest, Photo};
+use super::queue_of;
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
 use crate::{Extras, ItemId, Origin, State};
 
@@ -87,39 +87,53 @@ impl Operation for Claim {
     type Output = Claimed;
 
     fn write(&self, script: &mut Script) {
-        let id = lock_driver(script, &self.driver);
-        // The verdicts are those of `read`. Without the LIMIT, PostgreSQL decides anew at each use of the verdict.
+        let id = fingerprint(&self.driver);
+        script.drivers.push(id);
+        script.must_last = true;
+        // PostgreSQL must keep `:each` outermost, even in a plan that it made for empty tables. So every other
+        // table is reached by a LEFT JOIN or a scalar subquery.
         sql!(
             script,
-            "UPDATE drivers SET
-                 verdict = decided.verdict,
-                 stored_bytes = stored_bytes + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
-                 day_bytes = decided.today + CASE decided.verdict WHEN 1 THEN :bytes ELSE 0 END,
-                 day = :now / 86400000000
+            // As `lock_driver`, but it writes no new version of the row.
+            "INSERT INTO drivers (id) SELECT :id FROM :each WHERE :queue IS NOT NULL
+             ON CONFLICT (id) DO UPDATE SET verdict = 0 WHERE false",
+            "SELECT :id, driver, delivery, digest, bytes, object, at_us, erased, extras
+             FROM :each LEFT JOIN photos ON driver = :driver AND delivery = :delivery WHERE coalesce(bytes, -1) >= 0",
+            // The verdicts are those of `read`. Without the LIMIT, PostgreSQL decides anew at each use of the verdict.
+            "INSERT INTO drivers (id, verdict, stored_bytes, day_bytes, day)
+             SELECT id, verdict, stored + CASE verdict WHEN 1 THEN charge ELSE 0 END,
+                    today + CASE verdict WHEN 1 THEN charge ELSE 0 END, :now / 86400000000
              FROM (
-                 SELECT today, CASE
-                     WHEN state <> 1 THEN 10 + state
-                     WHEN label <> :label THEN 2
-                     WHEN EXISTS (SELECT 1 FROM revocations
-                                  WHERE driver = :driver AND until_s > :lifted AND until_s >= :expiry) THEN 3
-                     WHEN age >= :barred_at OR EXISTS (SELECT 1 FROM barred WHERE id = :key_id) THEN 4
-                     WHEN EXISTS (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery) THEN 5
+                 SELECT :id AS id, :charge AS charge, stored_bytes AS stored,
+                     CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END AS today, CASE
+                     WHEN coalesce((SELECT state FROM head), 0) <> 1 THEN 10 + coalesce((SELECT state FROM head), 0)
+                     WHEN (SELECT label FROM head) <> :label THEN 2
+                     WHEN (SELECT 1 FROM revocations
+                           WHERE driver = :driver AND until_s > :lifted AND until_s >= :expiry) = 1 THEN 3
+                     WHEN (SELECT age FROM head) >= :barred_at
+                          OR (SELECT 1 FROM barred WHERE barred.id = :key_id) = 1 THEN 4
+                     WHEN (SELECT 1 FROM photos WHERE driver = :driver AND delivery = :delivery) = 1 THEN 5
                      WHEN :is_unwritten = 1 THEN 4
-                     WHEN :bytes > :stored_limit - stored OR :bytes > :daily_limit - today THEN 6
+                     WHEN :charge > :stored_limit - stored_bytes
+                          OR :charge > :daily_limit - CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END THEN 6
                      ELSE 1 END AS verdict
-                 FROM head, (
-                     SELECT stored_bytes AS stored,
-                            CASE WHEN day = :now / 86400000000 THEN day_bytes ELSE 0 END AS today
-                     FROM drivers WHERE id = :id
-                 ) AS used
-                 LIMIT 1
-             ) AS decided
-             WHERE id = :id
-             RETURNING drivers.verdict",
-            id = id.clone(),
+                 FROM :each LEFT JOIN drivers ON drivers.id = :id
+                 LIMIT 1000000
+             ) AS decided WHERE true
+             ON CONFLICT (id) DO UPDATE SET verdict = excluded.verdict, stored_bytes = excluded.stored_bytes,
+                 day_bytes = excluded.day_bytes, day = excluded.day
+             RETURNING id, verdict, (SELECT :now FROM head)",
+            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, extras)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :extras FROM :each
+             WHERE (SELECT verdict FROM drivers WHERE id = :id) = 1",
+            "INSERT INTO pending (driver, delivery, digest, bytes, object, at_us, backend, note)
+             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :backend, :note FROM :each
+             WHERE (SELECT verdict FROM drivers WHERE drivers.id = :id) = 1",
+            id = &id[..],
+            queue = queue_of(id),
             driver = &self.driver,
             delivery = &self.item,
-            bytes = Quota::charge(self.bytes),
+            charge = Quota::charge(self.bytes),
             label = &self.label,
             key_id = &fingerprint(&self.key)[..],
             barred_at = barred_at(&self.key),
@@ -128,27 +142,32 @@ impl Operation for Claim {
             expiry = wide(self.token_expiry_s),
             stored_limit = self.quota.stored_bytes,
             daily_limit = self.quota.daily_bytes,
-        );
-        sql!(
-            script,
-            "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, extras)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :extras FROM drivers WHERE id = :id AND verdict = 1",
-            id = id.clone(),
-            driver = &self.driver,
-            delivery = &self.item,
             digest = &self.digest[..],
             bytes = self.bytes,
             key = &self.key,
             extras = Extras::column(Some(&self.extras)),
+            backend = wide(self.origin.backend),
+            note = &self.origin.note[..],
         );
-        super::events::announce(script, id, &self.driver, &self.item, &self.origin);
-        select_photo(script, &self.driver, &self.item);
     }
 
     fn read(&self, results: &mut Results) -> Claimed {
-        let verdict = results.one().int();
-        match (verdict, results.optional().map(Photo::from_row)) {
-            (1, Some(photo)) => Claimed::New(photo),
+        let earlier = results
+            .optional()
+            .map(|it| Photo::from_row(it.without_driver()));
+        let mut decision = results.one().without_driver();
+        let (verdict, at_us) = (decision.int(), decision.count());
+        match (verdict, earlier) {
+            (1, _) => Claimed::New(Photo {
+                driver: self.driver.clone(),
+                item: self.item.clone(),
+                digest: Some(self.digest),
+                bytes: self.bytes,
+                key: self.key.clone(),
+                at_us,
+                erased: false,
+                extras: Some(self.extras.clone()),
+            }),
             (2, _) => Claimed::WrongStore,
             (3, _) => Claimed::Revoked,
             (4, _) => Claimed::Barred,

@@ -26,6 +26,8 @@ pub struct Lease {
     /// The version of the roll that it joined, which tells it from the backend's other leases.
     pub joined: u64,
     pub note: u16,
+    /// As [`Renew::term_us`](crate::Renew::term_us). A backend of cf46680e records none.
+    pub term_us: Option<u64>,
     /// The version of the roll at its last change.
     changed: u64,
     state: i64,
@@ -84,12 +86,14 @@ impl RollChanges {
     pub(super) fn select(script: &mut Script, after: u64) {
         sql!(
             script,
-            "SELECT -1 AS state, roll, id, coalesce(least_applied, revision), checksum, :now, 0, 0 FROM head, (
+            "SELECT -1 AS state, roll, id, coalesce(least_applied, revision), checksum, :now, 0, 0, 0 FROM head, (
                  SELECT min(CASE state WHEN 0 THEN applied END) AS least_applied,
                         CAST(coalesce(sum((backend & 4294967295) + changed), 0) AS BIGINT) AS checksum
                  FROM leases WHERE state = 0 OR owes_events = 1) AS sums
              UNION ALL
-             SELECT state, backend, name, joined, note, changed, owes_events, at_us FROM leases
+             SELECT state, backend, name, joined, note, changed, owes_events, at_us,
+                 coalesce((SELECT term_us FROM terms WHERE terms.backend = leases.backend), 0)
+             FROM leases
              WHERE (SELECT roll > :after FROM head) AND changed > :after
              ORDER BY state",
             after = after,
@@ -114,6 +118,7 @@ impl RollChanges {
                 changed: row.count(),
                 owes_events: row.int() == 1,
                 at_us: row.count(),
+                term_us: Some(row.count()).filter(|&it| it > 0),
             })),
         }
     }

@@ -29,11 +29,8 @@ pub(crate) struct Table {
 }
 
 /// Each table's name, home, key, and the columns that a move copies.
-///
-/// `head` moves by [`Inherit`](super::moves::Inherit). `leases` and `witnesses` stay, since they are about
-/// the processes that used one database.
 #[rustfmt::skip]
-const LIST: [Entry; 11] = [
+const LIST: &[Entry] = &[
     ("drivers", Home::Fingerprint, "id", "id, stored_bytes, day, day_bytes, verdict"),
     ("photos", Home::Name, "driver, delivery", "driver, delivery, digest, bytes, object, at_us, erased, extras"),
     ("drafts", Home::Name, "driver, number", "driver, number, delivery, bytes, at_us, due_us, ended"),
@@ -44,16 +41,30 @@ const LIST: [Entry; 11] = [
      "number, epoch, pending_id, backend_number, driver, delivery, digest, bytes, object, at_us, backend, note"),
     ("origins", Home::First, "backend", "backend, numbered"),
     ("relay", Home::First, "numbered", "trimmed, published, numbered, version, note"),
+    ("remnants", Home::First, "driver, delivery, at_us", "driver, delivery, at_us, object, extras"),
+    ("skipped_epochs", Home::Every, "start, stop", "start, stop"),
+    ("epoch_ends", Home::Every, "ledger, part, epoch, numbered", "ledger, part, epoch, numbered"),
     ("revocations", Home::Every, "driver", "driver, sequence, until_s, revision"),
+    ("signers", Home::Every, "source", "source, fingerprints, at_us, body"),
     ("kept", Home::Fingerprint, "driver, slot", "driver, slot, sequence, has_key, body, expires_us"),
+    ("key_marks", Home::Fingerprint, "driver, slot", "driver, slot, sequence, sender, at_us"),
+];
+/// `head` moves by [`Inherit`](super::moves::Inherit). The others are about one database, or the processes that used it.
+const STAYING: &[&str] = &[
+    "head",
+    "migrations",
+    "leases",
+    "terms",
+    "deposits",
+    "witnesses",
 ];
 const PARAMETERS: [&str; 12] = [
     ":a", ":b", ":c", ":d", ":e", ":f", ":g", ":h", ":i", ":j", ":k", ":l",
 ];
 const PAGE: usize = 250;
 
-pub(crate) static TABLES: LazyLock<[Table; LIST.len()]> =
-    LazyLock::new(|| LIST.map(|it| Table::new(it, "true", "NOTHING")));
+pub(crate) static TABLES: LazyLock<Vec<Table>> =
+    LazyLock::new(|| Vec::from_iter(LIST.iter().map(|it| Table::new(*it, "true", "NOTHING"))));
 
 /// These join a ledger that may have rows of its own, so each says which of two rows stands.
 pub(crate) static KEPT: LazyLock<Table> = LazyLock::new(|| {
@@ -61,14 +72,23 @@ pub(crate) static KEPT: LazyLock<Table> = LazyLock::new(|| {
                   WHERE excluded.sequence > kept.sequence";
     Table::new(listed("kept"), "true", higher)
 });
+pub(crate) static KEY_MARKS: LazyLock<Table> = LazyLock::new(|| {
+    let higher =
+        "UPDATE SET sequence = excluded.sequence, sender = excluded.sender, at_us = excluded.at_us
+                  WHERE excluded.sequence > key_marks.sequence";
+    Table::new(listed("key_marks"), "true", higher)
+});
 /// Other bars are by one ledger's own age.
 pub(crate) static LASTING_BARS: LazyLock<Table> = LazyLock::new(|| {
     let lasting = format!("until_age = {}", i64::MAX);
     let of_keys = format!("{lasting} AND length(id) = 16");
     Table::new(listed("barred"), &of_keys, &format!("UPDATE SET {lasting}"))
 });
-pub(crate) static SKIPPED_EPOCHS: LazyLock<Table> =
-    LazyLock::new(|| Table::new(listed("barred"), "length(id) > 16", "NOTHING"));
+/// The second has them as the release before keeps them.
+pub(crate) static SKIPPED_EPOCHS: LazyLock<[Table; 2]> = LazyLock::new(|| {
+    [("skipped_epochs", "true"), ("barred", "length(id) > 16")]
+        .map(|(name, filter)| Table::new(listed(name), filter, "NOTHING"))
+});
 pub(crate) static DAILY_USE: LazyLock<Table> = LazyLock::new(|| {
     let greater = "UPDATE SET day = excluded.day, day_bytes = excluded.day_bytes
                    WHERE (excluded.day, excluded.day_bytes) > (drivers.day, drivers.day_bytes)";
@@ -78,8 +98,12 @@ pub(crate) static DAILY_USE: LazyLock<Table> = LazyLock::new(|| {
 
 type Entry = (&'static str, Home, &'static str, &'static str);
 
+pub(super) fn names() -> impl Iterator<Item = &'static str> {
+    LIST.iter().map(|it| it.0).chain(STAYING.iter().copied())
+}
+
 fn listed(name: &str) -> Entry {
-    (LIST.into_iter().find(|it| it.0 == name)).expect("a table of the list")
+    *(LIST.iter().find(|it| it.0 == name)).expect("a table of the list")
 }
 
 impl Table {
@@ -121,7 +145,11 @@ impl Table {
 
 fn add(script: &mut Script, sql: &'static str, values: &[Value]) {
     let values = PARAMETERS.into_iter().zip(values.iter().cloned()).collect();
-    script.statements.push(Statement { sql, values });
+    script.statements.push(Statement {
+        sql,
+        values,
+        others: Vec::new(),
+    });
 }
 
 /// Gives the rows after a key, or the first ones if that is empty, and the key of the last.
@@ -181,11 +209,10 @@ mod tests {
 
     #[test]
     fn a_move_carries_every_column_of_the_schema() {
-        let database = rusqlite::Connection::open_in_memory().unwrap();
-        (database.execute_batch(&crate::rules::schema("INTEGER"))).unwrap();
+        let database = crate::Model::new(crate::LedgerId([1; 16])).0;
         let columns =
             "SELECT t.name || '.' || c.name FROM sqlite_schema t, pragma_table_info(t.name) c
-                       WHERE t.type = 'table' AND t.name NOT IN ('head', 'leases', 'witnesses')";
+                       WHERE t.type = 'table'";
         let mut columns = database.prepare(columns).unwrap();
         let columns = columns.query_map([], |row| row.get::<_, String>(0));
         let listed = LIST.iter().flat_map(|(name, _, key, columns)| {
@@ -193,7 +220,9 @@ mod tests {
         });
         assert_eq!(
             BTreeSet::from_iter(listed),
-            columns.unwrap().map(Result::unwrap).collect()
+            (columns.unwrap().map(Result::unwrap))
+                .filter(|it| !STAYING.contains(&it.split('.').next().unwrap()))
+                .collect()
         );
     }
 
@@ -201,7 +230,7 @@ mod tests {
     fn a_split_leaves_each_row_where_a_move_would_put_it() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/split-ledger.sql");
         let split = std::fs::read_to_string(path).unwrap();
-        for (name, home, _, columns) in LIST {
+        for &(name, home, _, columns) in LIST {
             let starts = [format!("DELETE FROM {name} "), format!("UPDATE {name} ")];
             let line = (split.lines()).find(|line| starts.iter().any(|it| line.starts_with(it)));
             let first = columns.split(',').next().unwrap();

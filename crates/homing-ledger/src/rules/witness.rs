@@ -5,12 +5,12 @@ use crate::script::{Operation, Results, Script, sql, wide};
 
 /// A process's count, and the epoch that it was read in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Tally {
+pub(crate) struct CommitCount {
     pub epoch: u64,
     pub commits: u64,
 }
 
-impl Tally {
+impl CommitCount {
     pub(crate) fn and_one_more(self) -> Self {
         Self {
             commits: self.commits + 1,
@@ -18,20 +18,20 @@ impl Tally {
         }
     }
 
-    /// Whether a ledger that shows `found` has lost commits that this tally was confirmed for. A later
+    /// Whether a ledger that shows `found` has lost commits that this count was confirmed for. A later
     /// epoch means that the operator knows.
     pub(crate) fn is_lost_in(self, found: Self) -> bool {
         found.epoch < self.epoch || (found.epoch == self.epoch && found.commits < self.commits)
     }
 }
 
-/// Counts one commit, and gives the tally before it and after it.
+/// Counts one commit, and gives the count before it and after it.
 pub(crate) struct Witness {
     pub process: u64,
 }
 
 impl Operation for Witness {
-    type Output = [Tally; 2];
+    type Output = [CommitCount; 2];
 
     fn write(&self, script: &mut Script) {
         sql!(
@@ -43,19 +43,19 @@ impl Operation for Witness {
         );
     }
 
-    fn read(&self, results: &mut Results) -> [Tally; 2] {
+    fn read(&self, results: &mut Results) -> [CommitCount; 2] {
         let mut row = results.one();
         let (epoch, commits) = (row.count(), row.count());
-        [commits.saturating_sub(1), commits].map(|commits| Tally { epoch, commits })
+        [commits.saturating_sub(1), commits].map(|commits| CommitCount { epoch, commits })
     }
 }
 
-pub(crate) struct ReadTally {
+pub(crate) struct ReadCommitCount {
     pub process: u64,
 }
 
-impl Operation for ReadTally {
-    type Output = Tally;
+impl Operation for ReadCommitCount {
+    type Output = CommitCount;
 
     fn write(&self, script: &mut Script) {
         sql!(
@@ -65,9 +65,9 @@ impl Operation for ReadTally {
         );
     }
 
-    fn read(&self, results: &mut Results) -> Tally {
+    fn read(&self, results: &mut Results) -> CommitCount {
         let mut row = results.one();
-        Tally {
+        CommitCount {
             epoch: row.count(),
             commits: row.count(),
         }

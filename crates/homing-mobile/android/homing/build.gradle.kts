@@ -5,7 +5,7 @@ plugins {
 }
 
 group = "homing"
-version = "0.3.0"
+version = "0.4.0"
 
 val generated = layout.buildDirectory.dir("rust").get().asFile
 

@@ -147,6 +147,11 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
             is LinkEvent.TokenRefused -> println("token refused")
             is LinkEvent.Moved -> println("moved ${event.network}")
             is LinkEvent.StandbyReady -> println("standby ${event.network}")
+            is LinkEvent.Draining -> println("draining")
+            is LinkEvent.Replaced -> {
+                println("replaced ${if (event.stalled) "stalled" else "working"}")
+                if (isWorking) courier.closeStalledSessions()
+            }
             else -> System.err.println(event)
         }
     }
@@ -163,7 +168,12 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                 "proxy" -> ConnectivityManager.setProxy(words[1], URI(words[2]).run { ProxyInfo(host, port) })
                 "state" -> courier.linkState().run { println("on $network by ${if (byTcp) "tcp" else "udp"}") }
                 "wake" -> Context.broadcast(Intent.ACTION_SCREEN_ON)
+                "watch" -> {
+                    courier.setWatching(Watching.valueOf(words[1].uppercase()))
+                    println("watching ${words[1]}")
+                }
                 "ping" -> courier.ping(words[1].encodeToByteArray())
+                "latest" -> courier.setLatest(words[1], words[2].encodeToByteArray())
                 "photo" -> {
                     courier.queuePhoto(words[1], File(words[2]).readBytes())
                     println("queued ${words[1]}")
@@ -188,6 +198,7 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                 "shutdown" -> courier.shutdown()
                 "compare" -> compareSockets(courier, words[1], words[2].toInt()).also { println("compared") }
                 "talk" -> startClients(courier, words.drop(1))
+                "work" -> startWork(courier)
                 "time" -> timeRequests(courier, words[1], words[2]).also { println("timed") }
                 "sample" -> launch { workShift(settings, File("sample"), networks, words[1], words[2], ::println) }
                 "echo" -> {

@@ -108,10 +108,14 @@ func talkHTTP(_ root: URL) async throws {
     }
 }
 
+final class Complaint: DescriptorListener {
+    func failed(error: HomingError) { say("mqtt failed: \(error)") }
+}
+
 /// Sends MQTT's CONNECT, and then its pings.
 func talkMQTT(_ socket: ServiceSocket) throws {
     try socket.connect(timeoutMs: 0)
-    let broker = FileHandle(fileDescriptor: try socket.detachDescriptor())
+    let broker = FileHandle(fileDescriptor: try socket.detachDescriptor(listener: Complaint()))
     for number in 0...10_000 {
         let (question, answer): ([UInt8], [UInt8]) =
             number == 0 ? ([16, 12, 0, 4, 77, 81, 84, 84, 4, 2, 0, 0, 0, 0], [32, 2, 0, 0]) : ([192, 0], [208, 0])
@@ -131,4 +135,25 @@ func timeRequests(_ root: URL) async throws {
     }
     let large = root.appending(path: "files/large")
     try await say("times \(median(1000, root)) - \(median(5, large, upload: Data(count: 20_000_000))) \(median(5, large))")
+}
+
+let isWorking = Atomic(false)
+
+/// Keeps three requests under way, for restarts.py.
+func startWork(_ root: URL) {
+    isWorking.store(true, ordering: .relaxed)
+    for lane in 1...3 {
+        Task.detached {
+            for number in 0... {
+                let name = "urlsession/\(lane)-\(number)"
+                var request = URLRequest(url: root.appendingPathComponent(name))
+                (request.httpMethod, request.httpBody) = ("POST", Data("x".utf8))
+                do {
+                    if try await collector.load(request).0 != Data(name.utf8) { say("failed \(name)") }
+                } catch {
+                    say("failed \(name) \(error)")
+                }
+            }
+        }
+    }
 }

@@ -4,6 +4,7 @@ import Foundation
 import HomingSample
 
 @testable import Homing
+import Synchronization
 
 func say(_ line: String) {
     FileHandle.standardOutput.write(Data("\(line)\n".utf8))
@@ -74,6 +75,10 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
         let state = courier.linkState()
         say("on \(state.network ?? "") by \(state.byTcp ? "tcp" : "udp")")
     case "wake": networks.wake()
+    case "latest": try await courier.setLatest(key: words[1], value: Data(words[2].utf8))
+    case "watch":
+        courier.setWatching(watching: words[1] == "always" ? .always : .never)
+        say("watching \(words[1])")
     case "ping": try await courier.ping(data: Data(words[1].utf8))
     case "photo":
         try await courier.queuePhoto(delivery: words[1], photo: Data(contentsOf: URL(filePath: words[2])))
@@ -95,6 +100,8 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
     case "talk":
         Task.detached { try! await talkHTTP(courier.url(service: "api")) }
         Thread.detachNewThread { try! talkMQTT(courier.socket(service: "mqtt")) }
+    case "work":
+        startWork(try courier.url(service: "api"))
     case "time":
         try await timeRequests(words[1] == "homing" ? courier.url(service: "api") : URL(string: words[2])!)
         say("timed")
@@ -142,6 +149,10 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
                 case .tokenRefused: say("token refused")
                 case .moved(let network): say("moved \(network)")
                 case .standbyReady(let network): say("standby \(network)")
+                case .draining: say("draining")
+                case .replaced(_, let stalled):
+                    say("replaced \(stalled ? "stalled" : "working")")
+                    if isWorking.load(ordering: .relaxed) { courier.closeStalledSessions() }
                 default: break
                 }
             },

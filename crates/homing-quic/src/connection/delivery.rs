@@ -17,6 +17,8 @@ impl Connection {
         if let (Some(paths), SentFrame::Stream { len, .. }) = (self.paths.client(), frame) {
             match fate {
                 Fate::Acked => paths.meter.on_delivered(len),
+                // A probe of the path's width says nothing of a policer.
+                Fate::Lost if usize::from(len) > self.recovery.mtu() => {}
                 Fate::Lost => paths.meter.on_lost(len),
             }
         }

@@ -20,6 +20,8 @@ pub(super) struct Drain {
     /// See [`Connection::allow_moving`].
     lasting_streams: Option<u8>,
     is_only_streams: bool,
+    /// See [`Connection::set_answer_owed`].
+    answers_owed: u16,
 }
 
 impl Drain {
@@ -30,6 +32,7 @@ impl Drain {
             due: Time::NEVER,
             lasting_streams: None,
             is_only_streams: false,
+            answers_owed: 0,
         }
     }
 
@@ -104,6 +107,21 @@ impl Connection {
         self.drain.is_only_streams
     }
 
+    /// Server: counts one more or one fewer answer that the application owes, and that a fleet's drain should wait for.
+    pub fn set_answer_owed(&mut self, is_owed: bool) {
+        let owed = &mut self.drain.answers_owed;
+        *owed = owed.saturating_add_signed(if is_owed { 1 } else { -1 });
+    }
+
+    pub fn owes_answer(&self) -> bool {
+        self.drain.answers_owed > 0
+    }
+
+    /// Server: whether the client has acknowledged the request to move.
+    pub fn knows_to_move(&self) -> bool {
+        self.homing && self.drain.request == Some(Delivery::Acked)
+    }
+
     /// Whether moving is allowed now, and the client can be asked.
     pub fn is_movable(&self) -> bool {
         let lasting = self.drain.lasting_streams.map(usize::from);
@@ -129,7 +147,7 @@ impl Connection {
         self.streams.upload_advanced()
     }
 
-    /// Server: how much has come on the session's streams, if one that is open leads to a service.
+    /// Server: how much has passed on the session's streams, if one that is open leads to a service.
     #[cfg(feature = "server")]
     pub fn relayed_bytes(&self) -> Option<u64> {
         let is_gateway = matches!(self.account(), super::Account::Gateway(_));

@@ -19,6 +19,11 @@ use crate::{
     TransportError,
 };
 
+/// A handshake may be prolonged by this many round trips, of at most this length. A server that lacks
+/// places still gives its place to another.
+const SLOW_HANDSHAKE_RTTS: u32 = 4;
+const SLOWEST_RTT: Duration = Duration::from_secs(20);
+
 impl Connection {
     /// Starts a handshake on `path`. Streams open after
     /// `Event::Connected`. The client's own connection ID is empty. `seed` must be unpredictable.
@@ -29,16 +34,17 @@ impl Connection {
         seed: [u8; 32],
     ) -> Result<Self, rustls::Error> {
         let path = path.into();
-        Self::dial(now, config, (path, path.name), seed, false)
+        Self::dial(now, config, (path, path.name), seed, (false, None))
     }
 
-    /// Starts a handshake from port `local`. Both ends send the first datagrams of an `urgent` session twice.
+    /// Starts a handshake from port `local`. Both ends send the first datagrams of an `urgent` session twice,
+    /// and allow for a `slow_rtt`.
     pub(crate) fn dial(
         now: Time,
         config: &ClientConfig,
         (path, local): (Path, u32),
         seed: [u8; 32],
-        urgent: bool,
+        (urgent, slow_rtt): (bool, Option<Duration>),
     ) -> Result<Self, rustls::Error> {
         let (key, original) = seed.split_first_chunk().expect("32 bytes hold 16");
         let original = ConnectionId::new(original).expect("16 bytes make an ID");
@@ -48,6 +54,7 @@ impl Connection {
         };
         let mut parameters = local_parameters(Side::Client, &config.transport, ids.local);
         parameters.urgent = urgent;
+        parameters.slow_rtt_ms = slow_rtt.map_or(0, |it| it.as_millis() as u64);
         let parameters = parameters.encode();
         let name = config.server_name.clone();
         let tls = quic::ClientConnection::new(config.tls.clone(), Version::V1, name, parameters)?;
@@ -64,6 +71,7 @@ impl Connection {
             Paths::Client(Box::new(paths)),
             start,
         );
+        slow_rtt.inspect(|&rtt| session.allow_for(rtt));
         if urgent {
             session.gate.begin_urgent_start();
         }
@@ -142,6 +150,7 @@ impl Connection {
             bytes_received: 0,
             identity: Identity {
                 first_id: ids.local,
+                began: now,
                 ..Identity::default()
             },
             observer: None,
@@ -170,13 +179,29 @@ impl Connection {
         let had_parameters = handshake.peer.is_some();
         handshake.on_crypto(space, (offset, data), &mut self.keys)?;
         let is_urgent = handshake.peer.as_ref().is_some_and(|peer| peer.urgent);
-        if is_urgent && !had_parameters && self.config.extensions {
-            self.gate.begin_urgent_start();
+        let slow_rtt_ms = handshake.peer.as_ref().map_or(0, |peer| peer.slow_rtt_ms);
+        let is_complete = was_handshaking && !handshake.is_handshaking();
+        if !had_parameters && self.config.extensions {
+            if is_urgent {
+                self.gate.begin_urgent_start();
+            }
+            if slow_rtt_ms > 0 && self.paths.is_server() {
+                self.allow_for(Duration::from_millis(slow_rtt_ms));
+            }
         }
-        if was_handshaking && !handshake.is_handshaking() {
+        if is_complete {
             self.on_tls_complete(now);
         }
         Ok(())
+    }
+
+    /// Gives a handshake on a very slow or very long path more time, and repeats its packets less soon.
+    fn allow_for(&mut self, rtt: Duration) {
+        let rtt = rtt.min(SLOWEST_RTT);
+        self.recovery.on_path_timed(rtt);
+        if let Some(handshake) = &mut self.handshake {
+            handshake.deadline += rtt * SLOW_HANDSHAKE_RTTS;
+        }
     }
 
     /// Whether 1-RTT packets may be read and written (RFC 9001 §5.7).
@@ -193,7 +218,9 @@ impl Connection {
             return;
         };
         handshake.spaces = [None, None];
-        if self.paths.is_server() {
+        #[cfg(feature = "server")]
+        if let Some(paths) = self.paths.server() {
+            paths.on_confirmed();
             handshake.drop_tls();
         }
         let may_move = handshake
@@ -228,8 +255,7 @@ impl Connection {
         self.streams.set_head_start(head_start as u32);
         self.load.is_understood = head_start > 0;
         self.recovery.set_peer_limits(peer, &self.config);
-        self.idle
-            .set_peer_timeout(Duration::from_millis(peer.idle_timeout_ms));
+        (self.idle).agree(self.config.extra_idle(self.paths.is_server()), peer);
         self.peer_ids.set_first_token(peer.reset_token);
         self.identity.alpn = tls.alpn_protocol().unwrap_or_default().into();
         self.identity.resumed = tls.handshake_kind() == Some(HandshakeKind::Resumed);

@@ -194,6 +194,12 @@ impl Connection {
         }
     }
 
+    /// The memory that it holds beyond an idle session's.
+    pub fn held_bytes(&self) -> usize {
+        let sum = self.footprint();
+        sum.unread + sum.in_transit + sum.standing
+    }
+
     /// Everything that the peer can make grow.
     #[inline]
     pub(crate) fn footprint(&self) -> Footprint {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::config::USUAL_KEEP_ALIVE;
+use crate::parameters::Parameters;
 use crate::paths::Questions;
 use crate::recovery::SentLog;
 use crate::{Load, Time, TransportConfig};
@@ -17,17 +19,24 @@ pub(super) const OUTAGE: Duration = Duration::from_secs(2);
 /// How often a client that awaits an answer pings: as a rule, and while the fleet is busy or full.
 const AWAITING_GAP: Duration = Duration::from_secs(1);
 const LOADED_AWAITING_GAP: Duration = Duration::from_secs(5);
+/// How often a client that has urgent data asks whether an outage has ended.
+const URGENT_GAP: Duration = Duration::from_millis(400);
 /// The quiet before each ping while a lasting stream's question has no reply. None may be due, so
 /// these soon end, and let the phone's radio sleep.
 const REPLY_GAPS_S: [u64; 3] = [1, 2, 4];
+/// A session that has been asked to move pings more often this many times, and then costs what an idle one does.
+const HURRIED_PINGS: u8 = 20;
 
 #[derive(Debug)]
 pub(super) struct Idle {
     timeout: Duration,
     keep_alive: Duration,
+    /// A shorter keep-alive in milliseconds, and how many more times it applies.
+    hurry: (u16, u8),
     since: Time,
     sent_since_receive: bool,
     pub awaits_answer: bool,
+    pub is_urgent: bool,
     /// How many of the `REPLY_GAPS_S` have begun, while a reply is awaited. The question begins the first.
     pub reply_gaps: Option<u8>,
     last_sent: Time,
@@ -35,6 +44,8 @@ pub(super) struct Idle {
     pub last_probe: Time,
     /// When a download that has stopped short is asked after.
     stall_check: Time,
+    /// When the last watch left that a balancer has answered.
+    pub watch_answered: Time,
 }
 
 impl Idle {
@@ -49,27 +60,53 @@ impl Idle {
                 .keep_alive
                 .filter(|_| is_client)
                 .unwrap_or(Duration::MAX),
+            hurry: (0, 0),
             since: now,
             sent_since_receive: false,
             awaits_answer: false,
+            is_urgent: false,
             reply_gaps: None,
             last_sent: now,
             last_probe: now,
             stall_check: Time::NEVER,
+            watch_answered: Time::ZERO,
         }
     }
 
-    pub fn set_peer_timeout(&mut self, timeout: Duration) {
-        if !timeout.is_zero() {
-            self.timeout = self.timeout.min(timeout);
+    /// A keep-alive is longer than usual only by what both ends add to the timeout, so that P3 holds.
+    pub fn agree(&mut self, own_extra: Duration, peer: &Parameters) {
+        if peer.idle_timeout_ms > 0 {
+            self.timeout = (self.timeout).min(Duration::from_millis(peer.idle_timeout_ms));
         }
+        let extra = own_extra.min(Duration::from_millis(peer.extra_idle_ms));
         if self.keep_alive != Duration::MAX {
-            self.keep_alive = self.keep_alive.min(self.timeout / 2);
+            let usual = match peer.homing {
+                true => USUAL_KEEP_ALIVE.min(self.timeout / 2),
+                false => self.timeout / 2,
+            };
+            self.keep_alive = self.keep_alive.min(usual + extra);
         }
+        self.timeout = self.timeout.saturating_add(extra);
     }
 
     pub fn ping_at_least_every(&mut self, gap: Duration) {
-        self.keep_alive = self.keep_alive.min(gap);
+        self.hurry = (gap.as_millis() as u16, HURRIED_PINGS);
+    }
+
+    fn keep_alive(&self) -> Duration {
+        match self.hurry {
+            (millis, 1..) => self.keep_alive.min(Duration::from_millis(millis.into())),
+            _ => self.keep_alive,
+        }
+    }
+
+    pub fn keep_alive_at(&self) -> Time {
+        self.last_sent + self.keep_alive()
+    }
+
+    /// When the way to the fleet was last known to work. Only what is heard shows that.
+    pub fn way_shown(&self) -> Time {
+        self.last_sent.min(self.since).max(self.watch_answered)
     }
 
     pub fn since(&self) -> Time {
@@ -101,6 +138,9 @@ impl Idle {
             && (begun == 0 || now >= self.last_sent + self.reply_gap())
         {
             self.reply_gaps = Some(begun + 1);
+        }
+        if now >= self.keep_alive_at() {
+            self.hurry.1 = self.hurry.1.saturating_sub(1);
         }
         // An acknowledgement keeps a NAT binding too, and shows that the peer was just heard.
         self.last_sent = now;
@@ -134,13 +174,19 @@ impl Idle {
         };
         let is_wanted = self.keep_alive != Duration::MAX && !self.sent_since_receive;
         let quick = quick.filter(|_| is_wanted && load(self.last_sent) < Load::Full);
-        // Only what is heard shows that the path works.
-        let quick_at = self.last_sent.min(self.since) + quick.unwrap_or(Duration::MAX);
+        let quick_at = self.way_shown() + quick.unwrap_or(Duration::MAX);
         let quick_at = match load(self.last_sent) {
             Load::Normal => quick_at,
             _ => quick_at.max(spared_until),
         };
-        (self.last_sent + self.keep_alive.min(gap)).min(self.stall_check.min(quick_at))
+        let urgent_at = match self.is_urgent && self.sent_since_receive {
+            true if load(self.last_sent) == Load::Normal => {
+                (self.last_sent + URGENT_GAP).max(self.since + OUTAGE)
+            }
+            _ => Time::NEVER,
+        };
+        let asked_at = self.stall_check.min(quick_at).min(urgent_at);
+        (self.last_sent + self.keep_alive().min(gap)).min(asked_at)
     }
 
     /// When a packet must leave for a dead backend's reset to answer. It need hold only padding:
@@ -185,6 +231,18 @@ impl Idle {
 }
 
 impl super::Connection {
+    pub(crate) fn is_keep_alive_due(&self, now: Time) -> bool {
+        self.close_reason().is_none() && now >= self.idle.keep_alive_at()
+    }
+
+    /// Sends its keep-alive now, if that is at least half due.
+    pub(crate) fn keep_alive_early(&mut self, now: Time) {
+        if self.close_reason().is_none() && now >= self.idle.last_sent + self.idle.keep_alive() / 2
+        {
+            self.ping();
+        }
+    }
+
     /// When it first asked for an answer, if it has heard nothing since.
     pub(crate) fn unanswered_since(&self) -> Option<Time> {
         self.idle.sent_since_receive.then_some(self.idle.since)

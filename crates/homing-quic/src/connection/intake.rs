@@ -86,6 +86,20 @@ impl Connection {
         !self.ping_owed && std::mem::take(&mut self.holdings.awaits_answer)
     }
 
+    /// The number of a short-header packet that is authentic and new, and whether it asks for work.
+    /// One that only answers this end, or closes, finishes work. The packet is not taken.
+    pub(crate) fn look_into(&mut self, now: Time, datagram: &[u8]) -> Option<(u64, bool)> {
+        let mut buffer = [0; crate::MAX_DATAGRAM];
+        let packet = buffer.get_mut(..datagram.len())?;
+        packet.copy_from_slice(datagram);
+        self.unmask_short(&mut [&mut *packet]);
+        let expected = self.data.received.expected();
+        let opened = self.open_short(now, packet, expected)?;
+        let asks = |it: Frame<'_>| it.is_ack_eliciting() && !matches!(it, Frame::PathResponse(_));
+        let asks = (Frames::new(&packet[opened.payload.clone()]).flatten()).any(asks);
+        (opened.number >= expected).then_some((opened.number, asks))
+    }
+
     /// The packet still counts for its path, so that challenges are answered and the session does
     /// not look dead.
     #[cold]

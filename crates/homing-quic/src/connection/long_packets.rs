@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::Connection;
 use super::packet_writer::{Contents, Datagram};
 use super::receive::Envelope;
-use crate::paths::Paths;
 use crate::protection::open;
+#[cfg(feature = "server")]
+use crate::recovery::Delivery;
 use crate::recovery::{Fate, Novelty};
 use crate::wire::frame::kind;
 use crate::wire::header::{Header, LongHeader, MIN_DATAGRAM, TAG_LEN, VERSION_1};
@@ -51,6 +52,30 @@ impl Connection {
                 Ok(())
             }
             _ => Err(DropReason::Unauthentic),
+        }
+    }
+
+    /// Whether a long packet with this fate shows a server where its client may be. Once its keys are gone,
+    /// any does that may be a repeat from a client which has missed the confirmation.
+    #[cfg(feature = "server")]
+    pub(super) fn shows_client(&self, fate: Result<(), DropReason>) -> bool {
+        match self.handshake_done {
+            Some(delivery) => delivery != Delivery::Acked,
+            None => matches!(
+                fate,
+                Ok(()) | Err(DropReason::Duplicate | DropReason::WrongPath)
+            ),
+        }
+    }
+
+    /// If the client's address has changed, what is in flight to the old one is lost.
+    #[cfg(feature = "server")]
+    pub(super) fn follow_handshake(&mut self, envelope: Envelope, unpaid: usize) {
+        if let Some(paths) = self.paths.server()
+            && paths.follow_handshake(envelope.now, envelope.route, unpaid)
+        {
+            self.send_flight_again(Space::Initial);
+            self.send_flight_again(Space::Handshake);
         }
     }
 
@@ -139,16 +164,17 @@ impl Connection {
             self.peer_ids.set_first(header.source);
             self.identity.first_id = header.source;
         }
-        match &mut self.paths {
-            #[cfg(feature = "server")]
-            Paths::Server(paths) => {
-                paths.on_long_packet(envelope.route);
-                if space == Space::Handshake {
-                    paths.on_handshake_packet();
-                    handshake.spaces[Space::Initial as usize] = None;
-                }
+        #[cfg(feature = "server")]
+        if let Some(paths) = self.paths.server() {
+            // Anyone can make an Initial packet, so another address's is read only while the hello lacks a part.
+            let has_hello = handshake.spaces[Space::Handshake as usize].is_some();
+            if space == Space::Initial && has_hello && !paths.is_first_address(envelope.route) {
+                return Err(DropReason::WrongPath);
             }
-            Paths::Client(_) => {}
+            paths.on_long_packet(envelope.route, space == Space::Handshake);
+            if space == Space::Handshake {
+                handshake.spaces[Space::Initial as usize] = None;
+            }
         }
         if let Some(eliciting) = self.read_packet(envelope, space, &opened, packet, |_| {})
             && let Some(packets) = self.packet_space(space)
@@ -206,12 +232,14 @@ impl Connection {
         }
         self.peer_ids.set_first(destination);
         self.recovery.clear_backoff();
-        let frames = self
-            .packet_space(Space::Initial)
-            .map(|initial| initial.sent.take_all_frames());
+        self.send_flight_again(Space::Initial);
+    }
+
+    fn send_flight_again(&mut self, space: Space) {
+        let frames = (self.packet_space(space)).map(|packets| packets.sent.take_all_frames());
         frames
             .into_iter()
             .flatten()
-            .for_each(|frame| self.settle(Space::Initial, frame, Fate::Lost));
+            .for_each(|frame| self.settle(space, frame, Fate::Lost));
     }
 }

@@ -26,6 +26,7 @@ mod timers;
 mod transmit;
 #[cfg(feature = "server")]
 mod valve;
+mod watching;
 
 use std::sync::Arc;
 
@@ -100,6 +101,7 @@ pub struct Connection {
 #[derive(Default)]
 struct Identity {
     first_id: ConnectionId,
+    began: Time,
     resumed: bool,
     alpn: SmallVec<[u8; 16]>,
     /// A thin pointer, since few sessions have one.
@@ -171,6 +173,11 @@ impl Connection {
     /// The first ID that the server issued. Both ends know it, so it names the session in logs.
     pub fn first_id(&self) -> ConnectionId {
         self.identity.first_id
+    }
+
+    /// How long ago the handshake began. A peer that has completed it has run since then.
+    pub fn age(&self, now: Time) -> std::time::Duration {
+        now - self.identity.began
     }
 
     /// How long ago the peer's last packet came.

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use super::Connection;
 use crate::paths::{ClientPaths, FLEET_IS_FULL, PathFrames};
+use crate::planner::Ways;
+use crate::planner::flow::Reading;
 use crate::recovery::{Delivery, Fate, SentFrame, Settled};
-use crate::ways::Ways;
-use crate::ways::flow::Reading;
 use crate::wire::retry::RETRY_REQUEST;
-use crate::{Load, Path, ResetToken, Space, Time};
+use crate::{Doubt, DoubtEnd, Load, Path, Space, Time};
 
 /// A frame with this many bytes of a stream fills a packet of the least size that QUIC needs.
 const FULL_FRAME: u16 = 1100;
@@ -46,6 +46,47 @@ impl Connection {
         self.idle.awaits_answer = is_awaiting && !self.paths.is_server();
     }
 
+    /// Client: says whether data waits that is worth little once it is late. In an outage the session then
+    /// sends a bare packet every 400 ms, in place of its data every 2 s, and so finds the end sooner. Bulk data then waits its turn.
+    pub fn set_urgent(&mut self, is_urgent: bool) {
+        if let Some(paths) = self.paths.client() {
+            self.idle.is_urgent = is_urgent;
+            paths.urgent_until = is_urgent.then(|| paths.urgent_until.unwrap_or(Time::ZERO));
+        }
+    }
+
+    /// Server: says that the client stops each one-way stream that begins with this byte, as one of HTTP/3 does
+    /// for a reserved type. Such streams then take the place of the challenges that keep a stock client
+    /// probing if it moves in a download. Chromium forgets its responses to those.
+    #[cfg(feature = "server")]
+    pub fn nudge_by_streams(&mut self, stream_type: u8) {
+        if let Some(paths) = self.paths.server().filter(|_| !self.homing) {
+            paths.nudges.get_or_insert_default().stream_type = Some(stream_type);
+        }
+    }
+
+    /// Server: opens such a stream if one is due, and finishes the last, which the client may not have stopped.
+    #[cfg(feature = "server")]
+    pub(super) fn nudge(&mut self, now: Time) {
+        let Some(nudges) = self.paths.server().and_then(|it| it.nudges.as_mut()) else {
+            return;
+        };
+        let is_flowing = self.recovery.in_flight() > 0;
+        let due = is_flowing
+            .then(|| nudges.take_stream(now, self.recovery.rtt()))
+            .flatten();
+        let last = nudges.stream.take_if(|_| due.is_some() || !is_flowing);
+        last.inspect(|&it| _ = self.finish(it));
+        if let Some(stream_type) = due
+            && let Some(stream) = self.open(crate::Dir::Uni)
+        {
+            self.set_priority(stream, 1);
+            _ = self.write(stream, &[stream_type]);
+            let nudges = self.paths.server().and_then(|it| it.nudges.as_mut());
+            nudges.into_iter().for_each(|it| it.stream = Some(stream));
+        }
+    }
+
     /// Asks the peer for an acknowledgement.
     pub(crate) fn ping(&mut self) {
         self.ping_owed |= self.confirmed;
@@ -55,6 +96,7 @@ impl Connection {
         self.recovery.least_rtt()
     }
 
+    #[cfg(test)]
     pub(crate) fn last_answer(&self) -> Time {
         let paths = self.paths.as_client();
         paths.map_or(Time::ZERO, ClientPaths::last_answer)
@@ -71,7 +113,7 @@ impl Connection {
         let is_steady = self.recovery.rtt() <= least_rtt * 3 / 2 + STEADY_MARGIN;
         let is_busy = self.fleet_load(now) > Load::Normal;
         if is_busy {
-            ways.be_wary(now);
+            ways.budget.be_wary(now);
         }
         let reading = Reading {
             path,
@@ -81,7 +123,8 @@ impl Connection {
             least_rtt,
             time_of_full_packet: self.recovery.time_of_full_packet(),
             is_narrow: !is_busy && paths.is_narrow(),
-            blames_firewall: !is_busy && is_steady,
+            is_busy,
+            is_steady,
             has_bad_radio: self.recovery.has_bad_radio(),
         };
         ways.on_carried(now, &reading);
@@ -95,10 +138,20 @@ impl Connection {
             .unwrap_or_default()
     }
 
+    /// Client: whether a last search for the server has left no ID for another port.
+    pub(crate) fn has_spent_all_ids(&self) -> bool {
+        self.peer_ids.is_reserve_spent && self.peer_ids.spare() == 0
+    }
+
     /// Client: challenges once from this port. Returns false if it cannot.
     pub(crate) fn check_by(&mut self, now: Time, (path, local): (Path, u32)) -> bool {
-        self.with_client_paths(now, |paths, context| paths.check_by(path, local, context))
-            .unwrap_or(false)
+        let checks = self.with_client_paths(now, |it, context| it.check_by(path, local, context))
+            == Some(true);
+        // A session with no other way runs on this one from now on.
+        if checks && self.active_port().is_none() {
+            self.review_paths(now);
+        }
+        checks
     }
 
     /// Client: challenges from a few more ports of a path, or from many if it is the last search.
@@ -106,14 +159,12 @@ impl Connection {
         self.with_client_paths(now, |it, context| it.check_ports(search, ways, context));
     }
 
-    /// Client: whether a datagram that ends in `tail` is a balancer's doubt about this session's backend.
-    pub(crate) fn take_doubt(&mut self, now: Time, tail: &ResetToken) -> bool {
-        let is_doubt = self.closing.is_none() && self.peer_ids.is_doubt(tail);
-        if is_doubt {
-            self.with_client_paths(now, ClientPaths::on_doubt);
-            self.review_paths(now);
-        }
-        is_doubt
+    /// Client: the doubt about this session's backend that a datagram with this end is, if any.
+    pub(crate) fn take_doubt(&mut self, now: Time, end: &DoubtEnd) -> Option<Doubt> {
+        let doubt = (self.peer_ids.read_doubt(end)).filter(|_| self.closing.is_none())?;
+        self.with_client_paths(now, ClientPaths::on_doubt);
+        self.review_paths(now);
+        Some(doubt)
     }
 
     /// Client: a balancer has said that it cannot reach the backend, which has not answered since.

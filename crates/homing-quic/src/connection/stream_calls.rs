@@ -132,6 +132,19 @@ impl Connection {
         self.streams.consume(id, len);
     }
 
+    /// Lets the peer send up to `window` bytes ahead of the reader, even past `stream_window`, as far as the
+    /// session's window has room. Returns what that adds, which is nothing on a server that is short of memory or
+    /// busy. A [lasting](Self::mark_lasting) stream takes none of that room, and stops at `stream_window`.
+    /// The stream keeps it until it ends.
+    pub fn widen(&mut self, id: StreamId, window: u32) -> u32 {
+        self.streams.widen(id, window)
+    }
+
+    /// The active path's round trip with no queue.
+    pub fn base_rtt(&self) -> std::time::Duration {
+        self.recovery.least_rtt()
+    }
+
     /// Abandons the receiving half. One that is not stopped or read to its end is never freed.
     pub fn stop(&mut self, id: StreamId, code: u64) {
         self.end_question(id);

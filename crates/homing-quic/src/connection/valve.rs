@@ -15,6 +15,16 @@ impl Valve {
     pub fn new(is_open: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Self> {
         Arc::new(Self(Box::new(is_open)))
     }
+
+    pub fn is_open(&self) -> bool {
+        self.0()
+    }
+}
+
+impl std::fmt::Debug for Valve {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Valve").field(&self.is_open()).finish()
+    }
 }
 
 impl Connection {
@@ -25,7 +35,7 @@ impl Connection {
     /// Whether it has a valve, and that is shut.
     #[inline]
     pub fn is_shut(&self) -> bool {
-        self.valve.as_ref().is_some_and(|valve| !valve.0())
+        self.valve.as_ref().is_some_and(|valve| !valve.is_open())
     }
 
     #[inline]

@@ -1,14 +1,13 @@
 //! The one owner of a silent session's fate.
 //!
 //! While its phone has a path, a silent session is searching by itself, has a working successor that
-//! finds it ports and bears witness in its [vigil](super::vigil), or has a dial for one under way.
+//! finds it ports for its [vigil](crate::planner::vigil), or has a dial for one under way.
 //! None of that waits for the application. See `journal/liveness.md`.
 
-use super::race::Goal;
-use super::vigil::Vigil;
-use super::{Dialer, Dialled, FALSE_ALARM_DELAY, Role};
-use crate::ways::budget::FALSE_ALARM;
-use crate::{Kind, Time};
+use super::{Dialer, Dialled, Role};
+use crate::planner::Ways;
+use crate::planner::vigil::{Step, Vigil};
+use crate::{CloseReason, Connection, Kind, Time};
 
 impl Dialer {
     /// Whether an older session is silent. If the current one is closed then, another is dialled.
@@ -31,43 +30,15 @@ impl Dialer {
 
     /// Dials while a silent session has no successor, and stops if it is heard again.
     pub(super) fn mind_silence(&mut self, now: Time) {
-        self.is_doubt_heeded &= self.is_for_silence;
-        let Some(slot) = self.unaided().map(|place| &self.slots[place]) else {
-            return self.end_silence(now);
-        };
-        let silent = &slot.connection;
-        let due = match self.goal {
-            // Its successor has ended, perhaps because the fleet turns the application away.
-            Goal::Satisfied if slot.role == Role::Former => {
-                self.is_doubt_heeded = silent.is_doubted();
-                now + self.backoff.pause_after_session(now)
-            }
-            // That dial is the application's own.
-            Goal::DialAt(_) if slot.role == Role::Former && !self.is_for_silence => return,
-            // A doubt shows that the network works, so earlier silences and failures say nothing.
-            Goal::Satisfied | Goal::DialAt(_) if silent.is_doubted() && !self.is_doubt_heeded => {
-                self.is_doubt_heeded = true;
-                self.backoff.forgive();
-                now
-            }
-            Goal::Satisfied => {
-                let is_ample = self.ways.budget.is_ample() && !silent.is_patient();
-                // Searches that find nothing are no cause to wait, since a dead balancer brings those too.
-                let has_cause = self.ways.is_wary(now) || self.is_crowded(now);
-                let is_wary = has_cause && !(is_ample || silent.awaits_a_port());
-                self.backoff.forgive();
-                if is_wary {
-                    self.put_off_until = now + FALSE_ALARM_DELAY;
-                }
-                now + FALSE_ALARM_DELAY * u32::from(is_wary)
-            }
-            _ => return,
-        };
-        (self.goal, self.is_for_silence) = (Goal::DialAt(due), true);
+        let sight = self.sight(now);
+        self.dial.mind_silence(now, sight, &self.ways);
+        if sight.silent.is_none() {
+            self.end_silence(now);
+        }
     }
 
     fn end_silence(&mut self, now: Time) {
-        if !self.is_for_silence {
+        if !self.dial.is_for_silence() {
             return;
         }
         let has_current = self.slots.iter().any(|it| it.role == Role::Current);
@@ -80,9 +51,8 @@ impl Dialer {
                     Kind::of(it.1) == Kind::Udp
                         && self.networks_without_udp().all(|id| id != it.0.network)
                 });
-                if is_by_udp && !self.is_doubt_heeded {
-                    self.ways.be_wary(now);
-                    self.ways.budget.spend(FALSE_ALARM);
+                if is_by_udp {
+                    self.dial.on_heard_by_udp(now, &mut self.ways);
                 }
             }
         }
@@ -98,17 +68,62 @@ impl Dialer {
                 slot.vigil = None;
                 continue;
             }
-            let witness = current
+            let successor = current
                 .and_then(|current| newer.get_mut(current.checked_sub(index + 1)?))
                 .map(|slot| &mut *slot.connection)
-                .filter(|witness| witness.is_established());
+                .filter(|successor| successor.is_established());
             if slot.role == Role::Former {
-                slot.connection.set_superseded(now, witness.is_some());
+                slot.connection.set_superseded(now, successor.is_some());
                 slot.vigil.get_or_insert(Vigil::new(now));
             }
             if let Some(vigil) = &mut slot.vigil {
-                vigil.keep(now, &mut slot.connection, witness, &mut self.ways);
+                keep(
+                    now,
+                    vigil,
+                    (&mut slot.connection, successor),
+                    &mut self.ways,
+                );
             }
         }
+    }
+}
+
+/// Challenges `silent` again or closes it, if that is due. `successor` is the newer session, if that is open.
+fn keep(
+    now: Time,
+    vigil: &mut Vigil,
+    (silent, successor): (&mut Connection, Option<&mut Connection>),
+    ways: &mut Ways,
+) {
+    let is_successor_heard = successor.as_ref().is_some_and(|it| !it.is_silent());
+    let check = match vigil.poll(now, is_successor_heard, silent.has_spent_all_ids(), ways) {
+        Some(Step::Check(check)) => check,
+        Some(Step::GiveUp) => return silent.give_up(now, CloseReason::Superseded),
+        None => return,
+    };
+    // A full fleet sheds padded challenges first, so none may be padded.
+    if let Some(successor) = &successor {
+        silent.learn_load(now, successor);
+    }
+    let shared = successor.as_ref().and_then(|it| it.answered_port());
+    let shared = shared.filter(|&port| silent.check_by(now, port));
+    let own = silent.active_port().filter(|_| shared.is_none());
+    if let Some(port) = own {
+        silent.check_by(now, port);
+    }
+    if check
+        .doubting_port
+        .is_some_and(|port| silent.check_by(now, port))
+    {
+        vigil.on_returned(&check);
+    }
+    if let Some((path, _)) = shared.or(own)
+        && (check.is_doubt_recent || successor.is_some())
+    {
+        silent.check_ports(now, (path, check.last_rounds), ways);
+    }
+    // An idle successor must notice if its own way fails, since it looks for another for both.
+    if let Some(successor) = successor.filter(|_| is_successor_heard) {
+        successor.ping();
     }
 }

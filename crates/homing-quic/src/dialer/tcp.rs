@@ -4,13 +4,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::race::Goal;
 use super::{Dialer, Role};
-use crate::ways::{Standing, UDP_HEAD_START, Udp};
+use crate::planner::{PortStatus, Udp};
 use crate::{Kind, Time};
-
-/// TCP on each further path waits this much longer.
-const TCP_TURN: Duration = Duration::from_secs(1);
 
 impl Dialer {
     /// A TCP port that the driver should connect to a bridge, on the path that
@@ -23,6 +19,12 @@ impl Dialer {
                 .any(|it| it.is_held() && it.connection.uses_path(port))
         };
         self.ways.take_tcp_dial(is_held)
+    }
+
+    /// Says of each of these [networks](crate::Path::network) whether it is metered, in place of what
+    /// was said before. A dial gives UDP longer on one that is, and a phone always watches on one that is not.
+    pub fn set_metered(&mut self, networks: impl IntoIterator<Item = (u32, bool)>) {
+        self.ways.metered = networks.into_iter().collect();
     }
 
     /// This TCP port waits for a proxy, or for a better bridge than one that has accepted. The
@@ -82,47 +84,47 @@ impl Dialer {
         (networks.into_iter()).for_each(|network| self.ways.firewalls.suspect(network));
     }
 
+    /// The networks on which UDP worked when they were last tried. With those above, there are 16 at most.
+    pub fn networks_with_udp(&self) -> impl Iterator<Item = u32> {
+        self.ways.firewalls.sound()
+    }
+
+    /// Restores what an earlier start has found, so that dials there give UDP longer before they try TCP.
+    pub fn set_networks_with_udp(&mut self, networks: impl IntoIterator<Item = u32>) {
+        (networks.into_iter()).for_each(|network| self.ways.firewalls.recall_sound(network));
+    }
+
     /// Tells the list how the sessions and the dial are faring.
     pub(super) fn tend_bridges(&mut self, now: Time) {
-        let mut standings = SmallVec::<[Standing; 8]>::new();
+        let mut statuses = SmallVec::<[PortStatus; 8]>::new();
         let current = self.current().and_then(|number| self.session(number));
         for slot in self.slots.iter().filter(|it| it.role != Role::Released) {
             // An older session's silence is its backend's while a newer one is heard, and a
             // handshake's counts as the dial's.
-            let counts = |it: &Standing| match (slot.role, Kind::of(it.port)) {
+            let counts = |it: &PortStatus| match (slot.role, Kind::of(it.port)) {
                 (Role::Current, _) => true,
                 (Role::Former, kind) => {
                     current.is_none_or(|it| it.is_silent() && kind == Kind::Udp)
                 }
                 (_, kind) => kind == Kind::Tcp,
             };
-            standings.extend(slot.connection.standings().map(|it| Standing {
+            statuses.extend(slot.connection.statuses().map(|it| PortStatus {
                 since: if counts(&it) { it.since } else { Time::NEVER },
+                searched_at_rtt: (it.searched_at_rtt).map(|_| slot.connection.least_rtt()),
                 ..it
             }));
         }
-        let is_dialing = match self.goal {
-            Goal::Satisfied => false,
-            Goal::Racing(race) => !race.answered,
-            Goal::DialAt(_) | Goal::Restart => true,
-        };
-        let paths = self.choice.for_dials().zip(0..);
-        for (path, rank) in paths.filter(|_| is_dialing) {
-            standings.push(Standing {
-                path,
-                port: path.name,
-                is_new: true,
-                since: self.dial_began,
-                limit: UDP_HEAD_START + TCP_TURN * rank,
-            });
+        if let Some(since) = self.dial.unanswered_since() {
+            let paths = self.choice.for_dials().zip(0..);
+            statuses.extend(paths.map(|(path, rank)| self.ways.dial_status(path, rank, since)));
         }
         // A full fleet is as slow by any way.
         if self.is_crowded(now) {
-            standings.iter_mut().for_each(|it| it.since = Time::NEVER);
+            statuses.iter_mut().for_each(|it| it.since = Time::NEVER);
         }
         let leader = self.leader();
         let rtt = leader.map_or(Duration::ZERO, |it| self.slots[it].connection.least_rtt());
-        if self.ways.tend_bridges(now, rtt, &standings)
+        if self.ways.tend_bridges(now, rtt, &statuses)
             && let Some(leader) = leader
         {
             self.slots[leader].connection.ping();

@@ -7,7 +7,7 @@ use crate::range_set::{RangeSet, RareRanges};
 use crate::recovery::{Fate, SentFrame, SentFrames};
 use crate::wire::frame::kind;
 use crate::wire::varint::Writer;
-use crate::{ConnectionId, ErrorCode, ResetToken, TransportError, doubt_token};
+use crate::{ConnectionId, Doubt, DoubtEnd, ErrorCode, ResetToken, TransportError};
 
 /// Gaps in the retired numbers, beyond those that held IDs leave, that reordering could explain.
 const MAX_GAPS: usize = 64;
@@ -99,6 +99,12 @@ impl PeerIds {
             .iter()
             .find(|held| held.sequence == sequence)
             .map(|held| held.id)
+    }
+
+    /// An ID and its reset token.
+    pub fn with_token(&self, sequence: u64) -> Option<(ConnectionId, ResetToken)> {
+        let held = self.held.iter().find(|held| held.sequence == sequence)?;
+        Some((held.id, held.token?))
     }
 
     fn copy_oldest(&mut self) {
@@ -201,8 +207,8 @@ impl PeerIds {
         is_among(tail, self.tokens())
     }
 
-    pub fn is_doubt(&self, tail: &ResetToken) -> bool {
-        is_among(tail, self.tokens().map(|token| doubt_token(&token)))
+    pub fn read_doubt(&self, end: &DoubtEnd) -> Option<Doubt> {
+        self.tokens().filter_map(|it| Doubt::read(end, &it)).min()
     }
 
     /// Only the tokens of IDs that are in use count (RFC 9000 §10.3.1).

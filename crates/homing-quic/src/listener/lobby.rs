@@ -4,11 +4,11 @@
 //! of them than the worker can take would fill its socket, and hold up every session. A Retry is
 //! cheap, so a client that finds the lobby long gets one at once, which says when to return.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use super::shares::{Origin, Shares, is_spent};
-use super::{Appointments, Listener};
+use super::{Appointments, HandshakeName, Listener};
 use crate::wire::header::MIN_DATAGRAM;
 use crate::{DropReason, Ecn, IdIssuer, Route, Time};
 
@@ -29,6 +29,8 @@ const PACE_SAMPLES: u32 = 64;
 
 pub(super) struct Lobby {
     waiting: VecDeque<Waiting>,
+    /// The handshakes that have yet to begin.
+    names: HashSet<HandshakeName>,
     bytes: usize,
     /// Bytes, by the address that their Retry token proves.
     proven: Shares,
@@ -41,6 +43,9 @@ pub(super) struct Lobby {
 
 struct Waiting {
     came: Time,
+    name: HandshakeName,
+    /// Another datagram of its handshake was waiting when it came.
+    follows: bool,
     route: Route,
     ecn: Ecn,
     proven: Option<Origin>,
@@ -51,6 +56,7 @@ impl Lobby {
     fn new() -> Self {
         Self {
             waiting: VecDeque::new(),
+            names: HashSet::new(),
             bytes: 0,
             proven: Shares::default(),
             next_turn: Time::ZERO,
@@ -69,15 +75,21 @@ impl Lobby {
         (self.waiting.front()).is_some_and(|first| now - first.came > LONG)
     }
 
-    /// How long the sender of a first packet that is turned away should wait.
-    pub fn book(&mut self, now: Time) -> Duration {
-        self.appointments.book(now, self.pace.0, self.is_long(now))
+    pub fn has(&self, name: &HandshakeName) -> bool {
+        self.names.contains(name)
+    }
+
+    /// How long the sender of a first packet that is turned away should wait. If the links are short of room,
+    /// they carry one handshake in each `link_gap`.
+    pub fn book(&mut self, now: Time, link_gap: Option<Duration>) -> Duration {
+        let own_gap = self.is_long(now).then_some(self.pace.0);
+        (own_gap.max(link_gap)).map_or(Duration::ZERO, |gap| self.appointments.book(now, gap, true))
     }
 
     pub fn enter(
         &mut self,
         now: Time,
-        route: Route,
+        (name, route): (HandshakeName, Route),
         ecn: Ecn,
         is_proven: bool,
         datagram: &[u8],
@@ -95,6 +107,8 @@ impl Lobby {
         }
         self.waiting.push_back(Waiting {
             came: now,
+            name,
+            follows: !self.names.insert(name),
             route,
             ecn,
             proven,
@@ -106,6 +120,9 @@ impl Lobby {
     fn leave(&mut self) -> Option<Waiting> {
         let next = self.waiting.pop_front()?;
         self.bytes -= next.datagram.len();
+        if !next.follows {
+            self.names.remove(&next.name);
+        }
         if let Some(origin) = next.proven {
             self.proven.remove(origin, next.datagram.len());
         }
@@ -142,6 +159,11 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         if caught_up || now >= lobby.next_turn {
             lobby.next_turn = now + LONGEST_GAP;
             for _ in 0..A_TURN {
+                // A repeat must not begin again a handshake that has ended while it waited.
+                let is_spent = |it: &Waiting| it.follows && !self.handshakes.contains_key(&it.name);
+                while lobby.waiting.front().is_some_and(is_spent) {
+                    lobby.leave();
+                }
                 if let Some(mut next) = lobby.serve(now)
                     && let Err(reason) = self.deliver(now, next.route, next.ecn, &mut next.datagram)
                 {

@@ -14,6 +14,9 @@ pub(super) type Keys = SmallVec<[u32; MOST]>;
 impl<I: IdIssuer + ?Sized> Listener<I> {
     /// Makes receiving these datagrams cheaper, and changes nothing.
     pub fn look_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        if self.governor.is_skipping() {
+            return;
+        }
         let mut last = None;
         let ids = datagrams.take(MOST).filter_map(short_id);
         let ids = ids.filter(|&id| last.replace(id) != Some(id));

@@ -75,7 +75,7 @@ const SHARED_UPLOADS_PART: usize = 8;
 /// What one packet can add to a gateway's stream, by doubling its buffer.
 const LARGEST_GROWTH: usize = 128 << 10;
 
-/// Past this part of the budget, the ledger is kept up to date at each step.
+/// Past this part of the budget, the accounts are kept up to date at each step.
 const FILLING_PART: usize = 4;
 
 /// However much is stuck, memory is not short until the rest takes this part of the budget.
@@ -163,7 +163,7 @@ impl Holders {
 }
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct Usage {
     /// The bytes in all sessions' buffers.
     pub buffers: usize,
     /// The part of `buffers` that evicted sessions hold.
@@ -196,7 +196,7 @@ pub(super) struct Ledger {
     is_overdrawn: bool,
 }
 
-impl Ledger {
+impl Usage {
     /// What handshakes hold beyond the strangers' part.
     fn lent(&self, budget: usize) -> usize {
         self.handshakes.saturating_sub(budget / STRANGERS_PART)
@@ -381,14 +381,14 @@ impl Ledger {
 
 impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn is_short_of_memory(&self) -> bool {
-        self.ledger.is_short(self.config.memory)
+        self.usage.is_short(self.config.memory)
     }
 
     /// The [`load`](Self::load) to tell operators. A worker that is holding back its
     /// gateways' clients is busy too, though its other sessions need not take turns.
     pub(super) fn reported_load(&self) -> Load {
         let budget = self.config.memory;
-        match self.ledger.is_nearly_full(budget) && self.ledger.of_gateways > budget / 2 {
+        match self.usage.is_nearly_full(budget) && self.usage.of_gateways > budget / 2 {
             true => self.load().max(Load::Busy),
             false => self.load(),
         }
@@ -401,8 +401,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     /// The further ones that fit in what is free now.
     pub(super) fn lendable_handshakes(&self) -> usize {
-        let free = self.ledger.free_below(LENDING_EIGHTHS, self.config.memory);
-        free.saturating_sub(self.ledger.handshakes_excess) / HANDSHAKE_BYTES
+        let free = self.usage.free_below(LENDING_EIGHTHS, self.config.memory);
+        free.saturating_sub(self.usage.handshakes_excess) / HANDSHAKE_BYTES
     }
 
     /// Whether so many packets could take a gateway's client past its share, so that each must be
@@ -411,15 +411,15 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     pub(super) fn could_overfill(&self, key: u32, packets: usize) -> bool {
         let budget = self.config.memory;
         matches!(self.slots[key as usize].charge.account, Account::Gateway(_))
-            && self.ledger.evictable(budget) + packets * LARGEST_GROWTH > self.ledger.room(budget)
+            && self.usage.evictable(budget) + packets * LARGEST_GROWTH > self.usage.room(budget)
     }
 
     /// Comes before a session is given packets.
     #[inline]
     pub(super) fn ration_intake(&mut self, key: u32) {
         let slot = &mut self.slots[key as usize];
-        (slot.session).set_intake(self.ledger.intake(slot.charge.account, self.config.memory));
-        self.ledger.is_overdrawn |= slot.session.starves_a_reader();
+        (slot.session).set_intake(self.usage.intake(slot.charge.account, self.config.memory));
+        self.usage.is_overdrawn |= slot.session.starves_a_reader();
     }
 
     /// Sessions are charged when they have sent. Near the limits that is too late, since a batch of
@@ -433,7 +433,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     }
 
     fn is_filling(&self) -> bool {
-        self.ledger.buffers > self.config.memory / FILLING_PART
+        self.usage.buffers > self.config.memory / FILLING_PART
     }
 
     /// A gateway's many tasks may all run before any session sends, and each must see what the others took.
@@ -453,18 +453,18 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     /// Finds the sessions that have fallen silent, unless it has done so lately.
     pub(super) fn call_roll(&mut self, now: Time) {
-        if now < self.ledger.roll_called + ROLL_CALL {
+        if now < self.usage.roll_called + ROLL_CALL {
             return;
         }
-        self.ledger.roll_called = now;
-        self.ledger.silent_before = Time::ZERO + (now - Time::ZERO).saturating_sub(SILENCE);
+        self.usage.roll_called = now;
+        self.usage.silent_before = Time::ZERO + (now - Time::ZERO).saturating_sub(SILENCE);
         let holders = (self.slots.iter()).filter(|(_, it)| it.charge.buffers > it.charge.stuck);
         for key in holders.map(|(key, _)| key as u32).collect::<Vec<_>>() {
             self.charge(key);
         }
     }
 
-    /// Brings the ledger up to date with what a session holds now.
+    /// Brings the accounts up to date with what a session holds now.
     #[inline]
     pub(super) fn charge(&mut self, key: u32) {
         let slot = &mut self.slots[key as usize];
@@ -475,7 +475,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             slot.session.discard_if_closed();
         }
         let held = slot.session.footprint();
-        let is_silent = slot.session.is_unheard_since(self.ledger.silent_before);
+        let is_silent = slot.session.is_unheard_since(self.usage.silent_before);
         let units =
             |bytes| u32::try_from(bytes / SESSION_BYTES * SESSION_BYTES).unwrap_or(u32::MAX);
         let buffers = units(held.unread + held.in_transit + held.standing);
@@ -501,53 +501,53 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         };
         if charge != slot.charge {
             let old = std::mem::replace(&mut slot.charge, charge);
-            self.ledger.replace(old, charge, self.config.memory);
+            self.usage.replace(old, charge, self.config.memory);
         }
-        let (ledger, budget) = (&self.ledger, self.config.memory);
-        (slot.session).set_upload_share(ledger.upload_share_kib(charge, budget));
+        let (usage, budget) = (&self.usage, self.config.memory);
+        (slot.session).set_upload_share(usage.upload_share_kib(charge, budget));
         if is_gateway || slot.session.lasting_bytes() > 0 || slot.session.is_memory_tight() {
-            let is_in_spell = !is_gateway && ledger.last_tight.is_some();
-            (slot.session.streams).set_tight(is_in_spell || ledger.is_nearly_full(budget));
+            let is_in_spell = !is_gateway && usage.last_tight.is_some();
+            (slot.session.streams).set_tight(is_in_spell || usage.is_nearly_full(budget));
         }
         if is_gateway {
-            slot.session.set_restraint(ledger.restraint(charge, budget));
+            slot.session.set_restraint(usage.restraint(charge, budget));
         }
     }
 
     pub(super) fn discharge(&mut self, key: u32) {
         let old = std::mem::take(&mut self.slots[key as usize].charge);
-        (self.ledger).replace(old, Charge::default(), self.config.memory);
+        (self.usage).replace(old, Charge::default(), self.config.memory);
     }
 
     /// Closes sessions until every limit is kept.
     #[inline]
     pub(super) fn keep_budget(&mut self, now: Time) {
-        if self.ledger.of_gateways > 0 || self.ledger.all_held_since.is_some() {
-            self.ledger.time_holding(now, self.config.memory);
+        if self.usage.of_gateways > 0 || self.usage.all_held_since.is_some() {
+            self.usage.time_holding(now, self.config.memory);
         }
-        self.ledger.last_tight = match self.ledger.is_nearly_full(self.config.memory) {
+        self.usage.last_tight = match self.usage.is_nearly_full(self.config.memory) {
             true => Some(now),
-            false => self.ledger.last_tight.filter(|&it| now < it + TIGHT_SPELL),
+            false => self.usage.last_tight.filter(|&it| now < it + TIGHT_SPELL),
         };
-        if self.ledger.is_overdrawn {
+        if self.usage.is_overdrawn {
             self.call_roll(now);
             self.shed_lasting();
             self.evict_starving(now);
             self.evict_worst(now);
-            self.ledger.is_overdrawn = false;
+            self.usage.is_overdrawn = false;
         }
     }
 
     /// Resets the largest lasting streams of those who are past a limit, until an eighth of it is free.
     #[cold]
     fn shed_lasting(&mut self) {
-        let (budget, ledger) = (self.config.memory, &self.ledger);
-        let room = ledger.most(budget);
-        let is_worker_over = ledger.pressing(budget) > room;
+        let (budget, usage) = (self.config.memory, &self.usage);
+        let room = usage.most(budget);
+        let is_worker_over = usage.pressing(budget) > room;
         let mut streams = Vec::new();
         for (key, slot) in self.slots.iter().filter(|it| it.1.charge.stuck > 0) {
-            let (account, limit) = (slot.charge.holder(), ledger.limit(slot.charge, budget));
-            if is_worker_over || ledger.held(account) > limit {
+            let (account, limit) = (slot.charge.holder(), usage.limit(slot.charge, budget));
+            if is_worker_over || usage.held(account) > limit {
                 let large =
                     (slot.session.streams.sheddable()).filter(|it| it.0 > IDLE_STREAM_BYTES);
                 streams.extend(large.map(|(bytes, id)| (bytes, key as u32, id, account, limit)));
@@ -555,8 +555,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         }
         streams.sort_by_key(|it| Reverse(it.0));
         for (_, key, id, account, limit) in streams {
-            if self.ledger.held(account) > limit / 8 * 7
-                || (is_worker_over && self.ledger.pressing(budget) > room / 8 * 7)
+            if self.usage.held(account) > limit / 8 * 7
+                || (is_worker_over && self.usage.pressing(budget) > room / 8 * 7)
             {
                 self.slots[key as usize].session.streams.shed(id);
                 self.charge(key);
@@ -578,10 +578,10 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
     /// It frees an eighth more than it must, so that it seldom has to look through the sessions.
     #[cold]
     fn evict_worst(&mut self, now: Time) {
-        let (budget, ledger) = (self.config.memory, &self.ledger);
-        let room = ledger.most(budget);
-        let is_worker_over = ledger.pressing(budget) > room;
-        let is_clogged = is_worker_over && ledger.stuck > budget / 2;
+        let (budget, usage) = (self.config.memory, &self.usage);
+        let room = usage.most(budget);
+        let is_worker_over = usage.pressing(budget) > room;
+        let is_clogged = is_worker_over && usage.stuck > budget / 2;
         // While most of the budget is stuck, those that are making progress are not the cause.
         let weight = |charge: Charge| match is_clogged {
             true => charge.stuck as usize,
@@ -594,7 +594,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let weights = if is_clogged {
             &weights
         } else {
-            &ledger.accounts
+            &usage.accounts
         };
         let mut suspects = Vec::new();
         for (key, slot) in self
@@ -603,8 +603,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             .filter(|(_, slot)| !slot.charge.is_evicted)
         {
             let Charge { account, .. } = slot.charge;
-            let (bytes, limit) = (slot.charge.bytes(), ledger.limit(slot.charge, budget));
-            let held = ledger.held(account).max(bytes);
+            let (bytes, limit) = (slot.charge.bytes(), usage.limit(slot.charge, budget));
+            let held = usage.held(account).max(bytes);
             if (held > limit && bytes > 0) || (is_worker_over && slot.charge.buffers > 0) {
                 let bytes = weight(slot.charge);
                 let held = weights.held(account).max(bytes);
@@ -621,13 +621,13 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
             let most = match account {
                 // Their limit moves with the loan.
                 Account::Stranger => {
-                    let limit = self.ledger.limit(self.slots[key as usize].charge, budget);
+                    let limit = self.usage.limit(self.slots[key as usize].charge, budget);
                     limit - budget / STRANGERS_PART / 8
                 }
                 _ => limit / 8 * 7,
             };
-            if self.ledger.held(account) > most
-                || (is_worker_over && self.ledger.pressing(budget) > room / 8 * 7)
+            if self.usage.held(account) > most
+                || (is_worker_over && self.usage.pressing(budget) > room / 8 * 7)
             {
                 self.evict(now, key);
             }
@@ -636,7 +636,7 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
 
     pub(crate) fn evict(&mut self, now: Time, key: u32) {
         let session = &mut self.slots[key as usize].session;
-        self.ledger.evictions += u64::from(session.close_reason().is_none());
+        self.usage.evictions += u64::from(session.close_reason().is_none());
         session.evict(now);
         self.charge(key);
         self.touch(key);

@@ -141,6 +141,24 @@ impl Streams {
         }
     }
 
+    pub fn widen(&mut self, id: StreamId, wanted: u32) -> u32 {
+        let Some(index) = self.find(id) else { return 0 };
+        let stream = &mut self.table[index];
+        let (before, receive) = (stream.receive.credit.window(), &mut stream.receive);
+        let is_short = self.is_tight || (self.is_server && self.is_busy);
+        if is_short || !receive.is_arriving() {
+            return 0;
+        }
+        let (credit, session) = (&mut receive.credit, &mut self.receive_credit);
+        match stream.is_lasting {
+            true => self.windows.widen_apart_to(credit, wanted, session),
+            false => self.windows.lend_up_to(credit, wanted),
+        }
+        let loan = receive.credit.window() - before;
+        self.review(index);
+        loan
+    }
+
     pub fn stop(&mut self, id: StreamId, code: u64) {
         let Some(index) = self.find(id) else { return };
         self.take_shed(index);

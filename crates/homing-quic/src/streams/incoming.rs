@@ -35,7 +35,9 @@ impl Streams {
         if is_upload && receive.credit.used() > before {
             self.upload_advanced = now;
         }
-        let is_lending = !(self.is_server && self.is_busy);
+        // A lasting stream that filled its first window in a moment's queue would keep that for as long as its reader paused.
+        let is_spared = is_lasting && !self.is_tight;
+        let is_lending = !(self.is_server && self.is_busy) || is_spared;
         if receive.state == ReceiveState::Open && !receive.size_known && is_lending {
             let (stream, session) = (&mut receive.credit, &mut self.receive_credit);
             match is_lasting {
@@ -153,4 +155,27 @@ impl Streams {
         }
         Ok(self.find(id))
     }
+}
+
+#[cfg(all(test, feature = "server"))]
+#[test]
+fn a_busy_server_widens_only_lasting_streams_and_only_while_it_has_memory() {
+    let window = |is_lasting: bool, is_tight| {
+        let mut streams = Streams::new(true, &crate::TransportConfig::default());
+        let (id, now) = (StreamId::new(false, crate::Dir::Bidi, 0), crate::Time::ZERO);
+        streams.on_data(now, id, 0, &[b"a"], false).unwrap();
+        if is_lasting {
+            streams.mark_lasting(id);
+        }
+        streams.set_busy(true);
+        streams.set_tight(is_tight);
+        streams.on_data(now, id, 1, &[&[7; 60_000]], false).unwrap();
+        streams.table[0].receive.credit.window() >> 10
+    };
+    let windows = [
+        window(true, false),
+        window(true, true),
+        window(false, false),
+    ];
+    assert_eq!(windows, [256, 70, 70]);
 }

@@ -125,12 +125,12 @@ impl Streams {
         (self.table.iter()).any(|it| it.is_lasting && it.owed() == super::Owed::Bytes)
     }
 
-    /// How much has come on all streams, if a lasting one is open. A gateway's two-way ones all count.
+    /// How much has passed either way on all streams, if a lasting one is open. A gateway's two-way ones all count.
     #[cfg(feature = "server")]
     pub fn relayed_bytes(&self, is_gateway: bool) -> Option<u64> {
         let mut streams = self.table.iter();
         let relays = streams.any(|it| it.is_lasting || (is_gateway && it.id.dir() == Dir::Bidi));
-        relays.then(|| self.receive_credit.used())
+        relays.then(|| self.receive_credit.used() + (self.send_limit - self.send_credit))
     }
 
     pub fn lasting(&self) -> usize {

@@ -102,7 +102,6 @@ impl ReceiveHalf {
     }
 
     /// Whether bytes are still to come. The last may have overtaken others, which come unasked.
-    #[cfg(feature = "server")]
     pub fn is_arriving(&self) -> bool {
         self.state == ReceiveState::Open && !self.size_known
     }

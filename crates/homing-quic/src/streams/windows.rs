@@ -14,7 +14,7 @@ const FULL_WINDOWS: u32 = 2;
 /// Faster than slow start, yet a stream borrows only in proportion to what it has carried.
 const GROWTH: u32 = 4;
 
-/// The widest window of a server's lasting stream, since the peer may open many.
+/// The widest that a server's lasting stream grows by itself, since the peer may open many.
 const LASTING_ON_SERVER: u32 = 256 << 10;
 
 #[derive(Debug)]
@@ -89,8 +89,19 @@ impl Windows {
             u32::MAX
         };
         let window = stream.window();
-        let wanted = window.saturating_mul(GROWTH).min(self.largest).min(most);
-        if wanted > window && stream.used() > u64::from(window / 2) {
+        if stream.used() > u64::from(window / 2) {
+            self.widen_apart_to(stream, window.saturating_mul(GROWTH).min(most), session);
+        }
+    }
+
+    pub(super) fn widen_apart_to(
+        &mut self,
+        stream: &mut Credit,
+        wanted: u32,
+        session: &mut Credit,
+    ) {
+        let wanted = wanted.min(self.largest);
+        if wanted > stream.window() {
             self.resize_apart(stream, wanted, session);
         }
     }
@@ -106,9 +117,16 @@ impl Windows {
     #[inline]
     pub(super) fn lend(&mut self, stream: &mut Credit) {
         let window = stream.window();
-        let wanted = window.saturating_mul(GROWTH).min(self.largest);
-        let loan = self.unlent.min(wanted - window);
-        if loan > 0 && !stream.is_frozen() && stream.used() > u64::from(window / 2) {
+        if stream.used() > u64::from(window / 2) {
+            self.lend_up_to(stream, window.saturating_mul(GROWTH).min(self.largest));
+        }
+    }
+
+    #[inline]
+    pub(super) fn lend_up_to(&mut self, stream: &mut Credit, wanted: u32) {
+        let window = stream.window();
+        let loan = self.unlent.min(wanted.saturating_sub(window));
+        if loan > 0 && !stream.is_frozen() {
             self.unlent -= loan;
             stream.set_window(window + loan);
         }

@@ -98,7 +98,7 @@ fn another_port_outruns_the_second_session_if_one_balancer_is_at_fault() {
 }
 
 #[test]
-fn doubts_alone_close_a_session_after_about_twelve_seconds() {
+fn long_doubts_close_a_session_after_about_twelve_seconds() {
     let mut fleet = doubting();
     fleet.cut_off = [true; 2];
     fleet.write(200);
@@ -124,14 +124,16 @@ fn a_doubted_backend_that_is_silent_for_eight_seconds_at_a_time_keeps_its_sessio
 }
 
 #[test]
-fn lost_coverage_between_doubts_starts_their_count_again() {
+fn a_waking_that_a_phone_has_missed_without_coverage_still_counts() {
     let mut fleet = doubting();
     fleet.cut_off = [true; 2];
     let finished = fleet.write(200);
     fleet.run(7000);
     fleet.loses = Box::new(|_, _| true);
-    fleet.run(30_000);
-    fleet.loses = Box::new(|_, _| false);
+    fleet.run(500);
+    fleet.cut_off[0] = false;
+    fleet.run(29_500);
+    (fleet.cut_off[0], fleet.loses) = (true, Box::new(|_, _| false));
     fleet.run(8000);
     fleet.cut_off[0] = false;
     assert!(fleet.await_event(1000, finished).is_some());
@@ -139,14 +141,64 @@ fn lost_coverage_between_doubts_starts_their_count_again() {
 
 #[test]
 fn no_session_is_closed_before_many_ports_have_been_tried() {
-    for doubts in [false, true] {
-        for count in [1, 4, 9, 15, 24] {
-            let mut fleet = Fleet::connect();
-            fleet.doubts = doubts;
-            miss_by_ports(&mut fleet, count);
-            let finished = fleet.write(200);
-            let found = fleet.await_event(14_000, finished);
-            assert!(found.is_some(), "{count} ports, doubts: {doubts}");
+    for count in [1, 4, 9, 15, 24] {
+        let mut fleet = doubting();
+        miss_by_ports(&mut fleet, count);
+        let finished = fleet.write(200);
+        assert!(fleet.await_event(14_000, finished).is_some(), "{count}");
+    }
+}
+
+#[test]
+fn balancers_that_miss_a_backend_in_silence_end_no_session() {
+    for count in [1, 4, 9, 15, 24] {
+        let mut fleet = Fleet::connect();
+        miss_by_ports(&mut fleet, count);
+        let finished = fleet.write(200);
+        // Without a long doubt, ports leave the IDs that are kept for moves.
+        if count > 9 {
+            assert_eq!(fleet.await_event(60_000, Event::Closed), None, "{count}");
+            fleet.misses_first = Box::new(|_, _| false);
+            assert!(fleet.await_event(1000, finished).is_some(), "{count}");
+        } else {
+            assert!(fleet.await_event(14_000, finished).is_some(), "{count}");
+        }
+    }
+}
+
+/// Every other port leads to a balancer that is cut off, and says that the backend has long been silent.
+#[test]
+fn a_plain_doubt_overrules_long_ones() {
+    let mut fleet = doubting();
+    fleet.misses_first = Box::new(|port, _| (port >> 24) % 2 == 0);
+    let finished = fleet.write(200);
+    for _ in 0..3 {
+        fleet.cut_off = [true; 2];
+        fleet.run(7000);
+        fleet.loses = Box::new(|_, _| true);
+        fleet.run(100);
+        fleet.cut_off[0] = false;
+        fleet.run(1);
+        fleet.loses = Box::new(|_, _| false);
+    }
+    assert!(!fleet.has_raised(finished));
+    assert!(fleet.await_event(3000, finished).is_some());
+}
+
+#[test]
+fn a_long_doubt_is_a_plain_one_with_a_mark_that_only_its_id_has() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for trigger_len in 26..100 {
+        let (token, other, noise) = rng.random();
+        for kind in [Doubt::Plain, Doubt::Long] {
+            let mut buffer = [0; 43];
+            let len = (kind.write(trigger_len, &token, &noise, &mut buffer)).unwrap();
+            assert!(len < trigger_len && buffer[..len].ends_with(&doubt_token(&token)));
+            let mut end = *buffer[..len].last_chunk().unwrap();
+            assert_eq!(Doubt::read(&end, &token), Some(kind));
+            assert_eq!(Doubt::read(&end, &other), None);
+            end[rng.random_range(0..8)] ^= 1;
+            assert_eq!(Doubt::read(&end, &token), Some(Doubt::Plain));
         }
     }
 }
@@ -228,16 +280,13 @@ fn a_lossy_path_that_hides_a_backends_waking_does_not_end_its_session() {
 }
 
 #[test]
-fn a_round_in_which_most_checks_are_lost_is_no_evidence() {
-    hide_a_waking_after_losses(false);
+fn a_path_that_loses_only_the_answers_of_a_waking_ends_no_session() {
+    for on_own_port in [None, Some(false), Some(true)] {
+        hide_a_waking_after_losses(on_own_port);
+    }
 }
 
-#[test]
-fn a_path_that_has_lost_doubts_is_forgiven_no_round() {
-    hide_a_waking_after_losses(true);
-}
-
-fn hide_a_waking_after_losses(on_own_port: bool) {
+fn hide_a_waking_after_losses(on_own_port: Option<bool>) {
     for waking in 60..69 {
         let mut fleet = doubting();
         let (_, own) = fleet.first().active_port().unwrap();
@@ -246,7 +295,7 @@ fn hide_a_waking_after_losses(on_own_port: bool) {
         for tenth in 0..145 {
             let is_awake = (waking..waking + 10).contains(&tenth);
             let is_lossy = (30..50).contains(&tenth);
-            fleet.loses_up = Box::new(move |port, _| is_lossy && (port == own) == on_own_port);
+            fleet.loses_up = Box::new(move |port, _| is_lossy && Some(port == own) == on_own_port);
             fleet.loses_down = Box::new(move |_, _| is_awake);
             fleet.cut_off = [!is_awake, true];
             fleet.run(100);
@@ -273,19 +322,88 @@ fn a_session_outlives_a_move_that_finds_its_ids_spent_on_a_last_search() {
 }
 
 /// Three ports of five lead to a balancer that has hung, and the other backend refuses a second session.
+fn mostly_silent(seed: u64) -> Fleet {
+    let mut fleet = doubting();
+    fleet.cut_off[0] = true;
+    fleet.backends[1].set_accepting(false);
+    fleet.loses = Box::new(move |port, _| {
+        StdRng::seed_from_u64(seed << 32 | u64::from(port)).random_ratio(3, 5)
+    });
+    fleet.write(200);
+    fleet
+}
+
 #[test]
 fn a_phone_that_hears_one_balancer_gives_up_though_most_are_silent() {
     let closes_after = |seed: u64| {
-        let mut fleet = doubting();
-        fleet.cut_off[0] = true;
-        fleet.backends[1].set_accepting(false);
-        fleet.loses = Box::new(move |port, _| {
-            StdRng::seed_from_u64(seed << 32 | u64::from(port)).random_ratio(3, 5)
-        });
-        fleet.write(200);
+        let mut fleet = mostly_silent(seed);
         fleet.await_event(36_000, Event::Closed)
     };
     let times = Vec::from_iter((0..100).map(closes_after));
     let is_in_time = |it: &Option<u64>| it.is_some_and(|ms| ms < 15_000);
     assert!(times.iter().all(is_in_time), "{times:?}");
+}
+
+/// The phone stands still for 2 s. It may take that much longer, and start its count again.
+#[test]
+fn a_phone_that_was_stalled_returns_to_the_balancer_that_doubts() {
+    let closes_after = |seed: u64| {
+        let mut fleet = mostly_silent(seed);
+        fleet.run(2000 + 97 * seed);
+        fleet.is_frozen = true;
+        fleet.run(2000);
+        fleet.is_frozen = false;
+        fleet.await_event(30_000, Event::Closed)
+    };
+    let times = Vec::from_iter((0..80).map(closes_after));
+    let is_in_time = |it: &Option<u64>| it.is_some_and(|ms| ms < 15_000);
+    assert!(times.iter().all(is_in_time), "{times:?}");
+}
+
+/// The balancers that reach the backend go away for 8 s, and leave one that has long been cut off from it.
+#[test]
+fn long_doubts_end_no_session_that_has_not_been_silent_for_as_long() {
+    let mut fleet = doubting();
+    fleet.doubts_all = true;
+    let (_, own) = fleet.first().active_port().unwrap();
+    fleet.misses_first = Box::new(move |port, _| port == own);
+    fleet.write(200);
+    fleet.run(15_000);
+    fleet.misses_first = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    fleet.run(8000);
+    fleet.misses_first = Box::new(|_, _| false);
+    assert!(fleet.await_event(1000, finished).is_some());
+}
+
+/// Such a path may have lost all that a balancer which reaches the backend has passed on.
+#[test]
+fn a_path_that_loses_three_rounds_of_doubts_starts_their_count_again() {
+    for (gaps, gap, in_time) in [(1, 900, 11_000..14_000), (3, 1800, 14_000..20_000)] {
+        let mut fleet = doubting();
+        fleet.cut_off = [true; 2];
+        fleet.write(200);
+        for _ in 0..gaps {
+            fleet.run(2400 - gap);
+            fleet.loses = Box::new(|_, _| true);
+            fleet.run(gap);
+            fleet.loses = Box::new(|_, _| false);
+        }
+        let closed = 2400 * gaps + fleet.await_event(20_000, Event::Closed).unwrap();
+        assert!(in_time.contains(&closed), "{gaps}: {closed}");
+    }
+}
+
+#[test]
+fn lost_coverage_between_long_doubts_starts_their_count_again() {
+    let mut fleet = doubting();
+    fleet.misses_first = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    fleet.run(7000);
+    fleet.loses = Box::new(|_, _| true);
+    fleet.run(30_000);
+    fleet.loses = Box::new(|_, _| false);
+    fleet.run(8000);
+    fleet.misses_first = Box::new(|_, _| false);
+    assert!(fleet.await_event(1000, finished).is_some());
 }

@@ -96,7 +96,7 @@ impl Story {
 fn a_dead_session_closes_whatever_befalls_its_phone_and_its_successors() {
     for seed in seeds() {
         let mut story = Story::new(seed);
-        story.fleet.cut_off[0] = true;
+        (story.fleet.cut_off[0], story.fleet.doubts) = (true, true);
         story.fleet.write(200);
         for _ in 0..story.rng.random_range(1..12) {
             story.run_for(0..3000);
@@ -147,15 +147,30 @@ fn a_living_session_outlasts_short_cuts_whose_gaps_its_phone_has_missed() {
 }
 
 #[test]
-fn a_healthy_second_session_makes_up_for_doubts_that_come_and_go() {
+fn a_second_sessions_answers_and_plain_doubts_end_nothing() {
+    for doubts in [false, true] {
+        let mut fleet = Fleet::connect();
+        (fleet.doubts, fleet.are_balancers_old) = (doubts, true);
+        fleet.cut_off[0] = true;
+        let finished = fleet.write(200);
+        fleet.run(1000);
+        assert!(fleet.dialer.current() > Some(SessionNumber(0)));
+        assert_eq!(fleet.await_event(60_000, Event::Closed), None);
+        fleet.cut_off[0] = false;
+        assert!(fleet.await_event(1000, finished).is_some());
+    }
+}
+
+#[test]
+fn a_dead_session_that_no_balancer_doubts_ends_at_its_idle_timeout() {
     let mut fleet = Fleet::connect();
     fleet.cut_off[0] = true;
     fleet.write(200);
-    for turn in 0..10 {
-        fleet.doubts = turn % 2 == 0;
-        fleet.run(1500);
-    }
-    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::Superseded));
+    fleet.await_event(181_000, Event::Closed);
+    assert_eq!(
+        fleet.first().close_reason(),
+        Some(&CloseReason::IdleTimeout)
+    );
 }
 
 #[test]

@@ -114,6 +114,8 @@ fn a_rebinding_by_one_minimal_packet_draws_a_small_challenge_and_bulk_data_a_pad
         challenges.iter().map(|sent| sent.1).collect()
     };
     assert_eq!(sizes(&world), [33, 33]);
+    // Otherwise a download draws challenges of its own.
+    world.server.session().nudge_by_streams(0x21);
     world.echo(50_000);
     assert_eq!(sizes(&world), [33, 33, 1200]);
     assert_eq!(

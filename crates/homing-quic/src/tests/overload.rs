@@ -578,7 +578,8 @@ fn while_the_fleet_is_full_an_answer_passes_updates_and_all_arrive_afterwards() 
     assert!(crowd.phones[39].0.accept(Dir::Uni).is_some());
     assert_eq!(crowd.phones[39].0.fleet_load(crowd.now), Load::Full);
     let wait = crowd.phones[39].0.queue_wait(crowd.now);
-    assert_eq!(wait, Duration::from_millis(3 * 64));
+    // The peak of 120 ms and 300 ms more, rounded down to what a frame can say.
+    assert_eq!(wait, Duration::from_millis(2 * 3 * 64));
 
     queue_for(&mut crowd, 0, 3000);
     assert_eq!((updated(&crowd), crowd.stats().load), (39, Load::Normal));

@@ -226,6 +226,7 @@ fn a_narrow_path_with_no_standby_is_reported_and_still_carries_small_messages() 
 #[test]
 fn a_vanished_backend_is_replaced_in_a_second_and_its_session_closed_within_fifteen() {
     let mut fleet = Fleet::connect();
+    fleet.doubts = true;
     fleet.cut_off[0] = true;
     fleet.write(200);
     assert!(
@@ -387,8 +388,8 @@ fn a_session_outlasts_a_silence_that_begins_with_a_burst_of_moves() {
 }
 
 #[test]
-fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_while() {
-    let (mut fleet, _) = out_of_ids_with_a_standby(false, 40);
+fn a_session_with_no_id_stays_open_while_it_has_a_path_though_another_works() {
+    let (mut fleet, finished) = out_of_ids_with_a_standby(false, 40);
     (fleet.cut_off[0], fleet.placed_on) = (true, 1);
     fleet.loses = Box::new(|port, _| path_of(port) != 39);
     let is_spent = |it: &Fleet| {
@@ -404,8 +405,26 @@ fn a_session_with_no_id_and_a_dead_standby_ends_once_another_has_worked_for_a_wh
     fleet.loses = Box::new(|port, _| path_of(port) != 40);
     let is_followed = |it: &Fleet| it.dialer.current() > FIRST;
     assert!(fleet.run_until(60_000, is_followed).is_some());
-    assert!(fleet.await_event(11_000, Event::Closed) > Some(9000));
-    assert_eq!(fleet.first().close_reason(), Some(&CloseReason::OutOfIds));
+    assert_eq!(fleet.await_event(30_000, Event::Closed), None);
+    (fleet.cut_off[0], fleet.loses) = (false, Box::new(|_, _| false));
+    assert!(fleet.await_event(3000, finished).is_some());
+}
+
+#[test]
+fn paths_that_outlast_a_handshakes_first_answer_and_no_more_get_none_of_the_last_ids() {
+    let mut fleet = Fleet::connect();
+    fleet.loses = Box::new(|_, _| true);
+    let finished = fleet.write(200);
+    for name in 1..100 {
+        if name == 30 {
+            fleet.loses = Box::new(|_, _| false);
+        }
+        fleet.dialer.path_lost(fleet.now, name - 1);
+        fleet.dialer.migrate(fleet.now, path(name));
+        fleet.run(60);
+    }
+    assert_eq!(fleet.first().close_reason(), None);
+    assert!(fleet.await_event(7000, finished).is_some());
 }
 
 #[test]
@@ -596,26 +615,6 @@ fn a_phone_repeats_nothing_until_it_has_had_time_to_cross_the_queue_that_it_was_
 }
 
 #[test]
-fn a_phone_that_was_turned_away_still_follows_a_message_up_in_time_for_a_reset() {
-    let mut fleet = Fleet::connect();
-    let (id, route) = (fleet.first().first_id(), fleet.first().route());
-    let issuer = fleet.backends[0].issuer();
-    let serial = issuer.recognise(id.first_chunk().unwrap()).unwrap();
-    let mut notice =
-        crate::wire::notice::write(&issuer.mint(serial).unwrap().1, Default::default(), 0);
-    (fleet
-        .dialer
-        .receive(fleet.now, route, Ecn::NotEct, &mut notice))
-    .unwrap();
-    fleet.cut_off[0] = true;
-    fleet.write(200);
-    fleet.run(650);
-    let before = fleet.sent;
-    fleet.run(350);
-    assert!(fleet.sent > before, "P2 is broken");
-}
-
-#[test]
 fn a_phone_that_knows_the_fleet_is_full_still_asks_in_time_for_a_vanished_backends_reset() {
     let mut fleet = Fleet::connect();
     let now = fleet.now;
@@ -687,7 +686,7 @@ fn a_quiet_phone_leaves_a_port_once_the_server_has_had_to_probe_it() {
 #[test]
 fn a_backend_that_sends_but_cannot_receive_is_as_silent_as_any() {
     let mut fleet = Fleet::connect();
-    fleet.deaf[0] = true;
+    (fleet.deaf[0], fleet.doubts) = (true, true);
     let id = fleet.backends[0].sessions().next().unwrap().0;
     let far = fleet.backends[0].session_mut(id).unwrap();
     let stream = far.open(Dir::Uni).unwrap();
@@ -802,4 +801,35 @@ fn a_full_fleets_phone_never_holds_the_message_that_a_rebinding_may_wait_on() {
         fleet.sent > before
     };
     assert_eq!([10, 10, 0, 10].map(&mut is_sent_after), [true; 4]);
+}
+
+/// The last search has spent every ID, and a balancer that has not missed the backend for so long overrules
+/// the close. The phone then moves once. Gives how the session fares within 30 s of its backend's return.
+fn after_an_overruled_last_search(is_old_network_dead: bool) -> Option<Event> {
+    let mut fleet = Fleet::connect();
+    (fleet.doubts, fleet.cut_off[0]) = (true, true);
+    let finished = fleet.write(200);
+    let is_spent = |it: &Fleet| {
+        (it.dialer.session(SessionNumber(0))).is_some_and(|it| it.stats().spare_ids == 0)
+    };
+    assert!(fleet.run_until(15_000, is_spent).is_some());
+    fleet.are_balancers_old = true;
+    fleet.run(1000);
+    fleet.dialer.migrate(fleet.now, path(CELL));
+    fleet.loses = Box::new(move |port, _| is_old_network_dead && path_of(port) != CELL);
+    fleet.run(if is_old_network_dead { 3000 } else { 20_000 });
+    fleet.cut_off[0] = false;
+    let fate = |it: &Fleet| {
+        [finished, Event::Closed]
+            .into_iter()
+            .find(|&event| it.has_raised(event))
+    };
+    fleet.run_until(30_000, |it| fate(it).is_some());
+    fate(&fleet)
+}
+
+#[test]
+fn a_session_with_no_id_is_closed_only_if_its_ports_are_dead() {
+    assert_eq!(after_an_overruled_last_search(true), Some(Event::Closed));
+    assert!(after_an_overruled_last_search(false).is_some_and(|it| it != Event::Closed));
 }

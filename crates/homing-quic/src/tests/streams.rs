@@ -307,3 +307,75 @@ fn a_writer_that_waited_while_memory_was_tight_is_woken_whoever_asks_about_its_r
     world.run(500);
     assert!(world.phone.events.contains(&Event::Writable(id)));
 }
+
+/// Each of four streams has 100 kB, and they share 1 MB more.
+fn with_1_mb_to_share() -> TransportConfig {
+    TransportConfig {
+        stream_window: 100_000,
+        session_window: 1_400_000,
+        max_bidi_streams: 4,
+        max_uni_streams: 0,
+        ..TransportConfig::default()
+    }
+}
+
+/// What the server holds of a stream that it does not read, once its writer can send no more.
+fn held_unread(world: &mut World, id: StreamId) -> usize {
+    for _ in 0..3000 {
+        _ = world.phone.session.write(id, &[7; 60_000]);
+        world.run(1);
+    }
+    world.server.session().peek(id).unwrap().len()
+}
+
+#[test]
+fn a_widened_stream_takes_what_is_shared_and_repays_it_at_its_end() {
+    let (mut world, first) = manual(with_1_mb_to_share());
+    let second = world.phone.session.open(Dir::Bidi).unwrap();
+    assert_eq!(
+        [first, second].map(|it| held_unread(&mut world, it)),
+        [100_000; 2]
+    );
+    let loans = [first, second].map(|it| world.server.session().widen(it, 800_000));
+    assert_eq!(loans, [700_000, 300_000]);
+    let held = [first, second].map(|it| held_unread(&mut world, it));
+    assert_eq!(held, [800_000, 400_000]);
+
+    world.server.session().stop(first, 0);
+    world.server.session().streams.set_tight(true);
+    assert_eq!(world.server.session().widen(second, 2_000_000), 0);
+    world.server.session().streams.set_tight(false);
+    assert_eq!(world.server.session().widen(second, 2_000_000), 700_000);
+}
+
+#[test]
+fn a_lasting_stream_is_widened_up_to_the_stream_window() {
+    let (mut world, id) = manual(TransportConfig::default());
+    world.phone.session.mark_lasting(id);
+    _ = world.phone.session.write(id, &[7]);
+    world.run(100);
+    world.server.session().mark_lasting(id);
+    assert_eq!(held_unread(&mut world, id), 256 << 10);
+    assert_eq!(
+        world.server.session().widen(id, u32::MAX),
+        (3 << 20) - (256 << 10)
+    );
+    assert_eq!(held_unread(&mut world, id), 3 << 20);
+}
+
+#[test]
+fn idle_streams_leave_their_shares_of_the_flight_to_a_busy_one() {
+    let mut setup = Setup::new(200);
+    setup.client = with_1_mb_to_share();
+    let mut world = setup.connect();
+    world.server.echoes = false;
+    let [busy, ..] = [(); 8].map(|()| world.phone.session.open(Dir::Bidi).unwrap());
+    let mut most = 0;
+    for _ in 0..5000 {
+        _ = world.phone.session.write(busy, &[7; 60_000]);
+        most = most.max(world.phone.session.unacknowledged(busy));
+        world.server.session().consume(busy, usize::MAX);
+        world.run(1);
+    }
+    assert_eq!(most, 1_000_000);
+}

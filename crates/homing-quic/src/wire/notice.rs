@@ -1,8 +1,9 @@
-//! Notices: how a balancer that is past its capacity says so to a phone that it turns away.
+//! Notices: how a node that is past its capacity says so to a phone that it turns away.
 //!
-//! One looks like a stateless reset, so other clients ignore it. After a first byte and two of noise
-//! come the milliseconds to wait, and then a tag over those. The tag's key is the reset token of the
-//! ID that the phone used, or for a first packet the ID itself.
+//! One looks like a stateless reset, so other clients ignore it. After a first byte come two that echo
+//! the refused datagram, the milliseconds to wait, and then a tag over those. The wait is odd if the
+//! session's owner names it. The tag's key is the reset token of the ID that the phone used, or for a
+//! first packet the ID itself.
 
 use std::time::Duration;
 
@@ -13,7 +14,53 @@ use super::header::{FIXED_BIT, LONG_FORM};
 
 pub const LEN: usize = 21;
 
-/// `noise` must look random.
+/// Who has refused a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum By {
+    /// The session's own worker, which is therefore alive.
+    Owner,
+    Balancer,
+}
+
+/// What a datagram is for, and so what its refusal holds up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A message or a challenge. Everything waits.
+    Question,
+    /// Only bulk data waits.
+    Bulk,
+    /// An acknowledgement. Nothing waits.
+    Other,
+}
+
+/// Two bytes of a datagram's authentication tag, which nobody can foresee.
+pub(crate) type Echo = [u8; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Notice {
+    pub echo: Echo,
+    pub wait: Duration,
+    pub by: By,
+}
+
+/// The notice that refuses this datagram, as it came off the wire.
+pub fn refuse(key: &[u8; 16], datagram: &[u8], wait: Duration, by: By) -> [u8; LEN] {
+    let millis = u16::from_be_bytes(to_millis(wait)) & !1 | u16::from(by == By::Owner);
+    write(key, from_millis(millis.to_be_bytes()), noise(datagram))
+}
+
+pub(crate) fn echo(datagram: &[u8]) -> Echo {
+    let [_, a, b, _] = noise(datagram).to_be_bytes();
+    [a, b]
+}
+
+fn noise(datagram: &[u8]) -> u32 {
+    datagram
+        .last_chunk()
+        .map_or(0, |it| u32::from_le_bytes(*it))
+}
+
+/// `noise` must look random, and its middle is the echo.
 pub fn write(key: &[u8; 16], wait: Duration, noise: u32) -> [u8; LEN] {
     let [first, a, b, _] = noise.to_be_bytes();
     let [c, d] = to_millis(wait);
@@ -25,9 +72,17 @@ pub fn write(key: &[u8; 16], wait: Duration, noise: u32) -> [u8; LEN] {
 
 /// The wait, if the datagram is a notice under this key.
 pub fn read(key: &[u8; 16], datagram: &[u8; LEN]) -> Option<Duration> {
+    open(key, datagram).map(|it| it.wait)
+}
+
+pub(crate) fn open(key: &[u8; 16], datagram: &[u8; LEN]) -> Option<Notice> {
     let [_, a, b, c, d, ref tail @ ..] = *datagram;
     verify_slices_are_equal(tail, &tag(key, [a, b, c, d])).ok()?;
-    Some(from_millis([c, d]))
+    Some(Notice {
+        echo: [a, b],
+        wait: from_millis([c, d]),
+        by: if d & 1 == 1 { By::Owner } else { By::Balancer },
+    })
 }
 
 fn tag(key: &[u8; 16], body: [u8; 4]) -> [u8; 16] {

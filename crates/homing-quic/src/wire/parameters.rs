@@ -19,6 +19,10 @@ const URGENT: u64 = 0x3d48_4f4f;
 
 /// An integer: the bytes that an upload may send before its first turn. Its sender knows LOAD.
 const HEAD_START: u64 = 0x3d48_4f50;
+/// An integer: milliseconds. If both ends send it, they add the smaller to the idle timeout.
+const EXTRA_IDLE: u64 = 0x3d48_4f57;
+/// An integer: the milliseconds of a round trip that a client has found too long for the usual waits.
+const SLOW_RTT: u64 = 0x3d48_4f59;
 
 /// What one end declares in its handshake.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +43,8 @@ pub struct Parameters {
     pub homing_revision: u64,
     pub urgent: bool,
     pub head_start: u64,
+    pub extra_idle_ms: u64,
+    pub slow_rtt_ms: u64,
     pub initial_source_id: Option<ConnectionId>,
     pub original_destination_id: Option<ConnectionId>,
     pub retry_source_id: Option<ConnectionId>,
@@ -65,6 +71,8 @@ impl Default for Parameters {
             homing_revision: 0,
             urgent: false,
             head_start: 0,
+            extra_idle_ms: 0,
+            slow_rtt_ms: 0,
             initial_source_id: None,
             original_destination_id: None,
             retry_source_id: None,
@@ -117,7 +125,7 @@ impl Parameters {
         buffer[..len].to_vec()
     }
 
-    fn integers(&mut self) -> [(u64, &mut u64); 13] {
+    fn integers(&mut self) -> [(u64, &mut u64); 15] {
         [
             (0x01, &mut self.idle_timeout_ms),
             (0x03, &mut self.max_udp_payload),
@@ -132,6 +140,8 @@ impl Parameters {
             (0x0e, &mut self.id_limit),
             (HOMING_REVISION, &mut self.homing_revision),
             (HEAD_START, &mut self.head_start),
+            (EXTRA_IDLE, &mut self.extra_idle_ms),
+            (SLOW_RTT, &mut self.slow_rtt_ms),
         ]
     }
 

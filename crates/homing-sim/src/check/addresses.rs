@@ -1,4 +1,4 @@
-//! P6: a ledger for each address of the bytes from it and to it, and of who has proved it.
+//! P6: an account for each address of the bytes from it and to it, and of who has proved it.
 
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -16,10 +16,10 @@ const AMPLIFICATION: u64 = 3;
 const SENDERS_KEPT: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Addresses(FxHashMap<SocketAddrV4, Ledger>);
+pub(super) struct Addresses(FxHashMap<SocketAddrV4, Account>);
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct Account {
     bytes_in: u64,
     bytes_out: u64,
     /// The attacker sends from here, and no phone does.
@@ -49,11 +49,11 @@ impl Addresses {
         forged: bool,
         session: Option<SessionId>,
     ) {
-        let ledger = self.0.entry(from).or_default();
-        ledger.bytes_in += len as u64;
-        ledger.forged = forged;
+        let account = self.0.entry(from).or_default();
+        account.bytes_in += len as u64;
+        account.forged = forged;
         if let Some(session) = session {
-            ledger.note_sender(session);
+            account.note_sender(session);
         }
     }
 
@@ -64,11 +64,11 @@ impl Addresses {
         to: SocketAddrV4,
         len: usize,
         results: &mut Results,
-    ) -> &Ledger {
-        let ledger = self.0.entry(to).or_default();
-        ledger.bytes_out += len as u64;
-        let (bytes_in, bytes_out) = (ledger.bytes_in, ledger.bytes_out);
-        if ledger.forged {
+    ) -> &Account {
+        let account = self.0.entry(to).or_default();
+        account.bytes_out += len as u64;
+        let (bytes_in, bytes_out) = (account.bytes_in, account.bytes_out);
+        if account.forged {
             let attack = &mut results.attack;
             attack.bytes_out += len as u64;
             attack.worst_ratio = attack
@@ -78,13 +78,13 @@ impl Addresses {
             results.traffic.datagrams_out += 1;
             results.traffic.bytes_out += len as u64;
         }
-        if !ledger.validated {
+        if !account.validated {
             results.check(
                 Promise::P6,
                 at,
                 bytes_out <= AMPLIFICATION * bytes_in,
                 || {
-                    let kind = if ledger.forged {
+                    let kind = if account.forged {
                         "forged"
                     } else {
                         "unvalidated"
@@ -93,26 +93,28 @@ impl Addresses {
                 },
             );
         }
-        ledger
+        account
     }
 
     pub fn validate(&mut self, address: SocketAddrV4, session: SessionId) {
-        let ledger = self.0.entry(address).or_default();
-        ledger.validated = true;
-        ledger.note_sender(session).validated = true;
+        let account = self.0.entry(address).or_default();
+        account.validated = true;
+        account.note_sender(session).validated = true;
     }
 
     /// The sessions whose packets came from an address, latest first.
     pub fn senders(&self, address: SocketAddrV4) -> impl Iterator<Item = Sender> {
-        self.0.get(&address).into_iter().flat_map(Ledger::senders)
+        self.0.get(&address).into_iter().flat_map(Account::senders)
     }
 
     pub fn is_validated(&self, address: SocketAddrV4) -> bool {
-        self.0.get(&address).is_some_and(|ledger| ledger.validated)
+        self.0
+            .get(&address)
+            .is_some_and(|account| account.validated)
     }
 }
 
-impl Ledger {
+impl Account {
     /// Latest first.
     pub fn senders(&self) -> impl Iterator<Item = Sender> {
         self.senders.iter().rev().copied()

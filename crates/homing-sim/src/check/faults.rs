@@ -391,6 +391,16 @@ impl FaultLog {
         spans.any(|span| span.fault == Fault::Degraded)
     }
 
+    /// Whether a fault that stops traffic began on any other balancer in this time.
+    pub fn another_balancer_failed(&self, balancer: u32, from: Duration, until: Duration) -> bool {
+        let others = (0..self.balancers.len() as u32).filter(|it| *it != balancer);
+        let mut spans = others.flat_map(|it| self.during(Node::Balancer(it), from, until));
+        spans.any(|span| {
+            use Fault::{Apart, Cut, Dead, Paused};
+            span.from >= from && matches!(span.fault, Dead | Paused | Cut | Apart)
+        })
+    }
+
     /// Whether, from some time in a partial cut, the backend's traffic or just its `heartbeats`
     /// reached no balancer for longer than P3 covers. Its own silence may make up part of that time.
     fn out_of_reach(&self, backend: u32, cut: &Span, until: Duration, heartbeats: bool) -> bool {

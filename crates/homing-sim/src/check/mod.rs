@@ -6,16 +6,15 @@
 //! | P1 | A byte that is not the one written, or an update that is missing or repeated. |
 //! | P2 | A late close, unless the phone first lost a packet or its path, or met a failed balancer. |
 //! | P3 | The end of a session that no death, long silence or lost coverage excuses, and that the application did not choose. One may make way if its successor has been welcomed, no photo is cut off, and its owner has run for a minute. |
-//! | P4 | Three packets, 500 ms apart, that healthy nodes took and did not answer. On the virtual clock, also any wrong routing decision. |
+//! | P4 | Three packets, 500 ms apart, that healthy nodes took and neither answered nor refused with a notice. On the virtual clock, also any wrong routing decision. |
 //! | P5 | An ID issued twice, or two IDs in a row of one session that agree in 7 of their 16 hidden bytes. |
 //! | P6 | A datagram that takes the bytes sent to an unvalidated address past 3 times the bytes from it. |
 //! | P7 | Any frame but a probe, padding or an acknowledgement, sent to an address that has not answered a challenge. |
 //! | P8 | A late handover, or a pause of a photo after one, that met no loss, stall, full queue or failed node. Its round trip is the longest that its own packets met. |
 //! | P9 | An ID sent on two paths or ports, or a session that runs out of IDs before 17 paths in a row have been silent. |
 //! | P10 | A photo with a receipt that the store does not hold whole at the end. |
+//! | P11 | In the overload that a scenario declares: too little work done, slow moves while photos or new sessions could wait, or slow moves afterwards. At any time, more datagrams from unanswered ports than a phone's budget allows. |
 //! | P12 | A small update that is late or never read, though one of its phone's paths was sound and no node had failed lately. |
-//!
-//! P11 has no checker. `scenarios/failures/run.py` and `bench/overload/run.py` print its figures.
 //!
 //! Each shard has one [`Judge`]. Every `at` is the time since the scenario's time 0. All traffic
 //! from and to one address, real or forged, must pass through the same shard.
@@ -30,6 +29,8 @@ mod groups;
 mod handover;
 mod holes;
 mod ids;
+mod orphans;
+mod overload;
 mod photos;
 mod pings;
 mod receipts;
@@ -37,6 +38,7 @@ pub mod results;
 mod session;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod updates;
 mod wire;
 
@@ -50,8 +52,10 @@ use smallvec::SmallVec;
 pub use distribution::Distribution;
 pub use facts::*;
 pub use groups::{GroupResults, Usage};
+pub(crate) use handover::ALLOWANCE;
 pub use receipts::Receipt;
 pub use results::{Promise, Results};
+pub use twins::{Crossing, HandoverId, Timed};
 pub use updates::{PathRecord, Wait};
 pub use wire::{Decrypt, Keys};
 
@@ -60,6 +64,7 @@ use addresses::Addresses;
 use faults::FaultLog;
 use handover::{Handover, Outcome};
 use ids::Ids;
+use orphans::Custody;
 use photos::Uploads;
 use pings::Pings;
 use session::Session;
@@ -83,6 +88,8 @@ pub struct Judge {
     results: Results,
     /// Phones hold too few IDs to survive [`SILENT_PATHS_SURVIVED`].
     shallow_pool: bool,
+    /// No node has a reason to refuse a packet, so a notice is no answer.
+    has_endless_cpu: bool,
     /// The session that ended last was on a stopping backend, and could be told so in time.
     last_end_was_in_reach: bool,
     /// If it was on a stopping backend, until when its photos could use the grace period.
@@ -94,6 +101,7 @@ pub struct Judge {
     load_end: Option<Duration>,
     pings_awaited: usize,
     last_told_full: Option<Duration>,
+    crossings: Option<Vec<Crossing>>,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -117,6 +125,9 @@ struct Phone {
     stale_since: Option<Duration>,
     /// When it lost its only session, until it has another.
     offline_since: Option<Duration>,
+    /// When it began the first of the handshakes that it still waits for.
+    dialling_since: Option<Duration>,
+    custody: Custody,
 }
 
 impl Judge {
@@ -127,6 +138,11 @@ impl Judge {
     /// Phones were set to hold this many IDs. With few, P9 lets them run out.
     pub fn expect_id_pool(&mut self, ids: u32) {
         self.shallow_pool = ids <= SILENT_PATHS_SURVIVED;
+    }
+
+    /// The nodes' work takes no time.
+    pub fn expect_endless_cpu(&mut self) {
+        self.has_endless_cpu = true;
     }
 
     /// The fleet has this many nodes at time 0.
@@ -181,6 +197,8 @@ impl Judge {
             has_reached_bridge: false,
             stale_since: None,
             offline_since: None,
+            dialling_since: None,
+            custody: Custody::default(),
         });
     }
 
@@ -207,9 +225,14 @@ impl Judge {
     pub fn session_started(&mut self, at: Duration, id: SessionId, owner: u32) {
         let phone = &mut self.phones[id.phone as usize];
         phone.open(at, id.serial, self.shallow_pool);
+        if let Some(since) = phone.dialling_since.take() {
+            self.results.handshake.record(at.saturating_sub(since));
+        }
         if let Some(since) = phone.offline_since.take() {
             self.results.reconnect.record(at.saturating_sub(since));
+            self.results.step(at).reconnections += 1;
         }
+        (phone.custody).pass_to(at, owner, &self.faults, &mut self.results);
         if let Some((session, _)) = phone.watch(id.serial) {
             session.owner = Some(owner);
             self.results.sessions.started += 1;
@@ -235,6 +258,9 @@ impl Judge {
             .position(|session| session.serial == id.serial)
         {
             let session = phone.sessions.remove(index);
+            if !phone.sessions.is_empty() && phone.sessions.iter().all(|it| it.owner.is_some()) {
+                phone.dialling_since = None;
+            }
             self.last_end_made_way = ending == Ending::Drained
                 && session.may_make_way(at, &self.faults)
                 && (phone.sessions.iter()).any(|it| it.serial > id.serial && it.owner.is_some());
@@ -293,6 +319,9 @@ impl Judge {
     pub fn probe_written(&mut self, at: Duration, id: SessionId, probe: u64, path: NewPath) {
         let phone = &mut self.phones[id.phone as usize];
         if let Some(kind) = phone.moving.take() {
+            if kind == MoveKind::Hard && at > phone.last_move {
+                phone.custody.lacked_coverage = at;
+            }
             phone.stale_since = Some(at);
             phone.handover = Some(Box::new(Handover::new(
                 at,
@@ -519,6 +548,7 @@ impl Judge {
             phone.end_handover(at, Outcome::RunEnded, &self.faults, &mut self.results);
             self.results.untimed_moves += u64::from(phone.moving.is_some());
             phone.pings.give_up(phone.group, &mut self.results);
+            (phone.custody).finish(at, &self.faults, &mut self.results);
             if phone.offline_since.is_some() {
                 self.results.reconnect.record_infinite();
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
-use super::{Distribution, GroupResults, Load};
+use super::{Distribution, GroupResults, Load, Timed};
 use crate::scenario::GroupId;
 
 /// The length of one step of [`Results::timeline`].
@@ -33,11 +33,12 @@ pub enum Promise {
     P8,
     P9,
     P10,
+    P11,
     P12,
 }
 
 impl Promise {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -48,6 +49,7 @@ impl Promise {
         Self::P8,
         Self::P9,
         Self::P10,
+        Self::P11,
         Self::P12,
     ];
 
@@ -63,6 +65,7 @@ impl Promise {
             Self::P8 => "Handover",
             Self::P9 => "One ID, one path",
             Self::P10 => "A receipt is for good",
+            Self::P11 => "Overload costs time",
             Self::P12 => "Updates find a way",
         }
     }
@@ -87,6 +90,9 @@ pub struct Results {
     pub late: Vec<Late>,
     /// Every handover in the percentiles whose excess passed 200 ms, whether or not it broke P8.
     pub over_bound: Vec<Late>,
+    /// For an engine that has asked for them, until it takes them.
+    #[serde(skip)]
+    pub(super) timed: Option<Vec<Timed>>,
     pub groups: Vec<GroupResults>,
     pub ping_met_fault: Distribution,
     /// From a handover's start until the phone reads an update that was written after it.
@@ -97,6 +103,10 @@ pub struct Results {
     pub avoidable_gaps: Slowest,
     /// From the end of a phone's only session until its next has been greeted.
     pub reconnect: Distribution,
+    /// From the first packet of a dial until a session has been greeted, retries included.
+    pub handshake: Distribution,
+    /// From an owner's death until its phone's next session has been greeted, for phones with coverage.
+    pub orphaned: Distribution,
     pub traffic: Traffic,
     pub attack: Attack,
     /// How many scheduled actions were carried out, and how many were not.
@@ -171,6 +181,10 @@ pub struct Traffic {
     pub bytes_out: u64,
     /// All that phones sent, whether or not it arrived.
     pub datagrams_sent: u64,
+    /// Those of them that were watches.
+    pub watches: u64,
+    /// Phones' datagrams that reached a worker, with an attacker's copies of them.
+    pub datagrams_to_backends: u64,
     /// The handshakes that phones began.
     pub handshakes: u64,
     /// The connection IDs that phones sent packets with.
@@ -237,6 +251,8 @@ pub struct Attack {
 pub struct Step {
     /// Sessions started, less those ended.
     pub sessions_change: i64,
+    /// Sessions started by phones that had lost their only one.
+    pub reconnections: u64,
     /// Handovers that began in this step and were echoed, interrupted ones included.
     pub handovers: u64,
     pub total_stall: Duration,
@@ -288,6 +304,8 @@ impl Results {
         self.slowest_closes.merge(other.slowest_closes);
         self.avoidable_gaps.merge(other.avoidable_gaps);
         self.reconnect.merge(&other.reconnect);
+        self.handshake.merge(&other.handshake);
+        self.orphaned.merge(&other.orphaned);
         self.traffic += other.traffic;
         self.attack.merge(&other.attack);
         for (load, (done, missed)) in other.offered {
@@ -329,6 +347,14 @@ impl Results {
     pub fn sessions(&self) -> u64 {
         let changes = self.timeline.iter().map(|step| step.sessions_change);
         changes.sum::<i64>().unsigned_abs()
+    }
+
+    /// Sessions open at the end of each [`STEP`].
+    pub fn sessions_by_step(&self) -> impl Iterator<Item = i64> {
+        self.timeline.iter().scan(0, |open, step| {
+            *open += step.sessions_change;
+            Some(*open)
+        })
     }
 
     /// Handovers finished.
@@ -465,6 +491,7 @@ impl Attack {
 impl Step {
     pub fn merge(&mut self, other: &Self) {
         self.sessions_change += other.sessions_change;
+        self.reconnections += other.reconnections;
         self.handovers += other.handovers;
         self.total_stall += other.total_stall;
         self.longest_stall = self.longest_stall.max(other.longest_stall);

@@ -28,6 +28,8 @@ const IGNORED: (u32, Duration) = (2, Duration::from_millis(500));
 
 /// A worker replies through a balancer again within this long of its return: one heartbeat.
 const REPLIES_RETURN: Duration = Duration::from_millis(500);
+/// It stops within this long of a balancer's failure: one heartbeat, and the wait for its answer.
+const REPLIES_LEAVE: Duration = Duration::from_millis(400);
 
 pub(super) struct Session {
     /// The phone's number in the scenario.
@@ -112,9 +114,12 @@ pub(super) fn failed(balancer: u32, faults: &FaultLog, from: Duration, until: Du
 }
 
 /// Whether this balancer forwarded without answering heartbeats, so that replies went through the
-/// others, and one of those was losing or delaying them.
-fn replies_met_degraded(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
-    faults.hit(Node::Balancer(balancer), from, until) && faults.degraded_a_balancer(from, until)
+/// others, and one of those was losing or delaying them, or had failed too lately for a worker to know.
+fn replies_met_a_fault(balancer: u32, faults: &FaultLog, from: Duration, until: Duration) -> bool {
+    let lately = from.min(until.saturating_sub(REPLIES_LEAVE));
+    faults.hit(Node::Balancer(balancer), from, until)
+        && (faults.degraded_a_balancer(from, until)
+            || faults.another_balancer_failed(balancer, lately, until))
 }
 
 impl Session {
@@ -215,7 +220,7 @@ impl Session {
         }
         let excused = faults.out_of_action(balancer, owner, since, at)
             || faults.lost(owner, self.opened, at)
-            || replies_met_degraded(balancer, faults, since, at);
+            || replies_met_a_fault(balancer, faults, since, at);
         let black_hole = count >= IGNORED.0;
         self.ignored = (!excused && !black_hole).then_some((count + 1, at));
         if !excused {
@@ -248,6 +253,11 @@ impl Session {
         if !std::mem::replace(&mut self.is_held, true) {
             self.opened = at;
         }
+    }
+
+    /// A node has told it when to return, so its packet was not lost on the way.
+    pub fn put_off(&mut self) {
+        self.ignored = None;
     }
 
     /// The owner sent it a packet.

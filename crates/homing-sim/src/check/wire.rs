@@ -6,6 +6,7 @@ use std::time::Duration;
 use homing_courier::protocol::{CONTROL_STREAM, PROBE_STREAM};
 use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Connection, ConnectionId, Direction, Load};
+use homing_route::watch::is_watch;
 
 use super::ids::is_long_header;
 use super::session::Asks;
@@ -24,6 +25,9 @@ pub trait Decrypt {
 
     /// The first ID that the server issued, once the handshake is done.
     fn first_server_id(&self) -> Option<ConnectionId>;
+
+    /// Whether the datagram is a notice under one of the session's own keys.
+    fn is_notice(&self, datagram: &[u8]) -> bool;
 }
 
 impl Decrypt for Connection {
@@ -34,6 +38,10 @@ impl Decrypt for Connection {
 
     fn first_server_id(&self) -> Option<ConnectionId> {
         self.is_established().then(|| self.first_id())
+    }
+
+    fn is_notice(&self, datagram: &[u8]) -> bool {
+        Connection::is_notice(self, datagram)
     }
 }
 
@@ -62,8 +70,10 @@ impl Judge {
         };
         let phone = &mut self.phones[id.phone as usize];
         self.results.traffic.datagrams_sent += 1;
+        self.results.traffic.watches += u64::from(is_watch(datagram));
         if let new @ 1.. = phone.open(at, id.serial, self.shallow_pool) {
             self.results.traffic.handshakes += new;
+            phone.dialling_since.get_or_insert(at);
             let is_false = phone.raises_false_alarm(at, &self.faults);
             self.results.group(phone.group).false_alarms += u64::from(is_false);
         }
@@ -204,6 +214,9 @@ impl Judge {
         }
         if let Some(handover) = handover {
             handover.reached_fleet(at, (!forged).then_some(from), &note);
+            if let (Some(crossings), Some(balancer)) = (&mut self.crossings, balancer) {
+                crossings.extend(handover.take_crossing(session, balancer));
+            }
         }
         // A backend may have forgotten the numbers of packets that later ones, or their copies, have overtaken.
         let is_overtaken = note.number.is_some() && note.number < session.newest_arrived;
@@ -237,10 +250,10 @@ impl Judge {
         datagram: &[u8],
         keys: &impl Keys<K>,
     ) -> Note {
-        let ledger = self
+        let account = self
             .addresses
             .debit(at, to, datagram.len(), &mut self.results);
-        let latest = ledger.senders().next().filter(|_| !ledger.forged);
+        let latest = account.senders().next().filter(|_| !account.forged);
         let session = latest.map(|sender| sender.session);
         let mut note = Note {
             session,
@@ -250,7 +263,7 @@ impl Judge {
             is_stateless: !is_long_header(datagram),
             ..Note::default()
         };
-        for sender in ledger.senders() {
+        for sender in account.senders() {
             let id = sender.session;
             let Some(keys) = keys.connection(id) else {
                 continue;
@@ -320,7 +333,17 @@ impl Judge {
             }
             return note;
         }
-        self.results.attack.unread_replies += u64::from(ledger.forged && !is_long_header(datagram));
+        let is_told = |id: &SessionId| {
+            keys.connection(*id)
+                .is_some_and(|it| it.is_notice(datagram))
+        };
+        if let Some(id) = session.filter(|id| !self.has_endless_cpu && is_told(id))
+            && let Some((session, _)) = self.phones[id.phone as usize].watch(id.serial)
+        {
+            session.put_off();
+        }
+        self.results.attack.unread_replies +=
+            u64::from(account.forged && !is_long_header(datagram));
         note
     }
 
@@ -397,6 +420,9 @@ impl Judge {
     pub fn lost(&mut self, at: Duration, note: Note, why: Loss) {
         let Some(id) = note.session else { return };
         let phone = &mut self.phones[id.phone as usize];
+        if why == Loss::Blackout {
+            phone.custody.lacked_coverage = at;
+        }
         // Its sessions share the link, so one's losses slow the others.
         for flow in phone.sessions.iter_mut().filter_map(|it| it.flow.as_mut()) {
             flow.on_loss(at, why, &note);
@@ -433,6 +459,9 @@ fn open<'a>(
     datagram: &[u8],
     scratch: &'a mut Vec<u8>,
 ) -> Option<(u64, std::iter::Flatten<Frames<'a>>)> {
+    if direction == Direction::Sent && is_watch(datagram) {
+        return None;
+    }
     scratch.clear();
     scratch.extend_from_slice(datagram);
     let (number, payload) = keys.open(direction, scratch)?;

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use homing_fleet::balancer::Discard;
-use homing_fleet::{Action, Shed, State};
+use homing_fleet::balancer::{Discard, Watched};
+use homing_fleet::{Action, Refusal, State};
 use homing_quic::{IdIssuer, SERVER_ID_LEN};
 use homing_route::tunnel::HEADER_LEN;
+use homing_udp::Framing;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -16,6 +17,7 @@ use super::depot::Depot;
 use super::machine::{Arrival, Installation, Machine, address, is_message, node_at};
 use super::network::Network;
 use super::pieces::Pieces;
+use super::pools::Pools;
 use super::process::{Output, Process, carry_out};
 use crate::check::Node;
 use crate::router;
@@ -50,6 +52,8 @@ pub(super) struct Fleet {
     pub clock: Duration,
     pub effects: Vec<Effect>,
     pub traffic: Traffic,
+    /// Phones' datagrams that a worker has read.
+    pub datagrams_to_backends: u64,
     pub network: Network,
     pub depot: Depot,
     pieces: std::sync::Arc<Pieces>,
@@ -81,6 +85,7 @@ impl Fleet {
             clock: Duration::ZERO,
             effects: Vec::new(),
             traffic: Traffic::default(),
+            datagrams_to_backends: 0,
             network: Network::new(installed.fleet.links),
             depot: Depot::default(),
             pieces: Default::default(),
@@ -250,14 +255,13 @@ impl Fleet {
         let is_mid_batch = matches!(node, Node::Backend(_))
             && arrival.is_some()
             && self.network.has_more_for(node, clock);
-        let shedding = self.network.shedding(node);
-        let sieve = shedding.and_then(|it| Some((it.sieve()?, it.pace_of_returns())));
-        let is_out_of_quota = shedding.is_some_and(|it| it.is_out_of_quota());
-        let pieces = self.pieces.clone();
+        let shed = self.network.shed(node);
+        let (pieces, pools) = (self.pieces.clone(), self.pools());
         let Some(machine) = self.machine(node) else {
             return;
         };
         let now = machine.time(clock);
+        let dialled = |client| pools.dialled(machine.public, client);
         let Some(process) = &mut machine.process else {
             return;
         };
@@ -267,37 +271,48 @@ impl Fleet {
             return machine.backlog.extend(arrival.filter(|_| has_room));
         }
         if let Process::Balancer(balancer) = process {
-            let (small, least) =
-                sieve.map_or((1.0, 1.0), |(it, _)| (it.shares[0], it.least_share()));
-            (balancer.control).set_shedding(Shed::of_shares(small, least, is_out_of_quota));
+            balancer.control.set_shedding(shed);
         }
-        let (mut outputs, mut decision) = (Vec::new(), None);
-        let notice = match (&arrival, &mut *process, sieve) {
-            (
-                Some(Arrival::FromPhone(client, buffer)),
-                Process::Balancer(it),
-                Some((sieve, pace)),
-            ) if sieve.tells((*client).into(), &buffer[HEADER_LEN..]) => {
-                let notice =
-                    (it.notices).answer(now, it.forwarder.view(), &buffer[HEADER_LEN..], pace);
-                notice.map(|notice| Output::ToPhone(machine.public, *client, notice.into()))
+        let (mut outputs, mut decision, mut is_phones) = (Vec::new(), None, false);
+        let (arrival, told) = match arrival {
+            Some(Arrival::ToBeTold(client, buffer, turn, pace)) => {
+                (Some(Arrival::FromPhone(client, buffer)), Some((turn, pace)))
+            }
+            other => (other, None),
+        };
+        let refusal = match (&arrival, &mut *process) {
+            (Some(Arrival::FromPhone(client, buffer)), Process::Balancer(it)) => {
+                let (view, packet) = (it.forwarder.view(), &buffer[HEADER_LEN..]);
+                let own =
+                    told.and_then(|(turn, pace)| it.notices.answer(now, view, packet, turn, pace));
+                let refusal = own.map(|notice| Refusal(Some(notice)));
+                refusal.or_else(|| {
+                    it.notices
+                        .refuse_for_worker(now, view, dialled(*client), packet)
+                })
             }
             _ => None,
         };
         match (arrival, &mut *process) {
-            _ if notice.is_some() => outputs.extend(notice),
+            (Some(Arrival::FromPhone(client, _)), _) if refusal.is_some() => {
+                let notice = refusal.and_then(|it| it.0);
+                outputs.extend(notice.map(|it| Output::ToPhone(dialled(client), client, it.into())))
+            }
             (Some(Arrival::FromPhone(client, mut buffer)), Process::Balancer(balancer)) => {
                 let id = short_header_id(&buffer[HEADER_LEN..]);
                 let action =
                     balancer
                         .forwarder
-                        .phone_packet(now, client, machine.public, 0, &mut buffer);
+                        .phone_packet(now, client, dialled(client), 0, &mut buffer);
                 // Until the router fails over, it may send to one that has not said that it is ready.
                 let started = balancer.control.state() != State::Starting;
                 decision = id.filter(|_| started).map(|id| (id, action));
-                if matches!(action, Action::Doubted { .. }) {
+                if matches!(
+                    action,
+                    Action::Doubted { .. } | Action::Watch(Watched::Answered | Watched::Doubted)
+                ) {
                     outputs.push(Output::ToPhone(
-                        machine.public,
+                        dialled(client),
                         client,
                         balancer.forwarder.doubt().to_vec(),
                     ));
@@ -305,6 +320,8 @@ impl Fleet {
                 outputs.extend(carry_out(action, buffer));
             }
             (Some(Arrival::FromNode(from, datagram)), _) => {
+                is_phones = matches!(node, Node::Backend(_))
+                    && !Framing::Tunnel.is_between_nodes(&datagram);
                 process.receive(now, from, datagram, &mut outputs)
             }
             (Some(Arrival::PortClosed(address, quote)), _) => {
@@ -313,10 +330,13 @@ impl Fleet {
             (Some(Arrival::ByTcp(from, said)), Process::Bridge(bridge)) => {
                 bridge.hear_phone(now, from, said, &mut outputs)
             }
-            (Some(Arrival::FromPhone(..) | Arrival::ByTcp(..)) | None, _) => {}
+            (
+                Some(Arrival::FromPhone(..) | Arrival::ToBeTold(..) | Arrival::ByTcp(..)) | None,
+                _,
+            ) => {}
         }
         if is_mid_batch {
-            return;
+            return self.datagrams_to_backends += u64::from(is_phones);
         }
         let wake = process.run(now, &pieces, &mut outputs);
         let wake = machine.clock(wake).max(clock);
@@ -324,6 +344,7 @@ impl Fleet {
             machine.wake = wake;
             self.wakes.push(Reverse((wake, node)));
         }
+        self.datagrams_to_backends += u64::from(is_phones);
         if let Some((id, action)) = decision {
             self.judge_routing(node, &id, action);
         }
@@ -333,14 +354,19 @@ impl Fleet {
         self.check_health(node);
     }
 
+    fn pools(&self) -> Pools {
+        Pools(self.installed.fleet.links.pools)
+    }
+
     fn emit(&mut self, node: Node, output: Output) {
+        let pools = self.pools();
         let Some(machine) = self.machine(node) else {
             return;
         };
         match output {
             Output::ToNode(to, datagram) => self.send(node, to, datagram),
             Output::ToPhone(from, SocketAddr::V4(to), datagram)
-                if from == machine.public && !machine.is_cut_off() =>
+                if from == pools.dialled(machine.public, to.into()) && !machine.is_cut_off() =>
             {
                 self.effects.push(Effect::ToPhone(to, datagram))
             }
@@ -368,6 +394,8 @@ impl Fleet {
             self.traffic.bytes += datagram.len() as u64;
         }
         let Some(receiver) = node_at(to) else { return };
+        let verdict = self.pools().judge(receiver, &datagram);
+        self.effects.extend(verdict.map(Effect::Routed));
         let [Some(from), Some(machine)] = [sender, receiver].map(|node| match node {
             Node::Balancer(number) => self.balancers.get(number as usize),
             Node::Backend(number) => self.backends.get(number as usize),

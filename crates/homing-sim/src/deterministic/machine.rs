@@ -15,6 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::bridge::BridgeProcess;
+use super::pools::Pools;
 use super::process::{BackendProcess, BalancerProcess, Process};
 use crate::check::Node;
 use crate::scenario::{self, CutFrom, Degradation};
@@ -65,6 +66,8 @@ pub(super) struct Machine {
 /// What reaches a machine's sockets.
 pub(super) enum Arrival {
     FromPhone(SocketAddr, Vec<u8>),
+    /// The same, to be told its turn, and the pace at which new clients should return.
+    ToBeTold(SocketAddr, Vec<u8>, Duration, (Duration, bool)),
     ByTcp(SocketAddrV4, ToBridge),
     FromNode(SocketAddr, Vec<u8>),
     /// With as much of the datagram as the report quotes.
@@ -129,13 +132,19 @@ impl Machine {
                     notices: Default::default(),
                 }))
             }
-            Node::Bridge(_) => {
+            Node::Bridge(number) => {
                 let control = Bridge::new(now, address, seeds, secrets, random.random());
-                let control = control.expect("the address is valid");
+                let mut control = control.expect("the address is valid");
+                if let Some(public) = Pools(installed.fleet.links.pools).address(number) {
+                    control.stand_for(public, [PORT]);
+                }
                 Process::Bridge(Box::new(BridgeProcess::new(control, address)))
             }
             Node::Backend(backend) => {
-                let config = WorkerConfig::new(address, range, seeds);
+                let config = WorkerConfig {
+                    serves: Pools(installed.fleet.links.pools).serves(backend),
+                    ..WorkerConfig::new(address, range, seeds)
+                };
                 let worker = Worker::new(
                     now,
                     config,
@@ -155,7 +164,8 @@ impl Machine {
                     load,
                     ..Config::new(TokenKey::new(&TOKEN_KEY))
                 };
-                Process::Backend(Box::new(BackendProcess::new(worker, courier)))
+                let cpu = installed.fleet.links.backend_cpu;
+                Process::Backend(Box::new(BackendProcess::new(worker, courier, cpu)))
             }
         });
     }

@@ -5,14 +5,17 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use homing_courier::protocol::{BackendSession, Config, Fault};
+use homing_fleet::round::{Round, SEND_BATCH, Step};
 use homing_fleet::{Action, Balancer, Event, Forwarder, MAX_DATAGRAM, Secrets, State, Worker};
-use homing_quic::{Connection, SessionId, Time};
+use homing_quic::{Connection, Listener, SessionId, Time};
 use homing_route::tunnel::HEADER_LEN;
 use rustc_hash::FxHashMap;
 
 use super::bridge::BridgeProcess;
 use super::depot::{Photo, Tray};
 use super::pieces::Pieces;
+use super::processor::{Processor, Work};
+use crate::scenario::Cpu;
 use crate::world::FromBridge;
 
 /// What a process does to the outside.
@@ -43,8 +46,10 @@ pub(super) struct BalancerProcess {
 
 pub(super) struct BackendProcess {
     pub worker: Worker,
-    /// The datagrams that have come since it last ran. They make one batch.
-    inbox: Vec<(SocketAddr, Vec<u8>)>,
+    processor: Processor,
+    round: Round,
+    /// The application has acted since the last send.
+    is_dirty: bool,
     config: Config,
     sessions: FxHashMap<SessionId, Courier>,
     timers: BTreeSet<(u64, SessionId)>,
@@ -66,7 +71,7 @@ impl Process {
         out: &mut Vec<Output>,
     ) {
         match self {
-            Self::Backend(backend) => backend.inbox.push((from, datagram)),
+            Self::Backend(backend) => backend.processor.arrive(now, from, datagram),
             Self::Bridge(bridge) => bridge.receive(now, from, &datagram, out),
             Self::Balancer(balancer) => {
                 match balancer.forwarder.fleet_packet(now, from, &mut datagram) {
@@ -152,7 +157,7 @@ pub(super) fn carry_out(action: Action, buffer: Vec<u8>) -> Option<Output> {
             buffer[HEADER_LEN..][..len].to_vec(),
         )),
         Action::ToBridge { to, len } => Some(Output::ToNode(to, buffer[..len].to_vec())),
-        Action::Control | Action::Held | Action::Drop(_) => None,
+        Action::Control | Action::Held | Action::Watch(_) | Action::Drop(_) => None,
     }
 }
 
@@ -187,23 +192,62 @@ impl BalancerProcess {
 }
 
 impl BackendProcess {
-    pub fn new(mut worker: Worker, config: Config) -> Self {
+    pub fn new(mut worker: Worker, config: Config, cpu: Option<Cpu>) -> Self {
         worker.listener_mut().put_sessions_first();
         Self {
             worker,
-            inbox: Vec::new(),
+            processor: Processor::new(cpu),
+            round: Round::default(),
+            is_dirty: false,
             config,
             sessions: FxHashMap::default(),
             timers: BTreeSet::new(),
         }
     }
 
+    /// Takes the steps of the worker's loop that begin now.
     fn run(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) -> Time {
-        let batch = self.inbox.iter_mut();
-        (self.worker).receive_batch(now, batch.map(|(from, bytes)| (*from, &mut bytes[..])));
-        self.inbox.clear();
-        while self.worker.listener_mut().admit_waiting(now, true) {}
-        self.worker.handle_timeout(now);
+        while self.processor.free_at() <= now {
+            match self.round.next(now, self.processor.inlet()) {
+                Step::KeepInTouch => {
+                    self.worker.handle_fleet_timeout(now);
+                    let mut buffer = [0; MAX_DATAGRAM];
+                    while let Some(it) = self.worker.poll_fleet_transmit(&mut buffer) {
+                        out.push(Output::ToNode(it.to, buffer[..it.len].to_vec()));
+                    }
+                }
+                Step::Receive => self.receive(now, pieces, out),
+                Step::Send => self.send(now, pieces, out),
+                Step::Yield => {}
+                Step::Rest if self.is_dirty => {}
+                Step::Rest => {
+                    self.worker.listener_mut().on_rest();
+                    let application = self.timers.first().map(|it| Time::from_micros(it.0));
+                    return application
+                        .unwrap_or(Time::NEVER)
+                        .min(self.round.deadline());
+                }
+            }
+        }
+        self.processor.free_at()
+    }
+
+    fn receive(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) {
+        let (mut turn, wait) = self.processor.read(now);
+        self.worker.listener_mut().begin_turn(now, wait);
+        let unread = self.unread();
+        let touched = self.worker.listener().touched().len();
+        self.worker.set_own_wait(wait + self.round.last_length());
+        let batch = turn.iter_mut().map(|(from, bytes)| (*from, &mut bytes[..]));
+        self.round
+            .on_received(self.worker.receive_batch(now, batch));
+        let opened = turn.len().saturating_sub((self.unread() - unread) as usize);
+        let bytes: usize = turn.iter().map(|it| it.1.len()).sum();
+        self.processor.charge(now, Work::Opened, opened);
+        (self.processor).charge(now, Work::Byte, bytes * opened / turn.len().max(1));
+        if self.round.deadline() <= now {
+            self.worker.handle_timeout(now);
+        }
         while let Some(&(due_us, id)) = self.timers.first()
             && due_us <= now.as_micros()
         {
@@ -212,23 +256,63 @@ impl BackendProcess {
                 session.handle_timeout(connection, config, now.as_micros())
             });
         }
-        let mut buffer = [0; MAX_DATAGRAM];
-        loop {
-            while let Some((id, event)) = self.worker.listener_mut().poll_event() {
-                self.handle_event(now, id, event, pieces, out);
-            }
-            let Some(transmit) = self.worker.poll_transmit(now, &mut buffer) else {
-                break;
-            };
+        self.dispatch(now, pieces, out);
+        let touched = self.worker.listener().touched().len() - touched;
+        self.processor.charge(now, Work::Session, touched);
+    }
+
+    /// The datagrams that the worker has dropped without opening them.
+    fn unread(&self) -> u64 {
+        let refusals = self.worker.listener().stats().overload.refusals;
+        refusals.unread + refusals.uploads + refusals.newcomers
+    }
+
+    fn send(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) {
+        let (processor, listener) = (&mut self.processor, self.worker.listener_mut());
+        let (mut begun, inlet) = (listener.stats().handshakes_in_progress, processor.inlet());
+        let mut clock = |listener: &Listener<_>| {
+            let before = std::mem::replace(&mut begun, listener.stats().handshakes_in_progress);
+            processor.charge(now, Work::Handshake, begun.saturating_sub(before) as usize);
+            processor.free_at()
+        };
+        let waiting = Round::admit_waiting(listener, now, inlet, &mut clock);
+        clock(listener);
+        let (mut buffer, mut sent) = ([0; MAX_DATAGRAM], 0);
+        while sent < SEND_BATCH
+            && let Some(transmit) = self.worker.poll_transmit(now, &mut buffer)
+        {
             out.push(Output::ToNode(transmit.to, buffer[..transmit.len].to_vec()));
+            self.processor.charge(now, Work::Byte, transmit.len);
+            sent += 1;
         }
+        self.processor.charge(now, Work::Call, sent.min(1));
+        self.processor.charge(now, Work::Sent, sent);
+        let has_more = waiting || sent == SEND_BATCH;
+        let deadline = if has_more {
+            now
+        } else {
+            self.worker.next_timeout()
+        };
+        self.round.on_sent(deadline, sent == SEND_BATCH);
+        self.is_dirty = self.dispatch(now, pieces, out);
         out.extend(std::iter::from_fn(|| self.worker.poll_event()).map(Output::Logged));
         out.extend(self.worker.take_stored().map(Output::Stored));
-        let application = self
-            .timers
-            .first()
-            .map_or(Time::NEVER, |&(due_us, _)| Time::from_micros(due_us));
-        application.min(self.worker.next_timeout())
+    }
+
+    /// Runs the application on the sessions' events, and says whether there were any.
+    fn dispatch(&mut self, now: Time, pieces: &Pieces, out: &mut Vec<Output>) -> bool {
+        let (mut events, before) = (0, out.len());
+        while let Some((id, event)) = self.worker.listener_mut().poll_event() {
+            self.handle_event(now, id, event, pieces, out);
+            events += 1;
+        }
+        self.processor.charge(now, Work::Event, events);
+        for output in &out[before..] {
+            if let Output::Photo(photo) = output {
+                self.processor.charge(now, Work::Stored, photo.len as usize);
+            }
+        }
+        events > 0
     }
 
     fn handle_event(

@@ -20,7 +20,7 @@ const QUOTED: usize = 100;
 pub struct Blame<'a> {
     layout: &'a Layout,
     balancer_hosts: BTreeSet<Ipv4Addr>,
-    /// By the two ends of a link.
+    /// By the two ends of a link. They are in order, and each ends no sooner than those before it.
     troubles: FxHashMap<(Ipv4Addr, Ipv4Addr), Vec<(Duration, Duration)>>,
     found: LateHandovers,
 }
@@ -38,6 +38,14 @@ impl<'a> Blame<'a> {
         let mut troubles = FxHashMap::<_, Vec<_>>::default();
         for it in all {
             (troubles.entry((it.from, it.to)).or_default()).push((it.began, it.ended));
+        }
+        for times in troubles.values_mut() {
+            times.sort_unstable();
+            let mut latest = Duration::ZERO;
+            for (_, ended) in times {
+                latest = latest.max(*ended);
+                *ended = latest;
+            }
         }
         Self {
             layout,
@@ -95,8 +103,9 @@ impl<'a> Blame<'a> {
         let host = |node| *self.layout.tunnel(node).ip();
         let backend = late.owner.map_or(phones, |it| host(Node::Backend(it)));
         let troubled = |link: (Ipv4Addr, Ipv4Addr)| {
-            let mut times = self.troubles.get(&link).into_iter().flatten();
-            times.any(|(began, ended)| *began <= late.ended && *ended >= late.case.at)
+            let times = self.troubles.get(&link).map_or(&[][..], Vec::as_slice);
+            let begun = &times[..times.partition_point(|(began, _)| *began <= late.ended)];
+            begun.last().is_some_and(|it| it.1 >= late.case.at)
         };
         let blocks = |via: Ipv4Addr| {
             let way = [
@@ -130,17 +139,7 @@ mod tests {
     fn only_trouble_on_its_own_way_and_in_its_own_time_explains_a_late_handover() {
         // Machines 1 to 3 are the balancers', 4 and 5 the backends', and 6 the phones'.
         let ip = |last: u8| Ipv4Addr::new(192, 0, 2, last);
-        let layout = Layout {
-            bridge_hosts: Vec::new(),
-            bridges: 0,
-            balancer_hosts: [1, 2, 3].map(ip).into(),
-            backend_hosts: [4, 5].map(ip).into(),
-            phone_hosts: vec![ip(6)],
-            balancers: 3,
-            backends: 2,
-            shards: 1,
-            workers: 1,
-        };
+        let layout = super::super::tests::three_roles();
         let mut late = Late {
             ended: Duration::from_secs(11),
             balancers: vec![0],
@@ -165,5 +164,14 @@ mod tests {
         assert_eq!(cause(&[(6, 1)], 10), Cause::AvoidableLink);
         assert_eq!(cause(&[(1, 4), (2, 4)], 10), Cause::UnavoidableLink);
         assert_eq!(cause(&[(4, 4)], 10), Cause::UnavoidableLink);
+
+        let within_a_longer = [(12, 13), (2, 3), (1, 10)].map(|(began, ended)| Trouble {
+            from: ip(4),
+            to: ip(4),
+            began: Duration::from_secs(began),
+            ended: Duration::from_secs(ended),
+        });
+        let blame = Blame::new(&layout, within_a_longer.iter());
+        assert_eq!(blame.cause(ip(6), &late), Cause::UnavoidableLink);
     }
 }

@@ -26,6 +26,11 @@ impl Clock {
         self.zero.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 
+    /// How long after time 0 this instant is, or before it if negative.
+    pub fn seconds_at(&self, instant: Instant) -> f64 {
+        (self.zero.get()).map_or(0.0, |zero| seconds_between(*zero, instant))
+    }
+
     pub fn stop(&self) {
         self.stopped.store(true, Ordering::Relaxed);
     }
@@ -44,4 +49,10 @@ impl Clock {
         }
         false
     }
+}
+
+/// Negative if `to` is the earlier.
+pub fn seconds_between(from: Instant, to: Instant) -> f64 {
+    let forward = to.saturating_duration_since(from);
+    forward.as_secs_f64() - from.saturating_duration_since(to).as_secs_f64()
 }

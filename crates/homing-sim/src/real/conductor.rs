@@ -14,6 +14,7 @@ use super::clock::Clock;
 use super::cost::{Meter, Usage};
 use super::fleet::Fleet;
 use super::health::{Prober, Service};
+use super::muster::{self, Muster};
 use super::progress::{self, Progress};
 use super::schedule::{self, Notice};
 use super::{Faults, Part, Plan};
@@ -37,38 +38,43 @@ pub struct Conductor<'a> {
 }
 
 impl Conductor<'_> {
-    /// Returns at time 0: once all is ready or, with other machines, at the agreed time.
-    pub fn await_start(&mut self) -> anyhow::Result<()> {
-        match self.plan.part {
-            Part::Whole => {
-                self.await_ready(Instant::now() + READY_WITHIN)?;
-                self.clock.start(Instant::now());
-            }
-            Part::Host { start, .. } => match start.duration_since(SystemTime::now()) {
-                Ok(wait) => {
-                    let zero = Instant::now() + wait;
-                    self.await_ready(zero)?;
-                    self.clock.start(zero);
-                    while self.clock.now().is_zero() {
-                        self.pause(STEP)?;
-                    }
-                }
-                // A fleet machine that comes back after a real fault joins the run under way.
-                Err(late) => {
-                    let may_rejoin = self.checkers.is_empty() && self.plan.faults != Faults::Ours;
-                    ensure!(
-                        may_rejoin,
-                        "the start time passed {:.1?} ago",
-                        late.duration()
-                    );
-                    self.clock.start(Instant::now() - late.duration());
-                }
-            },
+    /// Returns at time 0, with the time at which this machine was ready for it.
+    pub fn await_start(&mut self, muster: Option<&Muster>) -> anyhow::Result<Instant> {
+        let now = Instant::now();
+        let fixed = match self.plan.part {
+            Part::Host {
+                start: Some(start), ..
+            } => Some(match start.duration_since(SystemTime::now()) {
+                Ok(wait) => now + wait,
+                Err(late) => now - late.duration(),
+            }),
+            _ => None,
+        };
+        let deadline = fixed.unwrap_or(now + muster.map_or(READY_WITHIN, |_| muster::READY_WITHIN));
+        if deadline > now {
+            self.await_ready(deadline, muster)?;
         }
-        self.fleet.snapshot_disks()
+        let ready = Instant::now();
+        let zero = match muster {
+            Some(muster) => muster.agree(deadline, |time| self.pause(time))?,
+            None => fixed.unwrap_or(ready),
+        };
+        // A fleet machine that comes back after a real fault joins the run under way.
+        let may_rejoin = self.checkers.is_empty() && self.plan.faults != Faults::Ours;
+        let late = Instant::now().saturating_duration_since(zero);
+        ensure!(
+            self.plan.part == Part::Whole || may_rejoin || late < CLOCK_SLACK,
+            "the start time passed {late:.1?} ago"
+        );
+        self.clock.start(zero);
+        while self.clock.now().is_zero() {
+            self.pause(STEP)?;
+        }
+        self.fleet.snapshot_disks()?;
+        Ok(ready)
     }
 
-    fn await_ready(&mut self, deadline: Instant) -> anyhow::Result<()> {
+    fn await_ready(&mut self, deadline: Instant, muster: Option<&Muster>) -> anyhow::Result<()> {
         let prober = Prober::new();
         let mut waiting = self.fleet.running();
         let balancers = if self.checkers.is_empty() {
@@ -85,6 +91,7 @@ impl Conductor<'_> {
             if let Some(crash) = self.fleet.crashes.first() {
                 bail!("{crash}");
             }
+            muster.map_or(Ok(()), Muster::check)?;
             let missing = (0..balancers).find(|number| !in_service.contains(number));
             let late = match (waiting.first(), missing) {
                 (Some((node, _)), _) => node.to_string(),
@@ -92,7 +99,7 @@ impl Conductor<'_> {
                 (None, None) => return Ok(()),
             };
             ensure!(Instant::now() < deadline, "{late} was not ready in time");
-            self.pause(STEP * 10)?;
+            self.pause(muster.map_or(STEP * 10, |_| muster::ASK_EVERY))?;
         }
     }
 

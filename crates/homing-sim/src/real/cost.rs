@@ -43,7 +43,7 @@ pub struct Meter {
     measured: Duration,
     ticks: FxHashMap<u32, u64>,
     /// Balancers, backends and the simulator.
-    roles: [Tally; 3],
+    roles: [Spent; 3],
     /// The machine's ticks so far: busy, stolen and all.
     machine_ticks: [u64; 3],
     /// The figures of the whole machine.
@@ -51,7 +51,7 @@ pub struct Meter {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct Spent {
     ticks: u64,
     first_pages: u64,
     most_pages: u64,
@@ -89,11 +89,11 @@ impl Meter {
             }
             pages[role] += stat.rss;
         }
-        for (tally, pages) in self.roles.iter_mut().zip(pages) {
+        for (spent, pages) in self.roles.iter_mut().zip(pages) {
             if self.sampled.is_none() {
-                tally.first_pages = pages;
+                spent.first_pages = pages;
             }
-            tally.most_pages = tally.most_pages.max(pages);
+            spent.most_pages = spent.most_pages.max(pages);
         }
         // The simulator takes most of its memory before time 0.
         self.roles[2].first_pages = 0;
@@ -130,9 +130,9 @@ impl Meter {
     /// Call it while the nodes still run.
     pub fn finish(self, layout: &Layout, nodes: &[(Node, u32)]) -> Usage {
         let ticks_in_window = self.measured.as_secs_f64() * procfs::ticks_per_second() as f64;
-        let [mut balancers, mut backends, simulator] = self.roles.map(|tally| RoleUsage {
-            cores: tally.ticks as f64 / ticks_in_window.max(1.0),
-            bytes: (tally.most_pages - tally.first_pages) * procfs::page_size(),
+        let [mut balancers, mut backends, simulator] = self.roles.map(|spent| RoleUsage {
+            cores: spent.ticks as f64 / ticks_in_window.max(1.0),
+            bytes: (spent.most_pages - spent.first_pages) * procfs::page_size(),
             dropped: 0,
         });
         let sockets = fs::read_to_string("/proc/net/udp").unwrap_or_default();

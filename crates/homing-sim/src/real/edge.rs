@@ -16,6 +16,7 @@ use super::bundle::{self, Bundle, Entry};
 use super::clock::{Clock, TICK};
 use super::layout::{EDGE_THREADS, Layout};
 use super::link::{self, BATCH, Traffic};
+use super::twins::TWIN_IP;
 use super::weather::{Trouble, Watch};
 use crate::check::Node;
 use crate::world::FIRST_VIRTUAL_IP;
@@ -30,6 +31,7 @@ pub struct Edge {
     trunks: Vec<(SocketAddr, Bundle)>,
     /// The public address of each balancer that is on this machine.
     publics: Vec<Option<SocketAddrV4>>,
+    relay: SocketAddrV4,
     poll: Poll,
     incoming: RecvBatch,
     to_shards: SendBatch,
@@ -72,6 +74,7 @@ impl Edge {
                 .map(|trunk| (trunk.into(), Bundle::new(trunk, mtu)))
                 .collect(),
             publics: (0..layout.balancers).map(local).collect(),
+            relay: Layout::relay(host),
             poll,
             incoming: RecvBatch::new(BATCH),
             to_shards: SendBatch::new(),
@@ -127,7 +130,10 @@ impl Edge {
                 let Some(lane) = self.lanes.get(&entry.shard) else {
                     continue;
                 };
-                if let Some(&Some(public)) = self.publics.get(usize::from(entry.balancer))
+                if entry.ip == TWIN_IP {
+                    (self.to_balancers)
+                        .push(link::envelope(TWIN_IP, self.relay), &[entry.datagram]);
+                } else if let Some(&Some(public)) = self.publics.get(usize::from(entry.balancer))
                     && is_virtual(entry.ip)
                 {
                     self.traffic.up += 1;
@@ -150,10 +156,12 @@ impl Edge {
         }
         for reply in self.incoming.iter_mut() {
             if let IpAddr::V4(ip) = reply.to.ip()
-                && is_virtual(ip)
+                && (is_virtual(ip) || ip == TWIN_IP)
             {
-                self.traffic.down += 1;
-                self.traffic.down_bytes += reply.bytes.len() as u64;
+                if ip != TWIN_IP {
+                    self.traffic.down += 1;
+                    self.traffic.down_bytes += reply.bytes.len() as u64;
+                }
                 let entry = Entry {
                     ip,
                     shard,

@@ -276,6 +276,9 @@ fn command(plan: &Plan, install: &Install, node: Node, hits: &[Hit]) -> Command 
             command = install.command(["balancer"]);
             command.args(["--listen", &layout.public(number).to_string()]);
             command.args(["--threads", &plan.balancer_threads.to_string()]);
+            if plan.hides_own_addresses() {
+                settings.push(format!("balancer.known_as={}", layout.public(0)));
+            }
         }
         Node::Bridge(number) => {
             command = install.command(["bridge"]);

@@ -11,6 +11,8 @@ use super::clock::Clock;
 use crate::router;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
+/// Every machine of phones asks every balancer, so in a large fleet each is asked less often.
+const LEAST_GAP: Duration = Duration::from_millis(3);
 const PATIENCE: Duration = Duration::from_millis(400);
 
 /// Asks nodes whether they are ready.
@@ -30,10 +32,14 @@ impl Prober {
         Some(self.ask(admin)?.is_some_and(State::is_fit))
     }
 
+    pub fn get(&self, admin: SocketAddrV4, page: &str) -> Option<String> {
+        let mut response = self.0.get(format!("http://{admin}/{page}")).call().ok()?;
+        response.body_mut().read_to_string().ok()
+    }
+
     /// The node's state, if that is one that has a grade.
     fn ask(&self, admin: SocketAddrV4) -> Option<Option<State>> {
-        let mut response = self.0.get(format!("http://{admin}/ready")).call().ok()?;
-        let word = response.body_mut().read_to_string().ok()?;
+        let word = self.get(admin, "ready")?;
         let graded = [State::Ready, State::Degraded, State::Unfit];
         Some(graded.into_iter().find(|it| it.name() == word.trim()))
     }
@@ -60,11 +66,13 @@ impl Service {
     /// Follows one balancer until the run stops. If it falls silent, it stays in for `failover`.
     pub fn watch(&self, balancer: u32, admin: SocketAddrV4, failover: Duration, clock: &Clock) {
         let prober = Prober::new();
+        let every = ASK_EVERY.max(LEAST_GAP * self.until.len() as u32);
         while !clock.is_stopped() {
             if let Some(state) = prober.ask(admin) {
                 let grade = state.and_then(State::grade);
                 self.grades[balancer as usize].store(grade.unwrap_or(0), Ordering::Relaxed);
-                let until = self.since.elapsed() + failover.max(ASK_EVERY * 2);
+                let until =
+                    self.since.elapsed() + failover.max(ASK_EVERY * 2) + (every - ASK_EVERY);
                 let until = if grade.is_some() {
                     until.as_micros() as u64
                 } else {
@@ -72,7 +80,7 @@ impl Service {
                 };
                 self.until[balancer as usize].store(until, Ordering::Relaxed);
             }
-            thread::sleep(ASK_EVERY);
+            thread::sleep(every);
         }
     }
 

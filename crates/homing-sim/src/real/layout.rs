@@ -1,5 +1,6 @@
 //! Where every node, shard and edge of a run lives. Each machine works this out for itself.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -7,7 +8,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::check::Node;
+use crate::check::{Crossing, Node};
 use crate::scenario::{EventKind, Role, Scenario};
 use crate::world::MAX_SHARDS;
 
@@ -16,6 +17,8 @@ pub const EDGE_THREADS: usize = 4;
 
 const TRUNK_PORT: u16 = 4000;
 const SOUNDER_PORT: u16 = 4001;
+const MUSTER_PORT: u16 = 4002;
+const RELAY_PORT: u16 = 4003;
 const EDGE_PORT: u16 = 4300;
 const BALANCER_TUNNEL_PORT: u16 = 4434;
 const BALANCER_PUBLIC_PORT: u16 = 4700;
@@ -180,6 +183,40 @@ impl Layout {
     /// Where a machine takes the soundings of its links.
     pub fn sounder(host: Ipv4Addr) -> SocketAddrV4 {
         SocketAddrV4::new(host, SOUNDER_PORT)
+    }
+
+    /// Where the first machine of phones hears that the others are ready, and takes their results.
+    pub fn muster(host: Ipv4Addr) -> SocketAddrV4 {
+        SocketAddrV4::new(host, MUSTER_PORT)
+    }
+
+    /// Where a machine passes twins on.
+    pub fn relay(host: Ipv4Addr) -> SocketAddrV4 {
+        SocketAddrV4::new(host, RELAY_PORT)
+    }
+
+    /// The machines of each role.
+    pub fn roles(&self) -> [(&'static str, &[Ipv4Addr]); 3] {
+        [
+            ("balancers", &self.balancer_hosts),
+            ("backends", &self.backend_hosts),
+            ("phones", &self.phone_hosts),
+        ]
+    }
+
+    pub fn hosts(&self) -> BTreeSet<Ipv4Addr> {
+        self.roles().iter().flat_map(|it| it.1).copied().collect()
+    }
+
+    /// The machines that a phone's packets cross, each once.
+    pub fn hosts_on<'a>(
+        &self,
+        phones: Ipv4Addr,
+        crossings: impl Iterator<Item = &'a Crossing>,
+    ) -> BTreeSet<Ipv4Addr> {
+        let nodes = crossings.flat_map(|it| [Node::Balancer(it.balancer), Node::Backend(it.owner)]);
+        let hosts = nodes.map(|node| *self.tunnel(node).ip());
+        hosts.chain([phones]).collect()
     }
 
     /// The edge thread that serves a machine of phones on a balancer's host.

@@ -8,6 +8,19 @@ const BYTES_A_PHONE: usize = 12_000;
 /// Two fit in one of glibc's 64 MiB heaps.
 const BLOCK: usize = 31 << 20;
 
+/// Refuses a machine that would run out of memory in mid-run.
+pub fn ensure_room_for(phones: usize) -> anyhow::Result<()> {
+    use procfs::Current;
+    let needed = (phones * BYTES_A_PHONE) as u64;
+    let free = procfs::Meminfo::current()?.mem_available.unwrap_or(needed);
+    let [needed_mb, free_mb] = [needed, free].map(|it| it / 1_000_000);
+    anyhow::ensure!(
+        needed <= free,
+        "{phones} phones need {needed_mb} MB, and this machine has {free_mb}: add machines to --phones"
+    );
+    Ok(())
+}
+
 /// Stocks the calling thread's heap for this many phones. A few thousand need nothing.
 pub fn reserve_for(phones: usize) {
     let count = phones * BYTES_A_PHONE / BLOCK;

@@ -1,7 +1,7 @@
 //! The real engine: every node is its own process, and phones speak to it over real sockets.
 //!
 //! A run takes one machine, or many that each [`play`] a share and never take an order from
-//! another: all they have in common is the command line, the fleet's files and the start time.
+//! another: all they have in common is the command line, the fleet's files and time 0.
 
 mod against;
 mod alias;
@@ -10,6 +10,7 @@ mod bridges;
 mod bundle;
 mod clock;
 mod conductor;
+mod control;
 mod cost;
 mod delay_line;
 mod edge;
@@ -17,15 +18,19 @@ mod firewall;
 mod fleet;
 mod health;
 mod install;
+mod intake;
 mod layout;
 mod link;
 mod memory;
+mod muster;
 mod nat;
 mod phones;
 mod process;
 mod progress;
 mod receipts;
+mod relay;
 mod rotate;
+mod sampler;
 pub(crate) mod schedule;
 mod senders;
 mod share;
@@ -33,6 +38,8 @@ mod sounder;
 #[cfg(test)]
 mod tests;
 mod trunk;
+mod trust;
+mod twins;
 mod weather;
 
 use std::net::Ipv4Addr;
@@ -41,7 +48,7 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Barrier, Mutex, mpsc};
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::anyhow;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -50,6 +57,7 @@ pub use against::against;
 pub use firewall::Firewall;
 pub use install::read_token_key;
 pub use layout::Layout;
+pub use muster::Muster;
 pub use share::{Share, Verdict, merge};
 
 use self::alias::Aliases;
@@ -63,10 +71,13 @@ use self::install::Install;
 use self::link::Link;
 use self::phones::Phones;
 use self::process::Group;
+use self::relay::Relay;
 use self::schedule::Notice;
 use self::sounder::Sounder;
 use self::trunk::Trunk;
+use self::twins::Twins;
 use crate::check::Node;
+use crate::report::Machine;
 use crate::scenario::Scenario;
 use crate::world::{Shard, ShardConfig};
 
@@ -80,6 +91,8 @@ pub struct Plan {
     pub dir: PathBuf,
     /// The files of `homing init` that all machines share. `None` makes new ones.
     pub fleet_files: Option<PathBuf>,
+    /// The `homing` that the nodes run, if it is not this one.
+    pub program: Option<PathBuf>,
     pub balancer_threads: u32,
     pub store_photos: bool,
     /// Backends reply straight from the public address.
@@ -99,7 +112,8 @@ pub enum Part {
     /// What the layout puts on `host`. `mtu` is the largest IP packet between machines.
     Host {
         host: Ipv4Addr,
-        start: SystemTime,
+        /// `None` leaves it to the [`Muster`].
+        start: Option<SystemTime>,
         mtu: u16,
     },
 }
@@ -119,6 +133,13 @@ impl Plan {
     fn all_settings(&self) -> impl Iterator<Item = String> {
         let store = format!("courier.photos={}", self.dir.join("photos").display());
         [store].into_iter().chain(self.settings.iter().cloned())
+    }
+
+    /// On one machine each balancer listens on an address of its own, which stands for the one that they
+    /// all have. Balancers are told so, unless they could not act on it.
+    fn hides_own_addresses(&self) -> bool {
+        let may_use_xdp = (self.settings.iter()).any(|it| it.starts_with("balancer.xdp"));
+        self.part == Part::Whole && self.program.is_none() && !self.direct_return && !may_use_xdp
     }
 
     fn runs(&self, node: Node) -> bool {
@@ -176,6 +197,10 @@ impl Plan {
         if self.lossy_fleet {
             shard.judge().expect_loss_in_fleet();
         }
+        let twins = (self.part != Part::Whole).then(|| {
+            shard.judge().keep_crossings();
+            Twins::new(index)
+        });
         let (checker, notices) = mpsc::channel();
         let aliases = Aliases::new(&self.scenario, index, shards);
         Ok((
@@ -185,19 +210,51 @@ impl Plan {
                 bridges: Bridges::new(&install.client()?)?,
                 aliases,
                 notices,
+                twins,
             },
             checker,
         ))
     }
 
-    fn empty_share(&self) -> Share {
-        let (host, machines) = match self.part {
-            Part::Whole => ("the machine".into(), String::new()),
-            Part::Host { host, .. } => (host.to_string(), format!("{:?}", self.layout)),
+    /// What all the machines of one run have in common.
+    fn description(&self) -> String {
+        let options = (self.direct_return, self.store_photos, self.faults);
+        format!("{:?}{:?}{options:?}", self.scenario, self.layout)
+    }
+
+    /// Refuses a machine that cannot play its part, and describes one that can.
+    fn check_machine(&self) -> anyhow::Result<Machine> {
+        let Part::Host { host, mtu, .. } = self.part else {
+            return Ok(Machine::default());
         };
+        let most = link::bind(std::net::SocketAddrV4::new(host, 0))?.largest_payload();
+        anyhow::ensure!(
+            most.is_none_or(|it| usize::from(mtu) <= it + 28),
+            "the interface of {host} carries no packet of {mtu} bytes: lower --mtu"
+        );
+        let phones = self.scenario.phones() as usize / self.layout.shards as usize;
+        memory::ensure_room_for(phones * self.shards().len())?;
+        let roles = self.layout.roles().into_iter();
+        Ok(Machine {
+            host: host.to_string(),
+            roles: Vec::from_iter(
+                roles
+                    .filter(|it| it.1.contains(&host))
+                    .map(|it| it.0.into()),
+            ),
+            cores: thread::available_parallelism()?.get(),
+            trial_ms: sampler::trial().as_secs_f32() * 1e3,
+            ..Machine::default()
+        })
+    }
+
+    fn empty_share(&self) -> Share {
         Share {
-            run: format!("{:?}{machines}", self.scenario),
-            host,
+            run: self.description(),
+            host: match self.part {
+                Part::Whole => "the machine".into(),
+                Part::Host { host, .. } => host.to_string(),
+            },
             place: match self.part {
                 Part::Whole => None,
                 Part::Host { host, .. } => Some((host, self.layout.clone())),
@@ -211,7 +268,13 @@ impl Plan {
 }
 
 /// Plays this machine's share of a run. No process outlives the call.
-pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
+pub fn play(
+    plan: &Plan,
+    firewall: Option<&Firewall>,
+    muster: Option<&Muster>,
+) -> anyhow::Result<Share> {
+    let launched = Instant::now();
+    let machine = plan.check_machine()?;
     let interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
@@ -222,6 +285,7 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let quorum = schedule::quorum(&plan.scenario);
     let install = Install::new(
         plan.dir.join("fleet"),
+        plan.program.clone(),
         files,
         &plan.layout,
         balancers,
@@ -233,14 +297,18 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
     let group = Group::new()?;
     let fleet = Fleet::start(plan, &install, &group, firewall)?;
     let edges = plan.edges()?;
-    let (mut trunk, sounder) = match plan.part {
-        Part::Whole => (None, None),
+    let (mut trunk, sounder, relay) = match plan.part {
+        Part::Whole => (None, None, None),
         Part::Host { host, mtu, .. } => (
             Trunk::open(&plan.layout, host, mtu)?,
             Some(Sounder::open(&plan.layout, host)?),
+            Some(Relay::open(&plan.layout, host, plan.direct_return)?),
         ),
     };
-    let mut share = plan.empty_share();
+    let mut share = Share {
+        machine,
+        ..plan.empty_share()
+    };
     let shards = share
         .shards
         .iter()
@@ -261,7 +329,9 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         };
         for number in 0..watched {
             let admin = plan.layout.admin(Node::Balancer(number));
-            scope.spawn(move || service.watch(number, admin, scenario.fleet.failover, clock));
+            spawn(scope, "router", move || {
+                service.watch(number, admin, scenario.fleet.failover, clock)
+            });
         }
         for number in 0..plan.layout.bridges {
             let admin = plan.layout.admin(Node::Bridge(number));
@@ -271,6 +341,10 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
         let edges: Vec<_> = edges.into_iter().map(start_edge).collect();
         let trunk = trunk.map(|trunk| spawn(scope, "trunk", move || trunk.run(clock)));
         let sounder = sounder.map(|it| spawn(scope, "sounder", move || it.run(clock)));
+        let sampler = relay.map(|relay| {
+            spawn(scope, "relay", move || relay.run(clock));
+            spawn(scope, "sampler", || sampler::run(clock))
+        });
         let shards = phones.into_iter().zip(&progress);
         let shards = shards.map(|(mut phones, progress)| {
             spawn(scope, "phones", move || {
@@ -287,6 +361,8 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
             .contains(&0)
             .then(|| scope.spawn(|| rotate::rotate(scenario, &install, &group, clock)));
 
+        let ended = spawn(scope, "intake", || intake::of_ended(plan, clock));
+
         let mut conductor = Conductor {
             plan,
             fleet,
@@ -296,19 +372,25 @@ pub fn play(plan: &Plan, firewall: Option<&Firewall>) -> anyhow::Result<Share> {
             progress: &progress,
             interrupted: &interrupted,
         };
-        let usage = conductor
-            .await_start()
-            .and_then(|()| conductor.conduct(|| shards.iter().all(ScopedJoinHandle::is_finished)));
+        let usage = conductor.await_start(muster).and_then(|ready| {
+            share.machine.launched_s = clock.seconds_at(launched) as f32;
+            share.machine.ready_s = clock.seconds_at(ready) as f32;
+            conductor.conduct(|| shards.iter().all(ScopedJoinHandle::is_finished))
+        });
         clock.stop();
         share.usage = usage?;
         share.crashes = std::mem::take(&mut conductor.fleet.crashes);
+        share.results.traffic.datagrams_to_backends =
+            join(ended)? + intake::of_running(plan, &conductor.fleet.running());
         drop(conductor);
         for shard in shards {
             let played = join(shard)?;
             share.results.merge(played.results);
             share.at_phones += played.traffic;
+            share.control.merge(&played.control);
             receipts.extend(played.receipts);
         }
+        share.machine.samples = sampler.map(join).transpose()?.unwrap_or_default();
         share.troubles = sounder.map(join).transpose()?.unwrap_or_default();
         if let Some((dropped, troubles)) = trunk.map(join).transpose()? {
             share.at_phones.dropped += dropped;

@@ -9,19 +9,20 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::blame::Blame;
+use super::control::Control;
 use super::cost::{RoleUsage, Usage};
 use super::layout::Layout;
 use super::link::Traffic;
 use super::weather::Trouble;
 use crate::check::Results;
-use crate::report::{Cost, FleetResults, LateHandovers, Report, Rotation};
+use crate::report::{Cost, FleetResults, LateHandovers, Machine, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 5\n";
+const FORMAT: &[u8] = b"homing results 6\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
-    /// The scenario, hosts and start time that every share of one run has in common.
+    /// The scenario, hosts and options that every share of one run has in common.
     pub run: String,
     pub host: String,
     /// In a run on many machines, this one and all the others.
@@ -32,6 +33,8 @@ pub struct Share {
     pub shards: Vec<u32>,
     pub all_shards: u32,
     pub results: Results,
+    pub control: Control,
+    pub machine: Machine,
     pub usage: Usage,
     /// The checkers were told that links inside the fleet lose packets.
     pub lossy_fleet: bool,
@@ -48,9 +51,8 @@ pub struct Verdict {
 }
 
 impl Share {
-    pub fn save(mut self, path: &Path) -> anyhow::Result<()> {
-        self.results.keep_only_used_ids();
-        fs::write(path, postcard::to_extend(&self, FORMAT.to_vec())?)
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        fs::write(path, postcard::to_extend(self, FORMAT.to_vec())?)
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -108,16 +110,27 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
         backend_bytes: backends.bytes,
         balancer_bytes: balancers.bytes,
     };
+    let is_on_many = first.place.is_some();
+    let mut control = Control::default();
+    shares.iter().for_each(|it| control.merge(&it.control));
     let mut fleet = FleetResults {
         cost: Some(cost),
         rotations: Vec::new(),
         notes: notes(&shares),
         late_handovers: late_handovers(scenario, &shares),
+        control: is_on_many.then(|| control.figures()),
+        machines: Vec::new(),
     };
     let mut failed = false;
     let mut results = Results::default();
     for share in shares.drain(..) {
         failed |= !share.crashes.is_empty();
+        fleet.machines.extend(share.place.map(|(host, _)| Machine {
+            sessions: share.results.sessions_by_step().collect(),
+            reconnections: Vec::from_iter(share.results.timeline.iter().map(|it| it.reconnections)),
+            passed: control.passed.remove(&host).unwrap_or_default(),
+            ..share.machine
+        }));
         results.merge(share.results);
         fleet.rotations.extend(share.rotations);
         fleet.notes.extend(share.crashes);

@@ -15,6 +15,8 @@ use super::link::{self, BATCH};
 use super::weather::{SLOW, Stamp, Trouble, Watch};
 
 const SOUND_EVERY: Duration = Duration::from_millis(20);
+/// A machine with many peers sounds each less often, or soundings would be a fifth of its packets.
+const LEAST_GAP: Duration = Duration::from_millis(1);
 const READ_EVERY: Duration = Duration::from_millis(4);
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 
@@ -42,6 +44,7 @@ impl Sounder {
         let (mut watch, mut machine) = (Watch::new(self.host), Machine::default());
         clock.sleep_until(Duration::ZERO);
         let (mut number, mut due) = (0, clock.now());
+        let every = SOUND_EVERY.max(LEAST_GAP * self.peers.len() as u32);
         while !clock.is_stopped() {
             let now = clock.now();
             if now >= due {
@@ -51,7 +54,7 @@ impl Sounder {
                     outgoing.push(Envelope::to(Layout::sounder(*peer).into()), &[&stamp]);
                 }
                 self.socket.send(&mut outgoing);
-                (number, due) = (number + 1, now + SOUND_EVERY);
+                (number, due) = (number + 1, now + every);
             }
             while self.socket.recv(&mut incoming).is_ok() {
                 for sounding in incoming.iter_mut() {

@@ -20,6 +20,22 @@ fn scenario(network: &str, events: &str) -> Scenario {
     Scenario::parse("test.toml", &text).unwrap()
 }
 
+/// Machines 1 to 3 are the balancers', 4 and 5 the backends', and 6 the phones'.
+pub fn three_roles() -> Layout {
+    let ip = |last: u8| Ipv4Addr::new(192, 0, 2, last);
+    Layout {
+        bridge_hosts: Vec::new(),
+        bridges: 0,
+        balancer_hosts: [1, 2, 3].map(ip).into(),
+        backend_hosts: [4, 5].map(ip).into(),
+        phone_hosts: vec![ip(6)],
+        balancers: 3,
+        backends: 2,
+        shards: 1,
+        workers: 1,
+    }
+}
+
 #[test]
 fn no_two_sockets_of_a_run_share_an_address() {
     let hosts = vec![Ipv4Addr::new(10, 0, 0, 9), Ipv4Addr::new(10, 0, 1, 3)];

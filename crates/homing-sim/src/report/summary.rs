@@ -138,6 +138,7 @@ impl Report {
             ("First update", &self.first_update_ms),
             ("Explicit close", &self.close_ms),
             ("Reconnection", &self.reconnect_ms),
+            ("Crash to next session", &self.orphaned_ms),
         ];
         facts.extend(
             waits
@@ -172,6 +173,7 @@ impl Report {
             );
             ("Excess over 200 ms", fact)
         }));
+        facts.extend(self.control.iter().flat_map(|it| it.facts()));
         if attack.sent > 0 {
             let ratio = attack.bytes_out as f64 / attack.bytes_in.max(1) as f64;
             facts.push((

@@ -49,6 +49,8 @@ pub(super) struct Addresses {
 struct Pool {
     first_ip: u32,
     ips: u64,
+    /// Address 0 has this one of the IPs.
+    start: u64,
     first_port: u32,
     port_step: u32,
     ports: u64,
@@ -58,7 +60,7 @@ struct Pool {
 
 impl Pool {
     fn address(&self, number: u64) -> SocketAddrV4 {
-        let ip = self.first_ip + (number % self.ips) as u32;
+        let ip = self.first_ip + ((self.start + number) % self.ips) as u32;
         let port = self.first_port + (number / self.ips % self.ports) as u32 * self.port_step;
         SocketAddrV4::new(ip.into(), port as u16)
     }
@@ -87,6 +89,7 @@ impl Addresses {
             shared.push(network.public_ips.map(|ips| Pool {
                 first_ip,
                 ips: ips.into(),
+                start: 0,
                 first_port,
                 port_step: shards,
                 ports,
@@ -105,10 +108,11 @@ impl Addresses {
         let unshared = Pool {
             first_ip,
             ips,
+            start: ips * u64::from(index) / u64::from(shards),
             first_port,
             port_step: shards,
             ports: u64::from((65_536 - first_port).div_ceil(shards)),
-            spent: ips * u64::from(index) / u64::from(shards),
+            spent: 0,
         };
         Ok(Self {
             unshared,
@@ -211,6 +215,17 @@ mod tests {
                 );
                 assert!(ips.insert(*address.ip()));
             }
+        }
+    }
+
+    /// The real engine knows an address by its IP alone.
+    #[test]
+    fn the_last_shard_keeps_its_port_when_it_passes_the_last_ip() {
+        let (mut addresses, mut dice) = shard(279, 280);
+        for _ in 0..100_000 {
+            let address = addresses.assign(WIFI, HOLDER, &mut dice).unwrap();
+            assert_eq!(address.port(), usual_port(279, 280));
+            assert!(!addresses.is_shared(address) && *address.ip() < LOOPBACK_BROADCAST);
         }
     }
 

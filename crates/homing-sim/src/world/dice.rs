@@ -23,6 +23,8 @@ pub(super) enum Purpose {
     Packets,
     /// When a network stalls for a phone, and where in a trace the phone begins.
     Stall,
+    /// A shard's draws for each watch and word.
+    Watches,
 }
 
 pub(super) struct Dice(SmallRng);

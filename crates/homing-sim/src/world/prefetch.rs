@@ -34,6 +34,10 @@ pub(super) fn for_tasks(tasks: &[(Time, Task)], phones: &[Phone], stage: &Stage)
                 phones[packet.holder.phone as usize].prefetch_paths();
                 stage.judge.prefetch_phone(packet.holder.phone);
             }
+            Task::WatchTimer(phone) => {
+                phones[*phone as usize].prefetch_watch();
+                stage.judge.prefetch_phone(*phone);
+            }
             Task::ClientTimer(phone) | Task::Ping(phone) | Task::Move(phone) => {
                 clients.push(*phone)
             }

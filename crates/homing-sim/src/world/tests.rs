@@ -221,8 +221,9 @@ fn a_standby_path_is_taken_without_a_gap_and_made_anew_on_leaving() {
 #[test]
 fn a_nat_forgets_only_a_phone_that_is_quiet_for_too_long() {
     let rebinds = |every| {
-        let phones =
-            format!(r#"networks = ["forgetful"]; ping = {{ size = "9B", every = "{every}" }}"#);
+        let phones = format!(
+            r#"networks = ["forgetful"]; watch = "never"; ping = {{ size = "9B", every = "{every}" }}"#
+        );
         report(&phones, &[]).handover.by_kind["rebind"].count
     };
     assert_eq!(rebinds("1.9s"), 0);
@@ -259,7 +260,10 @@ fn a_ramp_passes_through_the_speeds_between_its_ends() {
 
 #[test]
 fn a_sleeping_radio_is_paged_and_its_time_is_counted() {
-    let report = report(r#"networks = ["sleepy"]"#, &[&burst("6s", "update", "1KB")]);
+    let report = report(
+        r#"networks = ["sleepy"]; watch = "never""#,
+        &[&burst("6s", "update", "1KB")],
+    );
     let (delays, radio) = (&report.update_delay_ms, &report.networks["sleepy"]);
     assert!(delays.p50 > 500.0 && delays.max < 1320.0, "{delays:?}");
     assert_eq!(radio.radio_wakes, 40);

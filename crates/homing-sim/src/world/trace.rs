@@ -4,6 +4,7 @@ use std::fmt;
 
 use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Dialer, Direction};
+use homing_route::watch::is_watch;
 
 /// Its arguments are evaluated only for a phone that is traced.
 macro_rules! trace {
@@ -58,6 +59,10 @@ impl fmt::Display for Contents<'_> {
                 return Ok(());
             }
         }
-        f.write_str("(handshake, reset or foreign)")
+        f.write_str(match (is_watch(self.datagram), self.direction) {
+            (true, Direction::Sent) => "(watch)",
+            (true, Direction::Received) => "(word)",
+            (false, _) => "(handshake, reset or foreign)",
+        })
     }
 }

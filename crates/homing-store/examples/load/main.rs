@@ -4,6 +4,7 @@
 mod bare;
 mod greedy;
 mod phones;
+mod pings;
 
 use std::sync::LazyLock;
 
@@ -14,6 +15,8 @@ use clap::Parser;
 enum Command {
     /// Upload through a fleet, and print DRIVER DELIVERY VARIANT OUTCOME for each photo
     Phones(phones::Args),
+    /// Ping through a fleet, as many drivers
+    Pings(pings::Args),
     /// Time one driver's photos while another floods the fleet with tiny ones
     Greedy(greedy::Args),
     /// Write with object_store alone, and print a line for each photo
@@ -26,6 +29,7 @@ enum Command {
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Phones(args) => phones::run(args).await,
+        Command::Pings(args) => pings::run(args).await,
         Command::Greedy(args) => greedy::run(args).await,
         Command::Write(args) => bare::write(args).await,
         Command::Read(store) => bare::read(store).await,

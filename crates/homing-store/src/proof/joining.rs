@@ -9,10 +9,9 @@
 
 use std::io;
 use std::os::unix::net::UnixDatagram;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use homing_ledger::{Head, ReadHead, ReadHolders, ReadNewestPhoto};
+use homing_ledger::{ReadHead, ReadHolders, ReadNewestPhoto};
 use tokio::time::Instant;
 
 use super::devices::Device;
@@ -63,7 +62,6 @@ impl Joining {
                 ..Self::default()
             };
         }
-        self.has_joined &= !inner.proofs.lacks_photo.swap(false, Relaxed);
         if !self.has_joined {
             let joined = self.join(inner, &store).await;
             joined.inspect_err(|it| self.trusts_ledger &= it.cause != Cause::Wrong)?;
@@ -202,24 +200,14 @@ async fn on_device<T: Send + 'static>(
 }
 
 impl Inner {
-    /// A snapshot can have the latest mark and lack later photos. The last release's backends write no marks at all.
+    /// Looks for each part's newest photo that no mark covers, since a snapshot can have the latest mark and lack it.
     pub async fn find_newest_photos(&self) -> Result<Result<(), Mismatch>, Trouble> {
-        let head = self.ledger.run(&ReadHead).await?;
-        Ok((self.find_newest(&head, false).await?).and(self.find_newest(&head, true).await?))
-    }
-
-    /// Looks for each part's newest photo that no mark covers, or for the newest that the last release wrote.
-    pub(super) async fn find_newest(
-        &self,
-        head: &Head,
-        is_undated: bool,
-    ) -> Result<Result<(), Mismatch>, Trouble> {
+        let head = &self.ledger.run(&ReadHead).await?;
         let label = head.site.as_ref().map_or("", |it| &it.label);
         let all = ReadNewestPhoto {
-            // That release's `recover` records what it has accepted only by the epoch, which is its second.
+            // The `recover` of 0.3.0 recorded what it had accepted only by the epoch, which is its second.
             after_us: (record_of(head, label)?.1.covers_us).max((head.epoch + 1) * 1_000_000),
             until_us: u64::MAX,
-            is_undated,
         };
         for part in (0..self.ledger.parts()).filter(|&it| !self.parts.is_away(it)) {
             let mut page = (None, Some(all));

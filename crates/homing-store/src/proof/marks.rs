@@ -6,7 +6,6 @@
 //! The ledger keeps the name beside the label's time, so labelling a store starts its marks anew.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
@@ -374,17 +373,7 @@ impl Inner {
             let counted = timeout(HEAD_START, self.count_commits(&store.label, known, part)).await;
             (counted.ok().and_then(Result::ok)).unwrap_or(known.commits_of(part))
         };
-        // Only their photos show that the last release's backends serve another copy.
-        let (commits, found) = tokio::join!(
-            future::join_all((1..self.ledger.parts()).map(count)),
-            timeout(HEAD_START, self.find_newest(&last.head, true))
-        );
-        if let Ok(Ok(Err(stale))) = found {
-            self.proofs.lacks_photo.store(true, Relaxed);
-            _ = self.shelf.delete(&key).await;
-            return Err(stale.into());
-        }
-        record.commits = commits;
+        record.commits = future::join_all((1..self.ledger.parts()).map(count)).await;
         (record.mark, record.is_asked, record.is_begun) = (Some(mark), false, false);
         record.covers_us = record.covers_us.max(now_us);
         let has_won = self.change_record(site, &record).await?;

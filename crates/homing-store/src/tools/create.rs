@@ -1,7 +1,7 @@
 //! Makes a store, migrates an earlier release's, accepts a copy, and starts again after a restore.
 //!
 //! All four are one sequence, which can be cut short anywhere and run again: close the ledger,
-//! label the store, shut earlier backends out, record what the store holds, and open the ledger.
+//! label the store, record what the store holds, and open the ledger.
 
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -277,7 +277,6 @@ impl Inner {
             if found == Some(&Mismatch::Endpoint) {
                 self.state_endpoint().await?;
             }
-            shelf.in_folder(earlier::shut_folder).await?;
             self.label().await
         };
         if let Err(error) = labelled.await {
@@ -295,15 +294,11 @@ impl Inner {
         }
         let opened = async {
             if need != Need::Label {
-                if shelf.folder().is_none() {
-                    earlier::shut_bucket(shelf, before == Err(Mismatch::EarlierRelease)).await?;
-                }
+                shelf.in_folder(earlier::clear_incoming).await?;
                 self.record_store(&losses, &mut created).await?;
             }
             // Another store, or a folder that was unmounted meanwhile, would look like one with no more photos.
-            let found = label::read(shelf.label().await?)?;
-            let (state, head) = (State::Open, ledger.run(&ReadHead).await?);
-            label::judge(&found, &self.location, &Head { state, ..head })?;
+            self.prove_in_any_state().await?;
             io::Result::Ok(ledger.run_everywhere(&SetState(State::Open)).await?)
         };
         opened.await.map_err(left_closed)?;

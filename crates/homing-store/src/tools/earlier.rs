@@ -1,83 +1,33 @@
-//! What releases from before the ledger left in a store, and how their backends are shut out of it.
+//! What releases from before the ledger left in a store.
 
 use std::fs;
-use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::io;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{ItemId, Photo, Revoke, key_times_us};
-use tokio::time::sleep;
 
-use super::{AT_ONCE, micros};
-use crate::folder::{self, Folder};
+use super::micros;
+use crate::folder::Folder;
 use crate::layout::{self, HIDING_SUFFIX, NAMED};
 use crate::shelf::{Object, Shelf};
 
-/// Every earlier release writes a folder's photo here first, and then renames it.
+/// Holds a folder's writes that were under way.
 const INCOMING: &str = "v1/incoming";
-/// An earlier backend moves an object of its own here between each write and its receipt.
-const CHECKS: &str = "v1/checks";
 /// Holds a revocation or lift as an empty `DRIVER.SEQUENCE.UNTIL`.
 const REVOKED: &str = "v1/marks/revoked";
 pub(super) const CLAIMS: &str = "v1/claims";
 /// Hold a pointer to each photo that MinIO hides, and a copy of it, as `DRIVER.d/DELIVERY.p`.
 const POINTERS: &str = "v1/hidden";
 const TWINS: &str = "v1/twins";
-/// Longer than an earlier backend waits between two readings of the label.
-const QUIET: Duration = Duration::from_secs(3);
-const QUIET_TRIES: usize = 20;
 
-/// Puts a file in the place of the directory that earlier releases write through. A write that is
-/// under way then fails too, and so does such a release's `create`.
-pub(super) fn shut_folder(folder: &Folder) -> io::Result<()> {
-    let (incoming, aside) = (
-        folder.root.join(INCOMING),
-        folder.root.join(layout::INCOMING),
-    );
-    if incoming.is_dir() {
-        fs::rename(&incoming, aside.join(layout::fresh_name()))?;
-        folder::sync(&aside)?;
+/// Deletes the halves of photos that those releases left in a folder, which no `delete` would reach.
+pub(super) fn clear_incoming(folder: &Folder) -> io::Result<()> {
+    let incoming = folder.root.join(INCOMING);
+    match incoming.is_dir() {
+        true => fs::remove_dir_all(incoming),
+        false => Ok(()),
     }
-    if !incoming.is_file() {
-        let why = "This file keeps releases from before the ledger from writing here.\n";
-        folder.write(INCOMING, &[why.into()])?;
-    }
-    match fs::remove_dir_all(folder.root.join(CHECKS)) {
-        // A backend that still runs may be writing there.
-        Err(error)
-            if matches!(
-                error.kind(),
-                ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty
-            ) =>
-        {
-            Ok(())
-        }
-        removed => removed,
-    }
-}
-
-/// Call it once a bucket has its new label. Earlier backends stop at their next reading of that.
-/// One that read it just before finds its objects gone, and gives no receipt for what it then writes.
-pub(super) async fn shut_bucket(shelf: &Shelf, was_labelled: bool) -> io::Result<()> {
-    let mut must_wait = was_labelled;
-    for _ in 0..QUIET_TRIES {
-        if must_wait {
-            sleep(QUIET).await;
-        }
-        let delete = async |object: Object| shelf.delete(&object.key).await;
-        let deleted = shelf
-            .list(CHECKS)
-            .map_ok(delete)
-            .try_buffer_unordered(AT_ONCE);
-        must_wait = deleted.try_fold(false, |_, ()| future::ok(true)).await?;
-        if !must_wait {
-            return Ok(());
-        }
-    }
-    Err(io::Error::other(format!(
-        "backends of an earlier release are still writing under {CHECKS}/: stop them, and run this again"
-    )))
 }
 
 pub(super) fn revocations(shelf: &Shelf) -> BoxStream<'static, io::Result<Revoke>> {

@@ -169,9 +169,12 @@ impl Inner {
         };
         let link = layout::under(NAMED, &row.driver, &row.item);
         for (photo, bytes) in both.clone() {
+            let size = bytes.len() as u64;
             if self.digest(&photo.key).await? != photo.digest {
                 self.shelf.put(&photo.key, &[bytes], store).await?;
             }
+            self.prove_in_any_state().await?;
+            self.find_write(&photo.key, size).await?;
         }
         // A link would pass for proof of the receipt.
         if self.shelf.folder().is_some() {

@@ -4,9 +4,14 @@ use std::io;
 
 use futures_util::TryStreamExt;
 use homing_ledger::TryRoom;
+use tokio::time::Instant;
 
+use crate::folder::Folder;
+use crate::label::Accepted;
 use crate::layout::{self, PHOTOS};
+use crate::shelf::Shelf;
 use crate::store::Inner;
+use crate::trial::TRIAL_BYTES;
 use crate::{PhotoStore, trial};
 
 impl Inner {
@@ -19,9 +24,41 @@ impl Inner {
         self.shelf.put(&key, &["a trial".into()], None).await?;
         self.shelf.delete(&key).await
     }
+
+    /// Writes as much as a photo has and reads it back, and says when that began. The caller deletes it.
+    pub(crate) async fn try_a_photo(&self, key: &str, store: &Accepted) -> io::Result<Instant> {
+        self.shelf.in_folder(Folder::sweep).await?;
+        self.spare_ballast(TRIAL_BYTES as u64).await?;
+        trial::try_spool(&self.failed_spool).await?;
+        let began = Instant::now();
+        trial::write_and_read(&self.shelf, key, TRIAL_BYTES, Some(store.written)).await?;
+        Ok(began)
+    }
+
+    pub(crate) async fn expect_lasting_label(&self) -> io::Result<()> {
+        match &self.shelf {
+            Shelf::Bucket(service) => service.expect_lasting_label().await,
+            Shelf::Folder(_) => Ok(()),
+        }
+    }
 }
 
 impl PhotoStore {
+    /// Fails if a backend that started now, and alone, would not come to store photos, or a rule of the bucket's will stop it.
+    /// Only a folder's owner may write there, so for anyone else that trial is left out.
+    pub async fn check_service(&self) -> io::Result<()> {
+        let (store, key) = (&self.0, layout::trial_key());
+        let accepted = store.look().await?;
+        if store.has_marks() {
+            store.find_newest_photos().await??;
+        }
+        if store.shelf.in_folder(Folder::expect_owner).await.is_ok() {
+            let tried = store.try_a_photo(&key, &accepted).await;
+            tried.and(store.shelf.delete(&key).await)?;
+        }
+        store.expect_lasting_label().await
+    }
+
     /// Fails unless a bucket's key has every right that backends and commands need.
     pub async fn check_rights(&self) -> io::Result<()> {
         let (shelf, key) = (&self.0.shelf, layout::trial_key());
@@ -45,13 +82,18 @@ impl PhotoStore {
         deleted.map_err(lacks("delete"))
     }
 
-    /// Fails if a database has no room for a few hundred more receipts.
+    /// Fails if a database has no room for a few hundred more receipts, or if a folder's disk is too small for its own ledger.
     pub async fn check_room(&self) -> io::Result<()> {
         if let Some(ledger) = &self.0.settings.ledger {
             // PostgreSQL would compress any other.
             let mut filler = vec![0; 256 << 10];
             fastrand::fill(&mut filler);
             ledger.run_everywhere(&TryRoom(filler)).await?;
+        } else {
+            self.0
+                .shelf
+                .in_folder(|it| it.expect_disk_for_ledger())
+                .await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use crate::{handle, is_conflict, listed, send};
 
 #[tokio::test]
-async fn a_migration_copies_no_photo_shuts_earlier_writers_out_and_can_be_repeated() {
+async fn a_migration_copies_no_photo_clears_unfinished_writes_and_can_be_repeated() {
     let root = TempDir::new().unwrap();
     for (key, contents) in [
         ("label", "inode 7\n"),
@@ -32,7 +32,7 @@ async fn a_migration_copies_no_photo_shuts_earlier_writers_out_and_can_be_repeat
     let label = fs::read(root.path().join("v1/label")).unwrap();
     assert_eq!(store.create().await.unwrap(), Default::default());
     assert_eq!(fs::read(root.path().join("v1/label")).unwrap(), label);
-    fs::create_dir_all(root.path().join("v1/incoming/3")).unwrap_err();
+    assert!(!root.path().join("v1/incoming").exists());
 
     store.accept().await.unwrap();
     assert!(is_conflict(send(&store, "ann", "1", b"parcal").await));

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use homing_ledger::{Collect, Keep, KeptId, Ledger, NumberEvents, ReadEvents, Revoke, Trace};
+use homing_ledger::{Collect, Keep, KeptId, Ledger, NumberEvents, ReadEvents, Revoke};
 use homing_store::{Location, PhotoStore, Settings};
 
 use crate::{copy, handle, listed, new_store, send};
@@ -18,7 +18,6 @@ fn keep(sequence: u64) -> Keep {
             has_key,
             sender,
         },
-        trace: Trace::new(0, sequence, b"route"),
         body: "route".into(),
         for_us: 1 << 40,
     }

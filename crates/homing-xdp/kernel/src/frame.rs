@@ -240,9 +240,10 @@ impl Frame {
 /// Whether the kernel would take this for a phone's address. It drops loopback, multicast and the
 /// like before a socket sees them, and link-local addresses need their interface.
 #[inline(always)]
-pub fn is_ordinary_source(source: &Endpoint) -> bool {
+pub fn is_ordinary_source(source: &Endpoint, takes_loopback: bool) -> bool {
     match source.v4() {
-        Some(ip) => !matches!(ip as u8, 0 | 127 | 224..),
+        Some(ip) if ip as u8 == 127 => takes_loopback,
+        Some(ip) => !matches!(ip as u8, 0 | 224..),
         None => (source.ip[0] as u8) < 0xfe,
     }
 }

@@ -1,5 +1,5 @@
 //! The balancer's common cases, in the network driver: a session's packets to a worker that is
-//! known to be well, and a worker's replies. Everything else goes up to the socket path unchanged.
+//! known to be well, its watches, and a worker's replies. Everything else goes up to the socket path unchanged.
 
 #![no_std]
 #![no_main]
@@ -13,6 +13,7 @@ mod layout;
 mod lookout;
 mod next_hop;
 mod opened;
+mod watches;
 mod workers;
 
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
@@ -21,7 +22,7 @@ use aya_ebpf::macros::{map, xdp};
 use aya_ebpf::maps::{Array, PerCpuArray};
 use aya_ebpf::programs::XdpContext;
 use homing_route::tunnel::{COVERED_LEN, HEADER_LEN, Header, Kind};
-use homing_route::{Endpoint, MIN_SHORT_LEN};
+use homing_route::{Endpoint, MIN_SHORT_LEN, watch};
 
 use crate::frame::{Datagram, Frame};
 use crate::layout::{Counters, Settings, worker_key};
@@ -57,10 +58,14 @@ fn balance(frame: &Frame) -> Option<u32> {
     let (datagram, payload_at) = frame.parse()?;
     let action = if same(&datagram.to, &settings.tunnel) {
         to_phone(frame, &datagram, payload_at, settings, counters)
-    } else if is_public(&datagram.to, settings) {
-        to_backend(frame, &datagram, payload_at, settings, counters)
-    } else {
+    } else if !is_public(&datagram.to, settings) {
         return None;
+    } else if !frame::is_ordinary_source(&datagram.from, settings.takes_loopback != 0) {
+        None
+    } else if datagram.len == watch::LEN {
+        watches::absorb(frame, &datagram, payload_at, settings, counters)
+    } else {
+        to_backend(frame, &datagram, payload_at, settings, counters)
     };
     counters.passed += u64::from(action.is_none());
     action
@@ -75,7 +80,7 @@ fn to_backend(
     counters: &mut Counters,
 ) -> Option<u32> {
     let start = frame.bytes::<MIN_SHORT_LEN>(payload_at)?;
-    if start[0] & 0x80 != 0 || !frame::is_ordinary_source(&from_phone.from) {
+    if start[0] & 0x80 != 0 {
         return None;
     }
     let id = start[1..].first_chunk()?;
@@ -92,11 +97,8 @@ fn to_backend(
     let covered = &start[..COVERED_LEN];
     let mac = frame::by_now(header.mac(&settings.tunnel_key, covered, from_phone.len));
     let Some(owner) = set.owner(id, settings) else {
-        if settings.lacks_keys != 0 || allowance::take(window(settings)) {
-            return None;
-        }
-        counters.invalid_id += 1;
-        return Some(XDP_DROP);
+        let comes_again = || allowance::take_again(window(settings), opened::mask(id, settings));
+        return refuse_unless(comes_again, settings, counters);
     };
     let window = window(settings);
     if lookout::suspects_flood(window, start, &from_phone.from)? {
@@ -122,6 +124,24 @@ fn to_backend(
     counters.to_backend_packets += 1;
     counters.to_backend_bytes += tunnelled.len as u64;
     Some(if sent { XDP_TX } else { XDP_DROP })
+}
+
+#[inline(always)]
+fn refuse_invalid_id(settings: &Settings, counters: &mut Counters) -> Option<u32> {
+    refuse_unless(|| false, settings, counters)
+}
+
+#[inline(always)]
+fn refuse_unless(
+    is_spared: impl FnOnce() -> bool,
+    settings: &Settings,
+    counters: &mut Counters,
+) -> Option<u32> {
+    if settings.lacks_keys != 0 || allowance::take(window(settings)) || is_spared() {
+        return None;
+    }
+    counters.invalid_id += 1;
+    Some(XDP_DROP)
 }
 
 #[inline(always)]

@@ -1,12 +1,13 @@
 //! Asking the kernel's routing and neighbour tables where a frame goes.
 
-use aya_ebpf::bindings::{BPF_FIB_LKUP_RET_SUCCESS, bpf_fib_lookup};
+use aya_ebpf::bindings::{BPF_FIB_LKUP_RET_FWD_DISABLED, BPF_FIB_LKUP_RET_SUCCESS, bpf_fib_lookup};
 use aya_ebpf::helpers::generated;
 
 use crate::frame::{Datagram, Frame, Link, UDP, opaque};
 
 const AF_INET: u8 = 2;
 const AF_INET6: u8 = 10;
+const LOOPBACK: u32 = 1;
 
 /// The kernel's `bpf_fib_lookup`, in aligned words and without its unions.
 #[repr(C)]
@@ -47,7 +48,14 @@ pub fn find(frame: &Frame, datagram: &Datagram) -> Option<Link> {
     };
     let (context, len) = (frame.context().cast(), size_of::<Lookup>() as i32);
     // SAFETY: the pointer and the length describe `lookup`.
-    let result = unsafe { generated::bpf_fib_lookup(context, (&raw mut lookup).cast(), len, 0) };
+    let mut result =
+        unsafe { generated::bpf_fib_lookup(context, (&raw mut lookup).cast(), len, 0) };
+    if result == BPF_FIB_LKUP_RET_FWD_DISABLED.into() {
+        // A socket's datagram is routed as if it came from there too.
+        lookup.interface = LOOPBACK;
+        // SAFETY: as above.
+        result = unsafe { generated::bpf_fib_lookup(context, (&raw mut lookup).cast(), len, 0) };
+    }
     let [low, high] = lookup.answer;
     let (from, to) = (low >> 32 | (high & 0xffff) << 32, high >> 16);
     let link = [to, to >> 32 | from << 16, from >> 16].map(|word| word as u32);

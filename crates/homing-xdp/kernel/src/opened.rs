@@ -69,7 +69,7 @@ impl Set {
 
 /// A multilinear hash. Whichever two IDs are chosen, their masks differ at random in the top 49 bits.
 #[inline(always)]
-fn mask(id: &[u8; ID_LEN], settings: &Settings) -> u64 {
+pub fn mask(id: &[u8; ID_LEN], settings: &Settings) -> u64 {
     let [offset, of_first, factors @ ..] = &settings.mask_key;
     let [first, block @ ..] = id;
     let pieces = block.as_chunks().0.iter().zip(factors);

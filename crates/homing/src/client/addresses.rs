@@ -1,4 +1,4 @@
-//! The fleet's addresses on one network, and which of them to try next.
+//! Looks the fleet's addresses up on one network.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -12,75 +12,6 @@ const MOST_ADDRESSES: usize = 32;
 /// A name with IPv4 addresses alone. A NAT64 network's resolver gives it IPv6 ones (RFC 7050).
 const IPV4_ONLY: &str = "ipv4only.arpa";
 const IPV4_ONLY_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 170);
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Addresses {
-    /// What the last lookup gave.
-    listed: Vec<SocketAddr>,
-    /// Those, and the ones that are kept. The one that has gone longest without a try is first.
-    queue: Vec<SocketAddr>,
-    /// The one that last answered. It gets the next try, since a session can move only within its
-    /// own fleet and a name may list several fleets.
-    answered: Option<SocketAddr>,
-}
-
-impl Addresses {
-    pub fn of(host: &Host) -> Self {
-        let mut addresses = Self::default();
-        if let Host::Address(address) = host {
-            addresses.replace(vec![*address]);
-        }
-        addresses
-    }
-
-    /// All of them, in the order to try them.
-    pub fn in_turn(&self) -> Vec<SocketAddr> {
-        let others = self.queue.iter().filter(|it| Some(**it) != self.answered);
-        self.answered.iter().chain(others).copied().collect()
-    }
-
-    pub fn lists(&self, address: SocketAddr) -> bool {
-        self.listed.contains(&address)
-    }
-
-    pub fn listed(&self) -> &[SocketAddr] {
-        &self.listed
-    }
-
-    /// Gives these their turns too, whatever a lookup says, in place of those that were kept before.
-    pub fn keep(&mut self, kept: &[SocketAddr]) {
-        (self.queue).retain(|it| self.listed.contains(it) || kept.contains(it));
-        for address in kept {
-            if !self.queue.contains(address) {
-                self.queue.push(*address);
-            }
-        }
-    }
-
-    pub fn tried(&mut self, address: SocketAddr) {
-        self.answered = None;
-        self.queue.sort_by_key(|it| *it == address);
-    }
-
-    pub fn answered(&mut self, address: SocketAddr) {
-        self.answered = Some(address);
-    }
-
-    /// A handshake has failed, so an answer from its address counts for nothing.
-    pub fn doubt(&mut self) {
-        self.answered = None;
-    }
-
-    /// Takes a lookup's answer. New addresses come before known ones. True if there are any.
-    pub fn replace(&mut self, answer: Vec<SocketAddr>) -> bool {
-        let has_news = answer.iter().any(|it| !self.lists(*it));
-        (self.queue).retain(|it| answer.contains(it) || !self.listed.contains(it));
-        let new = Vec::from_iter(answer.iter().copied().filter(|it| !self.queue.contains(it)));
-        self.queue.splice(..0, new);
-        self.listed = answer;
-        has_news
-    }
-}
 
 /// Asks a network for the fleet's addresses. An IPv4 address gains its NAT64 form there, if any.
 pub(super) fn look_up(
@@ -176,33 +107,5 @@ mod tests {
         let found = parse("::1 ::2 ::3 10.0.0.1 ::ffff:10.0.0.1 10.0.0.2");
         let expected: Vec<SocketAddr> = parse("10.0.0.1:1 [::1]:1 10.0.0.2:1 [::2]:1 [::3]:1");
         assert_eq!(alternate_families(found, 1), expected);
-    }
-
-    #[test]
-    fn a_lookup_does_not_cost_a_kept_address_its_turn() {
-        let all: Vec<SocketAddr> = parse("10.0.0.1:1 10.0.0.2:1");
-        let mut addresses = Addresses::default();
-        for turn in 0..4 {
-            addresses.replace(all[..1].to_vec());
-            addresses.keep(&all[1..]);
-            assert_eq!(addresses.in_turn()[0], all[turn % 2]);
-            addresses.tried(all[turn % 2]);
-        }
-        addresses.keep(&[]);
-        assert_eq!(addresses.in_turn(), all[..1]);
-    }
-
-    #[test]
-    fn every_address_gets_its_turn_however_often_the_name_is_looked_up() {
-        let answer: Vec<SocketAddr> = parse("10.0.0.1:1 10.0.0.2:1 10.0.0.3:1");
-        let mut addresses = Addresses::default();
-        for turn in 0..7 {
-            assert_eq!(addresses.replace(answer.clone()), turn == 0);
-            let next = addresses.in_turn()[0];
-            assert_eq!(next, answer[turn % 3]);
-            addresses.tried(next);
-        }
-        addresses.answered(answer[0]);
-        assert_eq!(addresses.in_turn()[0], answer[0]);
     }
 }

@@ -108,7 +108,8 @@ impl Driver {
         if std::mem::take(&mut phone.timer_is_late) {
             alarm.clear();
         }
-        let deadline = phone.dialer.next_timeout();
+        let deadline = [phone.dialer.next_timeout(), phone.paths.next_renewal()];
+        let deadline = deadline.into_iter().flatten().min();
         again |= unsent || state.dirty || self.ports.iter().any(|port| port.socket.is_dead());
         if !again && state.core.abandoned && state.entries.is_empty() {
             return Poll::Ready(());
@@ -172,13 +173,11 @@ impl Driver {
                 let (mut state, now) = (self.hub.state.lock(), self.hub.clock.now());
                 let Phone { dialer, paths, .. } = &mut state.core;
                 match news {
-                    Ok(News::HeldBack) => dialer.let_tcp_run(local),
                     Ok(News::Opened) => paths.tcp_opened(dialer, now, local),
                     Ok(News::Datagram(mut datagram)) => {
                         let route = Route { remote, local };
                         let outcome = dialer.receive(now, route, Ecn::NotEct, &mut datagram);
-                        _ = outcome
-                            .inspect(|&it| paths.heard_by_tcp(dialer, it, local, port.bridge()));
+                        _ = outcome.inspect(|_| paths.heard(dialer, local));
                     }
                     Ok(News::Draining) => dialer.tcp_draining(now, local),
                     Ok(News::Nothing) => {}
@@ -311,7 +310,8 @@ fn bury(ports: &mut Vec<Port>, dead: &mut Vec<u32>, phone: &mut Phone, now: Time
         dead.push(port.local);
         if let Some(PathId(local)) = phone.paths.id_of(port.local) {
             phone.announce(ClientEvent::Path(PathEvent::Unresponsive { local }));
-            phone.paths.socket_died(&mut phone.dialer, now, port.local);
+            phone.paths.socket_died(port.local);
         }
     }
+    phone.paths.renew(&mut phone.dialer, now);
 }

@@ -4,9 +4,9 @@ mod addresses;
 mod destination;
 mod driver;
 mod greeter;
-mod homes;
 mod memory;
 pub(crate) mod network;
+mod older;
 mod paths;
 mod phone;
 mod power;
@@ -31,6 +31,7 @@ pub use self::greeter::Greeter;
 use self::memory::NetworksFile;
 use self::network::Siblings;
 pub use self::network::{DefaultRoute, Network};
+pub use self::older::OlderSession;
 use self::paths::{PathSockets, Source};
 use self::phone::Phone;
 pub use self::power::has_mains_power;
@@ -194,6 +195,12 @@ impl Client {
         self.act(|phone, now| phone.dialer.set_standby_warm(now, is_warm));
     }
 
+    /// Says when a quiet client checks that the fleet can still reach it, which a NAT's rebinding or a
+    /// backend's crash ends in silence. By default it does so only while that is cheap.
+    pub fn set_watching(&self, watching: crate::Watching) {
+        self.act(|phone, _| phone.dialer.set_watching(watching));
+    }
+
     /// Holds a path in reserve, in place of any other standby path. Sessions move there when the
     /// active path is lost, silent or poor. False if it is gone.
     pub fn stand_by(&self, path: PathId) -> bool {
@@ -234,8 +241,8 @@ impl Client {
         state.touch();
     }
 
-    /// Keeps in `file` which networks let no UDP through, so that the next run does not wait for
-    /// it there. Call it before the first session.
+    /// Keeps in `file` which networks let UDP through, so that the next run neither waits for it nor
+    /// dials a bridge in vain. Call it before the first session.
     pub fn remember_networks_in(&self, file: impl Into<PathBuf>) {
         let file = NetworksFile::read(file.into());
         self.act(|phone, _| phone.networks_file.insert(file).tell(&mut phone.dialer));

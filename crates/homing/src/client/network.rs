@@ -2,6 +2,7 @@
 
 #[cfg(target_vendor = "apple")]
 mod dns_service;
+mod exit;
 #[cfg(not(target_vendor = "apple"))]
 mod nameservers;
 mod resolver;
@@ -12,6 +13,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket}
 use socket2::SockRef;
 use tokio::net::TcpSocket;
 
+pub(super) use self::exit::Exit;
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 pub use self::interface::Interface;
 pub use self::resolver::resolve_through;
@@ -46,6 +48,13 @@ pub trait Network: Send + Sync + 'static {
 
     /// Its name in [`Client::link`](crate::Client::link), which a courier passes on to dispatch.
     fn name(&self) -> Option<String> {
+        None
+    }
+
+    /// Whether packets here cost money or much battery, as on a cell, if that is known. Where they do
+    /// not, a quiet client always [watches](crate::Watching). Where they do, a dial gives UDP longer
+    /// before it tries a bridge. This is asked at each call that tells the client of a change.
+    fn is_metered(&self) -> Option<bool> {
         None
     }
 

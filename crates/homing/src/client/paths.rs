@@ -1,24 +1,23 @@
 //! A client's paths: the networks behind the dialer's names, and the way to the fleet on each.
 //!
-//! The dialer decides when to try another port. Each new port takes the fleet's next address, so
-//! the dialer's timers also pace lookups and retries, and nothing here has a timer of its own.
+//! The dialer and its address book decide what to try. The only timer here renews dead sockets.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use homing_quic::addresses::{AddressBook, AfterLookup, PathAddresses};
 use homing_quic::dialer::SessionNumber;
 use homing_quic::{CloseReason, Dialer, PathEvent, Time, path_of};
 
 use super::PathId;
-use super::addresses::{Addresses, look_up};
+use super::addresses::look_up;
 use super::destination::{Destination, Host};
-use super::homes::Homes;
 use super::memory::identify;
-use super::network::{Network, is_native, source_address};
+use super::network::{Exit, Network, is_native, source_address};
 use super::socket::{PathSocket, Port};
-use super::tcp::{Bridges, TcpPort};
+use super::tcp::{Bridges, Errand, TcpPort};
 
 /// The dialer keeps the bits above these for a path's ports.
 const NAMES: u32 = 1 << 24;
@@ -33,9 +32,7 @@ pub(super) struct PathSockets {
     /// The bridges are at the fleet's own addresses.
     shares_addresses: bool,
     paths: Vec<Attachment>,
-    /// The addresses last found to work. A new path tries them while its own lookup is under way.
-    latest: Addresses,
-    homes: Homes,
+    book: AddressBook,
     /// Why the last lookup or socket failed. Any answer from the fleet clears it.
     udp_error: Option<io::Error>,
     next_id: u32,
@@ -55,24 +52,21 @@ struct Attachment {
     sent_as: Option<u32>,
     /// Its network can make sockets.
     has_ports: bool,
-    addresses: Addresses,
-    lookup: LookupState,
-    is_looked_up: bool,
-    /// Where its latest port sends.
-    sent_to: Option<SocketAddr>,
-    heard_from: Option<SocketAddr>,
-    /// Where a session was last heard here. It keeps its turn, since a lookup may be a portal's.
-    proven: Option<SocketAddr>,
-    /// The fleet's addresses that sockets with no address of their own have sent to under this
-    /// name, each with the device's address that the system then chose.
-    routes: Vec<(SocketAddr, IpAddr)>,
+    addresses: PathAddresses,
+    /// How sockets with no address of their own have reached the fleet under this name.
+    routes: Vec<Route>,
     /// A session has validated it. A wrong server or a narrow path is only heard.
     has_answered: bool,
-    /// Ports asked for since the fleet was last heard here.
-    unanswered: u32,
-    /// The last port asked for got no socket.
-    is_stranded: bool,
+    /// A socket has died under this name.
+    wants_renewal: bool,
     may_renew_at: Time,
+}
+
+/// What the system chose for one of the fleet's addresses. Two networks may give the same `source`.
+struct Route {
+    server: SocketAddr,
+    source: IpAddr,
+    exit: Exit,
 }
 
 /// What the application gave, which also decides how long a path is remembered.
@@ -81,13 +75,6 @@ pub(super) enum Source {
     Network,
     /// A socket for the first port, or none. The path is forgotten when the dialer is done with it.
     Socket(Option<PathSocket>),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LookupState {
-    Idle,
-    Wanted,
-    Running,
 }
 
 /// A question for one network's resolver.
@@ -108,8 +95,10 @@ impl Lookup {
 impl PathSockets {
     pub fn new(destination: &Destination) -> Self {
         Self {
-            latest: Addresses::of(&destination.host),
-            homes: Homes::default(),
+            book: match destination.host {
+                Host::Name(_) => AddressBook::default(),
+                Host::Address(address) => AddressBook::of(address),
+            },
             host: destination.host.clone(),
             port: destination.port,
             bridges: Arc::new(Bridges::new(destination)),
@@ -136,19 +125,10 @@ impl PathSockets {
             network,
             identity: id.0,
             source,
-            addresses: self.latest.clone(),
-            lookup: match self.host {
-                Host::Name(_) => LookupState::Wanted,
-                Host::Address(_) => LookupState::Idle,
-            },
-            is_looked_up: matches!(self.host, Host::Address(_)),
-            sent_to: None,
-            heard_from: None,
-            proven: None,
+            addresses: self.book.new_path(),
             routes: Vec::new(),
             has_answered: false,
-            unanswered: 0,
-            is_stranded: false,
+            wants_renewal: false,
             may_renew_at: Time::ZERO,
         });
         id
@@ -156,7 +136,10 @@ impl PathSockets {
 
     pub fn switch_to(&mut self, dialer: &mut Dialer, now: Time, id: PathId) -> bool {
         let path = self.describe(dialer, id);
-        path.inspect(|path| dialer.migrate(now, *path));
+        if let Some(path) = path {
+            dialer.migrate(now, path);
+            self.give_up(dialer, now, |it| it.id != id && it.has_unknown_exit());
+        }
         self.tell_if_unsent(dialer, id)
     }
 
@@ -182,9 +165,15 @@ impl PathSockets {
     /// Gives up the ports, and so the IDs, of each path that the system would now route by another
     /// network (P9). Call it at any news of the device's networks, before more is sent.
     pub fn follow_routes(&mut self, dialer: &mut Dialer, now: Time) {
+        self.give_up(dialer, now, Attachment::is_rerouted);
+        let known = |it: &Attachment| Some((it.identity, it.network.is_metered()?));
+        dialer.set_metered(self.paths.iter().filter_map(known));
+    }
+
+    fn give_up(&mut self, dialer: &mut Dialer, now: Time, is_unsafe: impl Fn(&Attachment) -> bool) {
         for index in 0..self.paths.len() {
             let path = &self.paths[index];
-            if !(dialer.uses_path(path.name) && path.is_rerouted()) {
+            if !(dialer.uses_path(path.name) && is_unsafe(path)) {
                 continue;
             }
             if [dialer.active_path(), dialer.standby_path()].contains(&Some(path.name)) {
@@ -199,7 +188,6 @@ impl PathSockets {
         let is_needed =
             |it: &Attachment| matches!(it.source, Source::Network) || dialer.uses_path(it.name);
         self.paths.retain(is_needed);
-        self.homes.forget_ended(dialer);
     }
 
     /// False once a port's socket may be closed. The dialer keeps a path's first port for later
@@ -228,7 +216,7 @@ impl PathSockets {
     pub fn server_of(&self, local: u32) -> Option<SocketAddr> {
         let heard = self
             .index_of_port(local)
-            .and_then(|at| self.paths[at].heard_from);
+            .and_then(|at| self.paths[at].addresses.heard_from());
         heard.or_else(|| self.servers().first().copied())
     }
 
@@ -238,7 +226,7 @@ impl PathSockets {
     }
 
     pub fn servers(&self) -> Vec<SocketAddr> {
-        self.latest.in_turn()
+        self.book.in_turn()
     }
 
     /// The event, with the application's name for its path.
@@ -259,82 +247,39 @@ impl PathSockets {
         local: u32,
     ) -> Option<Port> {
         let index = self.index_of_port(local)?;
-        self.paths[index].keep(&self.homes);
-        let servers = self.servers_for(dialer, session, &self.paths[index], local);
         let path = &mut self.paths[index];
+        let is_session = (dialer.session(session)).is_some_and(|it| it.is_established());
+        let servers = (self.book).for_port(&mut path.addresses, is_session, local == path.name);
         let (port, is_routed) = path.open(local, &servers);
         if port.is_ok() {
             path.sent_as = Some(path.name);
         }
         dialer.set_unsent(path.name, path.sent_as != Some(path.name));
-        path.is_stranded = !is_routed || port.is_err();
-        path.unanswered = path.unanswered.saturating_add(1);
-        if path.unanswered.is_power_of_two() && (path.is_stranded || path.unanswered > 1) {
-            path.want_lookup();
-        }
+        (path.addresses).on_port(port.as_ref().ok().map(|it| it.server), is_routed);
         // With no address to try, the lookup's error is the one to report.
-        let has_addresses = !path.addresses.in_turn().is_empty();
+        let has_addresses = !servers.is_empty();
         port.map_err(|error| has_addresses.then(|| self.udp_error = Some(error)))
             .ok()
-    }
-
-    /// The addresses for a session's new port, the best first.
-    fn servers_for(
-        &self,
-        dialer: &Dialer,
-        session: SessionNumber,
-        path: &Attachment,
-        local: u32,
-    ) -> Vec<SocketAddr> {
-        let (heard, mut servers) = (self.homes.heard(session), path.addresses.in_turn());
-        if self.is_in_reserve(dialer, session, path) {
-            // It keeps a port for long, and its silence is no sign against an address that answers elsewhere.
-            let has_worked = path.proven.is_some_and(|it| heard.contains(&it));
-            let is_needless = |other: &SocketAddr| {
-                let mut listed = heard.iter().filter(|it| path.addresses.lists(**it));
-                has_worked || listed.any(|it| it.is_ipv6() == other.is_ipv6())
-            };
-            servers.sort_by_key(|it| !heard.contains(it) && is_needless(it));
-        }
-        if path.unanswered == 0 || local == path.name {
-            servers.sort_by_key(|it| !heard.contains(it));
-        }
-        servers
-    }
-
-    /// Whether this is the standby path of a session that is being answered on another.
-    fn is_in_reserve(&self, dialer: &Dialer, session: SessionNumber, path: &Attachment) -> bool {
-        let session = dialer.session(session).filter(|it| !it.is_silent());
-        let carrier = session.and_then(|it| self.index_of_port(it.route().local));
-        dialer.standby_path() == Some(path.name)
-            && (carrier.map(|index| &self.paths[index]))
-                .is_some_and(|it| it.id != path.id && it.unanswered == 0)
     }
 
     /// Begins the connection of a TCP port that the dialer has asked for.
     pub fn open_tcp(&self, dialer: &mut Dialer, local: u32) -> Option<TcpPort> {
         let path = &self.paths[self.index_of_port(local)?];
-        let (heard, mut home) = self.homes.newest(dialer);
-        let mut addresses = Vec::new();
-        if self.shares_addresses {
-            let kept = self.homes.worth_trying(path.addresses.listed());
-            let may_work = |it: &SocketAddr| kept.contains(it) && is_native(&*path.network, *it);
-            home = (path.proven.filter(|it| heard.contains(it)))
-                .or_else(|| heard.iter().copied().find(may_work));
-            // Until its own lookup has ended, a path has another network's addresses.
-            if path.is_looked_up {
-                addresses = path.addresses.in_turn();
-            }
-        }
+        let addresses = match self.shares_addresses {
+            true => (path.addresses).for_bridge(|it| is_native(&*path.network, it)),
+            false => Vec::new(),
+        };
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
         let is_proxied = bridges.is_proxied_on(&*network);
         if is_proxied {
             dialer.let_tcp_run(local);
         }
-        let is_brief = !is_proxied && dialer.tcp_is_brief_on(path.identity);
-        Some(TcpPort::open(
-            local, bridges, network, addresses, home, is_brief,
-        ))
+        let errand = Errand {
+            is_brief: !is_proxied && dialer.tcp_is_brief_on(path.identity),
+            is_move: dialer.current().is_some()
+                && dialer.networks_without_udp().all(|it| it != path.identity),
+        };
+        Some(TcpPort::open(local, bridges, network, addresses, errand))
     }
 
     pub fn tcp_opened(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
@@ -361,7 +306,7 @@ impl PathSockets {
     }
 
     /// An authentic datagram has come to a port of either kind.
-    fn heard(&mut self, dialer: &Dialer, local: u32) {
+    pub fn heard(&mut self, dialer: &Dialer, local: u32) {
         (self.udp_error, *self.bridges.failure.lock()) = (None, None);
         self.bridges.unproven.lock().clear();
         if let Some(index) = self.index_of_port(local) {
@@ -370,70 +315,46 @@ impl PathSockets {
         }
     }
 
-    /// The same, for a TCP port. Behind a proxy, its bridge's address is not known.
-    pub fn heard_by_tcp(
-        &mut self,
-        dialer: &Dialer,
-        session: SessionNumber,
-        local: u32,
-        bridge: Option<SocketAddr>,
-    ) {
-        self.heard(dialer, local);
-        match bridge.zip(self.index_of_port(local)) {
-            Some((bridge, index)) if self.shares_addresses => {
-                (self.homes).hear(session, bridge, self.paths[index].addresses.listed())
-            }
-            Some((bridge, _)) => self.homes.hear_by_bridge(session, bridge),
-            None => {}
-        }
-    }
-
     /// The same, for a UDP port, whose address is then the one to try.
     pub fn heard_at(&mut self, dialer: &Dialer, session: SessionNumber, port: &Port) {
         self.heard(dialer, port.local);
         if let Some(index) = self.index_of_port(port.local) {
-            let path = &mut self.paths[index];
-            let is_news = path.unanswered > 0 || path.heard_from != Some(port.server);
-            (path.unanswered, path.is_stranded) = (0, false);
-            path.heard_from = Some(port.server);
-            path.addresses.answered(port.server);
-            (self.homes).hear(session, port.server, path.addresses.listed());
-            if dialer.current() == Some(session) {
-                path.proven = Some(port.server);
-            }
-            if is_news {
-                self.latest = path.addresses.clone();
-            }
+            let is_current = dialer.current() == Some(session);
+            (self.book).on_heard(&mut self.paths[index].addresses, port.server, is_current);
         }
     }
 
     /// The system has killed this port's socket. Its network may be fine.
-    pub fn socket_died(&mut self, dialer: &mut Dialer, now: Time, local: u32) {
-        if let Some(index) = self.index_of_port(local)
-            && self.paths[index].may_renew_at <= now
-        {
-            self.paths[index].may_renew_at = now + RENEWAL_GAP;
-            self.start_afresh(dialer, now, index);
+    pub fn socket_died(&mut self, local: u32) {
+        if let Some(index) = self.index_of_port(local) {
+            self.paths[index].wants_renewal = true;
         }
+    }
+
+    /// Starts afresh each path whose socket has died, once its turn has come.
+    pub fn renew(&mut self, dialer: &mut Dialer, now: Time) {
+        for index in 0..self.paths.len() {
+            let path = &mut self.paths[index];
+            if path.wants_renewal && path.may_renew_at <= now {
+                path.may_renew_at = now + RENEWAL_GAP;
+                self.start_afresh(dialer, now, index);
+            }
+        }
+    }
+
+    pub fn next_renewal(&self) -> Option<Time> {
+        let waiting = self.paths.iter().filter(|it| it.wants_renewal);
+        waiting.map(|it| it.may_renew_at).min()
     }
 
     pub fn dial_failed(&mut self, dialer: &Dialer, reason: &CloseReason) {
-        // One network's silence is no reason for the next to begin with another address.
-        if *reason != CloseReason::HandshakeTimeout {
-            self.latest.doubt();
-        }
-        for path in self.paths.iter_mut().filter(|it| dialer.uses_path(it.name)) {
-            path.addresses.doubt();
-            // That address is now somebody else's.
-            (path.proven).take_if(|it| reason.is_tls_failure() && path.heard_from == Some(*it));
-            path.want_lookup();
-        }
+        let dialled = self.paths.iter_mut().filter(|it| dialer.uses_path(it.name));
+        (self.book).on_dial_failed(dialled.map(|it| &mut it.addresses), reason);
     }
 
     pub fn next_lookup(&mut self) -> Option<Lookup> {
-        let mut paths = self.paths.iter_mut();
-        let path = paths.find(|path| path.lookup == LookupState::Wanted)?;
-        path.lookup = LookupState::Running;
+        let index = (self.paths.iter_mut()).position(|it| it.addresses.take_lookup())?;
+        let path = &self.paths[index];
         Some(Lookup {
             path: path.id,
             network: path.network.clone(),
@@ -442,7 +363,6 @@ impl PathSockets {
         })
     }
 
-    /// A failed lookup leaves the addresses as they were.
     pub fn looked_up(
         &mut self,
         dialer: &mut Dialer,
@@ -454,26 +374,12 @@ impl PathSockets {
             return;
         };
         let path = &mut self.paths[index];
-        (path.lookup, path.is_looked_up) = (LookupState::Idle, true);
-        match answer.map(|answer| path.addresses.replace(answer)) {
-            Err(error) => self.udp_error = Some(error),
-            Ok(false) => {}
-            Ok(true) => {
-                self.latest.replace(path.addresses.listed().to_vec());
-                let kept = path.keep(&self.homes);
-                // What the dialer has sent here went nowhere, or to another network's address, and it
-                // should not wait for a timeout.
-                let is_unheard = path.has_ports && path.heard_from.is_none();
-                let unlisted = (path.sent_to).filter(|it| is_unheard && !path.addresses.lists(*it));
-                let is_misled = unlisted.is_some_and(|it| !kept.contains(&it));
-                let has_route = || path.routed_address(path.addresses.listed()).is_ok();
-                if (path.is_stranded || is_misled) && has_route() {
-                    self.start_afresh(dialer, now, index);
-                } else if unlisted.is_some() && path.unanswered > 1 {
-                    // The home may yet answer, so its ports stay. Only a move's second port follows unasked.
-                    dialer.try_more_ports(path.name);
-                }
-            }
+        let answer = answer.map_err(|error| self.udp_error = Some(error)).ok();
+        let has_route = |servers: &[SocketAddr]| routed_address(&*path.network, servers).is_ok();
+        match (self.book).on_lookup(&mut path.addresses, answer, path.has_ports, has_route) {
+            AfterLookup::StartAfresh => self.start_afresh(dialer, now, index),
+            AfterLookup::MorePorts => dialer.try_more_ports(path.name),
+            AfterLookup::Nothing => {}
         }
     }
 
@@ -481,7 +387,7 @@ impl PathSockets {
     fn start_afresh(&mut self, dialer: &mut Dialer, now: Time, index: usize) {
         let old = self.rename(index);
         let path = &mut self.paths[index];
-        path.is_stranded = false;
+        path.addresses.on_fresh_start();
         dialer.replace_path(now, old, path.description());
     }
 
@@ -500,6 +406,7 @@ impl PathSockets {
         let path = &mut self.paths[index];
         path.identity = identify(&*path.network, &self.host).unwrap_or(path.id.0);
         path.routes.clear();
+        path.wants_renewal = false;
         std::mem::replace(&mut path.name, name)
     }
 
@@ -533,17 +440,9 @@ impl Attachment {
         }
     }
 
-    /// Gives turns to the addresses that no lookup may take away, and returns them.
-    fn keep(&mut self, homes: &Homes) -> Vec<SocketAddr> {
-        let mut kept = homes.worth_trying(self.addresses.listed());
-        kept.extend(self.proven);
-        self.addresses.keep(&kept);
-        kept
-    }
-
     /// Also says whether the network has a route of its own for the port.
     fn open(&mut self, local: u32, servers: &[SocketAddr]) -> (io::Result<Port>, bool) {
-        let routed = self.routed_address(servers);
+        let routed = routed_address(&*self.network, servers);
         let route = routed.as_ref().ok().copied();
         let routed = routed.map(|(server, _)| server);
         let port = match &mut self.source {
@@ -561,11 +460,16 @@ impl Attachment {
             }),
         };
         if let Ok(port) = &port {
-            self.addresses.tried(port.server);
-            self.sent_to = Some(port.server);
-            let is_known = self.routes.iter().any(|it| it.0 == port.server);
+            let is_known = self.routes.iter().any(|it| it.server == port.server);
             let follows_routes = port.socket.address.ip().is_unspecified();
-            (self.routes).extend(route.filter(|_| follows_routes && !is_known));
+            if let Some((server, source)) = route.filter(|_| follows_routes && !is_known) {
+                let exit = self.exit_to(server);
+                self.routes.push(Route {
+                    server,
+                    source,
+                    exit,
+                });
+            }
         }
         (
             port,
@@ -576,33 +480,39 @@ impl Attachment {
     /// A route that is gone counts too, since the next may be another network's.
     fn is_rerouted(&self) -> bool {
         use io::ErrorKind::{HostUnreachable, NetworkUnreachable};
-        let has_changed = |&(server, source): &_| match source_address(&*self.network, server) {
-            Ok(chosen) => chosen != source,
+        let has_changed = |route: &Route| match source_address(&*self.network, route.server) {
+            Ok(source) => source != route.source || self.exit_to(route.server) != route.exit,
             Err(error) => matches!(error.kind(), NetworkUnreachable | HostUnreachable),
         };
         self.routes.iter().any(has_changed)
     }
 
-    /// The first address that the system has a route to on this network, and the device's address
-    /// on that route. One that is not [native](is_native) comes last. No packet is sent.
-    fn routed_address(&self, servers: &[SocketAddr]) -> io::Result<(SocketAddr, IpAddr)> {
-        let mut failure = io::Error::from(io::ErrorKind::NotFound);
-        let native = servers.iter().find(|it| is_native(&*self.network, **it));
-        for &server in native.into_iter().chain(servers) {
-            match source_address(&*self.network, server) {
-                Ok(source) => return Ok((server, source)),
-                Err(error) => {
-                    failure =
-                        io::Error::new(error.kind(), format!("cannot reach {server}: {error}"));
-                }
-            }
-        }
-        Err(failure)
+    /// Any move may then have taken it along to the new network.
+    fn has_unknown_exit(&self) -> bool {
+        self.routes.iter().any(|it| it.exit == Exit::Unknown)
     }
 
-    fn want_lookup(&mut self) {
-        if self.lookup == LookupState::Idle {
-            self.lookup = LookupState::Wanted;
+    fn exit_to(&self, server: SocketAddr) -> Exit {
+        let socket = self.network.socket(server);
+        socket.map_or(Exit::Unknown, |it| Exit::of(&it, server.ip()))
+    }
+}
+
+/// The first address that the system has a route to on a network, and the device's address
+/// on that route. One that is not [native](is_native) comes last. No packet is sent.
+fn routed_address(
+    network: &dyn Network,
+    servers: &[SocketAddr],
+) -> io::Result<(SocketAddr, IpAddr)> {
+    let mut failure = io::Error::from(io::ErrorKind::NotFound);
+    let native = servers.iter().find(|it| is_native(network, **it));
+    for &server in native.into_iter().chain(servers) {
+        match source_address(network, server) {
+            Ok(source) => return Ok((server, source)),
+            Err(error) => {
+                failure = io::Error::new(error.kind(), format!("cannot reach {server}: {error}"));
+            }
         }
     }
+    Err(failure)
 }

@@ -19,7 +19,7 @@ pub(super) struct Backend {
     pub engine: Engine,
     pub moves: MoveTimes,
     pub send_failures: u64,
-    /// See `Shedder::least_share`.
+    /// See `Gate::least_share`.
     pub least_share: f32,
     /// `None` once the worker has stopped, which frees its port.
     pub socket: Option<Arc<Socket>>,
@@ -86,6 +86,10 @@ impl Core for Backend {
     }
 
     fn reuses_keys(&self) -> bool {
+        true
+    }
+
+    fn calls_attendants(&self) -> bool {
         true
     }
 

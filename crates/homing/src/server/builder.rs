@@ -9,6 +9,7 @@ use std::{io, thread};
 
 use homing_fleet::{AddressError, Secrets, State, Worker, WorkerConfig};
 use homing_quic::ServerConfig;
+use homing_udp::Framing;
 use tokio::sync::watch;
 
 use super::alone::Alone;
@@ -92,7 +93,7 @@ impl ServerBuilder {
             config,
             handler: Arc::new(move |session| drop(tokio::spawn(handler(session)))),
             qlog_dir: None,
-            gather: Duration::from_millis(4),
+            gather: Duration::from_millis(6),
             answers_until_exit: false,
         }
     }
@@ -104,8 +105,8 @@ impl ServerBuilder {
     }
 
     /// A worker that hears from more than one session in each such span lets datagrams gather for
-    /// up to this long, which saves much of its CPU. The default is 4 ms. A worker that gets over
-    /// 22,500 datagrams a second waits less, down to 1 ms. A server with no fleet waits only while it would
+    /// up to this long, which saves much of its CPU. The default is 6 ms. A worker that gets over
+    /// 15,000 datagrams a second waits less, down to 1 ms. A server with no fleet waits only while it would
     /// otherwise take over 60% of a core.
     pub fn gather(mut self, longest: Duration) -> Self {
         self.gather = longest;
@@ -157,6 +158,10 @@ impl ServerBuilder {
         )?];
         for it in &sockets[1..] {
             workers.push(workers[0].sibling(clock.now(), it.local_addr().port())?);
+        }
+        if let Some(len) = sockets[0].main().largest_payload() {
+            let len = len.saturating_sub(Framing::Tunnel.packet_at());
+            (workers.iter_mut()).for_each(|it| it.listener_mut().set_largest_datagram(len));
         }
         let engines = workers.into_iter().map(|it| Engine::Member(Box::new(it)));
         let parts = engines.zip(sockets).collect();

@@ -7,10 +7,8 @@
 use std::io;
 use std::time::{Duration, Instant};
 
+use homing_fleet::round::PAUSE;
 use homing_udp::Socket;
-
-/// A socket that has not been looked at for this long may be full.
-pub(super) const PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Headroom {
     whole_bytes: usize,

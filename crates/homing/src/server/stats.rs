@@ -81,6 +81,8 @@ impl ServerStats {
         sum.evictions += other.evictions;
         sum.uploads_waiting += other.uploads_waiting;
         sum.sessions_deferred += other.sessions_deferred;
+        sum.withheld_percent = sum.withheld_percent.max(other.withheld_percent);
+        sum.refusals += other.refusals;
         sum.uploads_delayed += other.uploads_delayed;
     }
 

@@ -115,11 +115,13 @@ def play(control: bool, has_ledger: bool, has_nats: bool) -> None:
 
     config.put(fleet.config, "forward.to", service)
     accept(expired, revoked, withdrawn, last)
+    fleet.homing("keys", "record-token-keys")
     trust(fleet.config, issuer.file)
     ways = (
         f'forward.to="{service}"',
         f'http3.to="{service}"',
-        f'services.api="http://{service}"',
+        "http3.identity=plain",
+        f'services.api="http://{service}?identity=plain"',
     )
     [backend] = fleet.start(
         1, 1, PUBLIC, HOMING, [*ways, 'dispatch.nats="nats://127.0.2.1:4222"']
@@ -135,6 +137,8 @@ def play(control: bool, has_ledger: bool, has_nats: bool) -> None:
     accept(expired, revoked, last, *[withdrawn] * control)
     need(reload(backend), "the new keys are refused")
     withdrawn.expect_service(control, "after their keys were withdrawn")
+    if has_ledger:
+        fleet.homing("keys", "record-token-keys")
 
     time.sleep(0 if control else max(0, expired.expiry + 2 - time.time()))
     expired.expect_service(control, "after their proofs expired")

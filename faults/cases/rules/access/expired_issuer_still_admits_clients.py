@@ -8,6 +8,7 @@ from faults.kit.gateways import connect, dial, echoes, python_with
 from rig import gateway
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, run
 
 LIFE_S = 20
@@ -75,7 +76,7 @@ def slow_clock_admits_an_expired_certificate(control: bool) -> None:
         f'forward.to="{gateway.serve(gateway.Echo)}"',
         f'forward.client_ca="{root}"',
     )
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     fleet.balancer(listen=PUBLIC)
     Clock(fleet.backend(*setting(*settings), program=HOMING), 0 if control else -1800)
     fleet.backend(*setting(*settings, "backend.weight=0"), program=HOMING)

@@ -49,7 +49,7 @@ def revoked_certificate_is_still_vouched_for(control: bool) -> None:
     Nats().start()
     settings = (
         f'forward.to="{gateway.serve(gateway.Echo)}"',
-        f'services.api="http://{gateway.serve(Site)}"',
+        f'services.api="http://{gateway.serve(Site)}?identity=plain"',
         'dispatch.nats="nats://127.0.0.1:4222"',
     )
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)

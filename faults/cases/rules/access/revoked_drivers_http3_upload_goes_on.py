@@ -25,6 +25,7 @@ def revoked_drivers_http3_upload_goes_on(control: bool) -> None:
     server.listen()
     server.settimeout(30)
     settings = [f'{it}.to="127.0.0.1:8081"' for it in ("forward", "http3")]
+    settings.append("http3.identity=plain")
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, [*settings, f'dispatch.nats="{NATS}"'])
     files = certify(fleet, "van-7")
     Path("body").write_bytes(b"~" * SIZE)

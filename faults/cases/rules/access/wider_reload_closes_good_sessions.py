@@ -18,7 +18,8 @@ def play(control: bool, has_courier: bool) -> None:
     config.put(fleet.config, "forward.to", service)
     config.put(fleet.config, "forward.client_ca", secret("roots", root.pem))
     config.put(fleet.config, "http3.to", service)
-    named = [f'services.api="http://{service}"'] * has_courier
+    config.put(fleet.config, "http3.identity", "plain")
+    named = [f'services.api="http://{service}?identity=plain"'] * has_courier
     (backend,) = fleet.start(1, 1, PUBLIC, HOMING, named).backends
     proofs = fleet.token("ann"), Credential("ann", time.time() + 3600, root)
     tunnel, web = (Visitor(fleet, it, *proofs) for it in ("forward", "http3"))

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from faults.kit.fleets import echoes, reload
 from faults.kit.issuer import Issuer, Key, refusal, trust
+from faults.kit.token_keys import record_keys
 from rig import config, gateway
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet
@@ -39,6 +40,7 @@ def withdrawn_jwt_key_keeps_its_sessions(control: bool) -> None:
 
     issuer.publish(sound := Key("sound"))
     (backend.folder / "token.key").write_text("11" * 32)
+    record_keys(fleet, "11" * 32)
     need(
         reload(backend) and not refusal(fleet, sound.sign(sub="bob")),
         "the new keys are not taken",

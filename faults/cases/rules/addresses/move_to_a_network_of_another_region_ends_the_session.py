@@ -43,7 +43,11 @@ def move_to_a_network_of_another_region_ends_the_session(control: bool) -> None:
     device = Device("wifi", "cell")
     serve_names(on_cell=EAST if control else WEST)
     app = Probe(
-        "bare-courier", "fleet.test:4433", east.ca, east.token(), enter=device.enter
+        "bare-courier",
+        "fleet.test:4433",
+        east.ca,
+        east.fleet.token(),
+        enter=device.enter,
     )
     app.do("switch_to wifi", "ping")
     time.sleep(2)

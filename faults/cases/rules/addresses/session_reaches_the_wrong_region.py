@@ -1,21 +1,23 @@
-"""The ways in which a session can still be taken from the east, which stays well, to the west, where it ends."""
+"""The ways in which a session of the east, which stays well, is taken to the west's address. It must go on there."""
 
 import re
-import shutil
 import time
 from collections.abc import Sequence
 
 from faults.kit import nat64
+from faults.kit.long_link import LongLink
 from faults.kit.peers import CELL, WIFI, Peer
-from faults.kit.region_names import EAST, NAME, WEST, with_bridges
+from faults.kit.region_names import APART, EAST, NAME, WEST, Region, with_bridges
 from rig.case import case, expect, need, until
 from rig.depot import Squid
-from rig.fleet import Fleet
+from rig.fleet import addresses, setting, wait_ready
 from rig.network import cut_tcp, drop
 from rig.process import HOMING, sh
 
+PACKETS = "homing_bridge_packets_total"
 
-def begin(east: Fleet, listed: str, *bridges: str, enter: Sequence[str] = ()) -> Peer:
+
+def begin(east: Region, listed: str, *bridges: str, enter: Sequence[str] = ()) -> Peer:
     """A session with the east by UDP, which is the only way until it has begun."""
     mend = drop(f"ip daddr {WEST} drop; tcp dport {{ 443, 3128 }}")
     app = Peer("client", NAME, east.ca, *bridges, enter=enter)
@@ -31,10 +33,14 @@ def move_to_a_network_without_udp(app: Peer, *listed: str) -> None:
     app.do("write two")
 
 
-def await_a_session(west: Fleet, control: bool) -> None:
-    """It comes within 3 s, and the longer wait is for a slow machine."""
-    [backend] = west.backends
-    until(lambda: backend.metric("homing_sessions_started"), 3 if control else 30)
+def await_a_session(west: Region, control: bool) -> None:
+    """Waits for the phone to reach the west, which takes 3 s. The longer wait is for a slow machine."""
+    [bridge], [backend] = west.bridges, west.backends
+
+    def is_reached() -> float:
+        return bridge.metric(PACKETS) + backend.metric("homing_sessions_started")
+
+    need(until(is_reached, 3 if control else 30) or control, "the west is not reached")
 
 
 def expect_an_echo(app: Peer) -> None:
@@ -130,11 +136,16 @@ def late_home_takes_a_session_to_the_other_regions_bridge(control: bool) -> None
 def nat64_takes_a_session_to_the_other_region(control: bool) -> None:
     """The regions have only IPv4, and a phone moves to a NAT64 network that names the west. In the control it names the east."""
     forward = nat64.echoing()
-    world, west, far = nat64.World(forward), Fleet(name="west"), "192.0.2.2"
-    for file in "ca.pem", "server.pem", "server.key":
-        shutil.copy(world.fleet.home / file, west.home)
+    world, far = nat64.World(forward, "node.region=east"), "192.0.2.2"
+    fleet, east = world.fleet, addresses(world.fleet.nodes)
     sh(f"ip address add {far} dev lo")
-    west.start(1, 1, f"{far}:443", HOMING, [forward])
+    own = setting(forward, "node.region=west")
+    west = (
+        fleet.balancer(*own, listen=f"{far}:443"),
+        fleet.backend(*own, program=HOMING),
+    )
+    LongLink(east, addresses(west), APART)
+    wait_ready(*[it.start() for it in west])
     if not control:
         world.cell_dns.records[nat64.NAME] = far
     world.use_nameservers(nat64.WIFI_DNS)

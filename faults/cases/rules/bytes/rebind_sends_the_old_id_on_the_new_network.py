@@ -1,3 +1,4 @@
+import re
 import socket
 import threading
 import time
@@ -6,8 +7,8 @@ from collections import defaultdict
 from faults.kit.peers import Peer
 from rig.case import case, expect, need, say, until
 from rig.fleet import Fleet
-from rig.network import Device
-from rig.process import run
+from rig.network import Device, drop
+from rig.process import HOMING, Probe, run, sh
 
 PUBLIC_IP, CELL, WIFI = "192.0.2.1", "10.1.0.2", "10.2.0.2"
 IPV4 = 0x800
@@ -76,15 +77,29 @@ def expect_no_link(app: Peer, sources: dict[bytes, set[str]], wifi: str) -> None
     expect(not is_linked, "one ID links the two networks")
 
 
+def datagrams_by_link() -> dict[str, int]:
+    counts = re.findall(r'"to-(\w+)".* packets (\d+)', sh("nft list ruleset"))
+    return {link: int(count) for link, count in counts}
+
+
 @case()
-def unreported_route_links_two_networks(control: bool) -> None:
-    """Wi-Fi takes the default route, and the app writes before it has said so. In the control it has."""
-    device, fleet, app, sources = quiet_session_on_cellular()
-    fleet.balancers[0].pause()
-    device.join("wifi")
-    if control:
-        app.do("rebind")
-    expect_no_link(app, sources, WIFI)
+def bound_path_ignores_an_unreported_route(control: bool) -> None:
+    """A path is bound to cellular. Wi-Fi takes the default route, and the app never says so. In the control it does not take it."""
+    run("ip", "address", "add", PUBLIC_IP, "dev", "lo")
+    device, public = Device("cell", "wifi"), f"{PUBLIC_IP}:443"
+    fleet = Fleet().start(1, 1, public, HOMING)
+    for link in device.links:
+        drop(f"iifname to-{link} udp dport 443 counter", "accept")
+    app = Probe("bare-courier", public, fleet.ca, fleet.token(), enter=device.enter)
+    app.do("switch_to cell", "upload 1")
+    time.sleep(1)
+    before = datagrams_by_link()
+    if not control:
+        device.join("wifi")
+    expect(app.does("upload 2", 20), "the photo gets no receipt")
+    after = datagrams_by_link()
+    expect(after["wifi"] == before["wifi"], "the session's ID goes out by Wi-Fi")
+    need(after["cell"] > before["cell"], "nothing was counted")
 
 
 @case()
@@ -97,5 +112,20 @@ def same_address_links_two_networks(control: bool) -> None:
         ip route replace default via 10.2.0.1 src {own}
         nft 'table ip nat {{ chain out {{ type nat hook postrouting priority 100; oifname wifi snat to {public}; }}; }}'
         ip address add {public} dev wifi""")
+    app.do("rebind")
+    expect_no_link(app, sources, public)
+
+
+@case()
+def same_address_on_two_living_links_links_them(control: bool) -> None:
+    """The same, but both links have that address before the path is made, and stay up. In the control Wi-Fi has another."""
+    device, fleet, app, sources = quiet_session_on_cellular()
+    own, public = "10.2.0.3" if control else CELL, "10.2.0.9"
+    device.sh(f"""ip address add {own} dev wifi; ip address add {public} dev wifi
+        nft 'table ip nat {{ chain out {{ type filter hook postrouting priority 100; oifname wifi ip saddr set {public}; }}; }}'""")
+    app.do("rebind", "write again", "read")
+    time.sleep(1)
+    fleet.balancers[0].pause()
+    device.sh(f"ip route add default via 10.2.0.1 src {own}")
     app.do("rebind")
     expect_no_link(app, sources, public)

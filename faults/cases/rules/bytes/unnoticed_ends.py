@@ -8,6 +8,8 @@ from rig.case import case, expect, until
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING
 
+IDLE_TIMEOUT_S = 180
+
 
 def start(address: str) -> tuple[Fleet, App]:
     fleet = Fleet().start(1, 2, PUBLIC, HOMING, ['services.api="tcp://127.0.0.1:8080"'])
@@ -19,9 +21,9 @@ def start(address: str) -> tuple[Fleet, App]:
 
 
 @case()
-def exited_app_that_owed_bytes_stays_present(control: bool) -> None:
-    """An app closes its courier and exits 2 s later, with a finished upload unsent. The control's has been sent."""
-    with socket.create_server(("127.0.0.1", 8080)):
+def exited_app_outlasts_the_idle_timeout(control: bool) -> None:
+    """An app closes its courier and exits 2 s later, with a finished upload unsent. The control's has been sent, so its close has too."""
+    with socket.create_server(("127.0.0.1", 8080)) as service:
         fleet, app = start(Radio(kbit=50).address)
         for command in (
             f"write s {100 if control else 50_000}",
@@ -33,9 +35,19 @@ def exited_app_that_owed_bytes_stays_present(control: bool) -> None:
         time.sleep(2)
         app.child.kill()
         has_left = until(
-            lambda: not any(it.metric("homing_sessions ") for it in fleet.backends), 20
+            lambda: not any(it.metric("homing_sessions ") for it in fleet.backends),
+            20 if control else IDLE_TIMEOUT_S + 5,
         )
-    expect(has_left, "the backend still has the session")
+        expect(has_left, "the backend still has the session")
+        with service.accept()[0] as link, link.makefile("rb") as upload:
+            link.settimeout(20)
+            try:
+                length = len(upload.read())
+            except ConnectionResetError:
+                length = None
+    expect(
+        length == (100 if control else None), f"an upload ended well at {length} bytes"
+    )
 
 
 @case()

@@ -1,11 +1,12 @@
 import socket
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from faults.kit.leaves import serve
 from rig import gateway
-from rig.case import case, expect, need
+from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING, Process
 
@@ -32,7 +33,7 @@ def whole_request_is_dropped_at_a_tokens_expiry(control: bool) -> None:
 
 def play(control: bool, busy_s: float, expires: bool = False) -> None:
     service = socket.create_server(("127.0.0.1", 8080))
-    fleet = serve(Fleet(), 'services.api="http://127.0.0.1:8080"')
+    fleet = serve(Fleet(), 'services.api="http://127.0.0.1:8080?identity=plain"')
     Path("token").write_text(
         fleet.homing("token", "ann", "--valid", "8s" if expires else "1h").stdout
     )
@@ -55,11 +56,9 @@ def play(control: bool, busy_s: float, expires: bool = False) -> None:
     )
     if control:
         client.shutdown(socket.SHUT_WR)
+    forwarded = partial(fleet.balancers[0].metric, "homing_forwarded_bytes")
+    need(until(lambda: forwarded() > BODY, 30), "the request has not arrived")
     time.sleep(1)
-    need(
-        fleet.balancers[0].metric("homing_forwarded_bytes") > BODY,
-        "the request has not arrived",
-    )
     if expires:
         client.settimeout(60)
         with suppress(ConnectionError):

@@ -3,19 +3,17 @@
 import random
 from pathlib import Path
 
+from faults.kit.small_disks import fleet_on_a_disk_of
 from faults.kit.split import start_app
 from rig.case import case, expect, need, say, until
-from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING, sh
+from rig.fleet import PUBLIC
+from rig.process import HOMING
 
 
 @case()
 def full_folder_refuses_to_delete(control: bool) -> None:
     """In the control the disk has room for all that is sent."""
-    sh(
-        f"mkdir -p fleet/photos; mount -t tmpfs -o size={100 if control else 40}m,mode=700 none fleet/photos"
-    )
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    fleet = fleet_on_a_disk_of("100m" if control else "40m").start(1, 1, PUBLIC, HOMING)
     [backend] = fleet.backends
     Path("photo").write_bytes(random.Random(1).randbytes(100_000))
     Path("status").write_bytes(random.Random(2).randbytes(1000))

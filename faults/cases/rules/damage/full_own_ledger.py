@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 
 from faults.kit.dispatch import App
+from faults.kit.small_disks import fleet_on_a_disk_of
 from faults.kit.split import start_app
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, drain
@@ -13,11 +14,8 @@ DISK_MIB = 40
 
 
 def start_on_a_small_disk() -> Fleet:
-    sh(
-        f"mkdir -p fleet/photos; mount -t tmpfs -o size={DISK_MIB}m,mode=700 none fleet/photos"
-    )
     settings = "courier.quota_mib=100", "backend.drain=1s"
-    return Fleet().start(1, 1, PUBLIC, HOMING, settings)
+    return fleet_on_a_disk_of(f"{DISK_MIB}m").start(1, 1, PUBLIC, HOMING, settings)
 
 
 def fill(fleet: Fleet, driver: str) -> None:
@@ -101,3 +99,18 @@ def emptied_ledger_takes_no_small_items(control: bool) -> None:
         stores_small_items(fleet, "bob", 400),
         "the ledger is empty, and small items wait",
     )
+
+
+@case()
+def own_ledger_is_refused_on_a_tiny_disk(control: bool) -> None:
+    """One that is there already still opens. In the control the disk is just large enough."""
+    fleet = fleet_on_a_disk_of("128m" if control else "127m")
+    fleet.homing("photos", "create")
+    other = f"--set=courier.photos={fleet.home}/photos/other"
+    run(HOMING, "init", "--dir", "second")
+    made = run(
+        HOMING, "photos", "create", "--config", "second/homing.toml", other, check=False
+    )
+    for done in made, fleet.homing("check", check=False):
+        is_refused = done.returncode != 0 and "128 MiB" in done.stderr
+        expect(is_refused != control, f"it says {done}")

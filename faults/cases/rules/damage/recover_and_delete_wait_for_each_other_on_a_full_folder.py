@@ -14,9 +14,11 @@ from rig.process import run, sh
 @case()
 def recover_and_delete_wait_for_each_other_on_a_full_folder(control: bool) -> None:
     """In the control the ledger does not go back."""
-    sh("mkdir -p fleet/photos; mount -t tmpfs -o size=20m,mode=700 none fleet/photos")
+    sh("mkdir -p fleet/photos; mount -t tmpfs -o size=128m,mode=700 none fleet/photos")
     ledger = Ledger()
     site = Site(ledger=ledger)
+    # `init` gives a folder its own ledger, which needs the larger disk.
+    sh("mount -o remount,size=20m none fleet/photos")
     site.store("ann", "early", os.urandom(100_000))
     until((site.folder / "v2/ballast").exists, 10)
     backup = ledger.back_up()

@@ -2,6 +2,7 @@
 
 import random
 from pathlib import Path
+from typing import Any
 
 from faults.kit.tools import Site
 from rig import photos
@@ -22,19 +23,47 @@ class Failing(Request):
         return super().act(objects, key, body)
 
 
-@case()
-def passing_read_error_deletes_an_announced_key(control: bool) -> None:
-    """A photo is sent again while reads of it fail. In the control they do not."""
+def stored_and_unreadable(control: bool) -> tuple[Service, Site, dict[str, Any]]:
+    """Stores one photo, whose reads then fail, except in a control."""
     service = Service()
     service.RequestHandlerClass = Failing
     site = Site(dispatch=True, on_service=True)
     site.store("ann", "parcel", b"porch")
     [photo] = site.listed()
     Failing.unreadable = "" if control else photo["key"]
+    return service, site, photo
+
+
+@case()
+def passing_read_error_deletes_an_announced_key(control: bool) -> None:
+    """A photo is sent again while reads of it fail. In the control they do not."""
+    service, site, photo = stored_and_unreadable(control)
     site.send("ann", "parcel", b"porch", 15)
     Failing.unreadable = ""
     site.store("ann", "parcel", b"porch")
     expect(photo["key"] in service.objects, "a sound photo's key is deleted")
+    keys = [it["key"] for it in site.events()["events"]]
+    # The receipt takes the copy that could be read, and that is announced too.
+    wanted = [*dict.fromkeys([photo["key"], site.listed()[0]["key"]])]
+    expect(keys == wanted[: 1 if control else 2], f"the photo's events name {keys}")
+    expect(keys[-1] == wanted[-1], "the receipt's key is not announced")
+    expect(all(it in service.objects for it in keys), "an announced key is deleted")
+    expect(site.read("ann", "parcel") == b"porch", "the photo cannot be read")
+
+
+@case()
+def rewritten_photo_keeps_its_key_and_its_one_event(control: bool) -> None:
+    """Reads of it fail until it is written again. In the control they never do."""
+    service, site, photo = stored_and_unreadable(control)
+
+    def heal(method: str, key: str) -> None:
+        if (method, key) == ("PUT", photo["key"]):
+            Failing.unreadable = ""
+
+    service.hold = heal
+    site.store("ann", "parcel", b"porch")
+    expect(not Failing.unreadable, "it is not written again")
+    expect(site.listed() == [photo], "its receipt has changed")
     keys = [it["key"] for it in site.events()["events"]]
     expect(keys == [photo["key"]], f"the photo's events name {keys}")
 
@@ -100,3 +129,4 @@ def repeats_of_an_unreadable_photo_pile_up(control: bool) -> None:
     until(lambda: len(written) > 3 or app.line(0.1), 120)
     copies = sum("photos/ann/" in it for it in [*service.objects])
     expect(copies < 3, f"each try leaves a copy, and the store has {copies}")
+    expect(site.read("ann", "parcel") == b"porch", "the photo stays unreadable")

@@ -1,6 +1,7 @@
 import time
 
 from faults.kit.dispatch import App, add_backend, start, stored
+from faults.kit.pings import expect_restart
 from rig.case import case, expect, need, until
 from rig.fleet import wait_ready
 from rig.nats import Nats
@@ -25,6 +26,5 @@ def app_restarts_as_its_stream_returns(control: bool) -> None:
     server.add_stream("E", "homing.ping.*")
     time.sleep(10 * control)
     App(fleet).do("say 3")
-    need(until(lambda: len(stored(server)) == 3, 30), "the stream lacks some")
-    kept = [int(it) for it in stored(server)]
-    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
+    expect_restart(fleet, server, [1, 2], 3)
+    expect(not control or len(stored(server)) == 3, "a ping that none passed is lost")

@@ -3,8 +3,9 @@
 import time
 from collections.abc import Callable
 
-from faults.kit.dispatch import App, add_backend, start, stored
-from rig.case import case, expect, need, until
+from faults.kit.dispatch import App, add_backend, start
+from faults.kit.pings import expect_restart
+from rig.case import case, need, until
 from rig.fleet import Fleet, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp
@@ -19,9 +20,7 @@ def restart(story: Callable[[Fleet, Nats], None]) -> None:
     need(until(lambda: len(pings) > 2, 30), "the ping is not tried again")
     app.kill()
     story(fleet, server)
-    need(until(lambda: len(stored(server)) == 3, 30), "the stream lacks some")
-    kept = [int(it) for it in stored(server)]
-    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
+    expect_restart(fleet, server, [1, 2], 3)
 
 
 def pause(seconds: float) -> None:
@@ -44,7 +43,7 @@ def app_restarts_during_a_short_pause(control: bool) -> None:
 
 @case()
 def app_restarts_during_a_long_pause(control: bool) -> None:
-    """The same, but until 12 s after, by when the others have given it up."""
+    """The same, but until 12 s after."""
     pause(0 if control else 12)
 
 

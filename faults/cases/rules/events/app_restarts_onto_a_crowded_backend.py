@@ -1,7 +1,8 @@
 import time
 
 from faults.kit.dispatch import App, add_backend, start, stored
-from rig.case import case, expect, need, until
+from faults.kit.pings import expect_runs, wait_settled
+from rig.case import case, need, until
 from rig.fleet import wait_ready
 from rig.nats import Nats
 
@@ -34,7 +35,6 @@ def app_restarts_onto_a_crowded_backend(control: bool) -> None:
     server.add_stream("E", "homing.ping.*")
     time.sleep(3.5)
     fleet.backends[0].resume()
-    is_over = until(lambda: not any(it.metric(queued) for it in fleet.backends), 60)
-    need(is_over, "some pings stay unsaved")
+    wait_settled(fleet)
     kept = [len(it) - 20_000 for it in stored(server) if len(it) in sizes]
-    expect(kept == [*range(1, 14)], f"the stream has Ann's pings in the order {kept}")
+    expect_runs(kept, range(1, 13), [13])

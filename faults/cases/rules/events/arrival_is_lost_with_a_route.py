@@ -9,8 +9,8 @@ from rig.process import HOMING
 
 @case()
 def arrival_is_lost_with_a_route(control: bool) -> None:
-    """Ann is `offline`, and arrives while the dispatcher's server is out of the cluster. No stream is named. In the control it stays."""
-    near, far = join(Nats(0), Nats(1))
+    """Ann is `offline`, and arrives while the dispatcher's server is out of the cluster. The stream is there too. In the control it stays."""
+    far, near = join(Nats(1), Nats(0))
     fleet, _ = start(server=near)
     table = setting(f'dispatch.nats="{far.url}"', "backend.weight=0")
     wait_ready(fleet.backend(*table, program=HOMING).start())
@@ -25,7 +25,7 @@ def arrival_is_lost_with_a_route(control: bool) -> None:
         need(is_cut, "the route stays")
         time.sleep(3)
     app = App(fleet)
-    app.do("ping")
+    app.do("post 1")
     if not control:
         far.resume()
     expect(until(lambda: arrivals, 30), "no arrival follows `offline`")

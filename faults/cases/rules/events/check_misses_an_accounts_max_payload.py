@@ -4,7 +4,7 @@ from rig.fleet import setting
 from rig.nats import Nats
 
 LIMIT = "max_payload: 32768"
-ACCOUNT = f"no_auth_user: a\naccounts {{ A: {{ users: [{{user: a, password: a}}], limits: {{{LIMIT}}} }} }}"
+ACCOUNT = f"no_auth_user: a\naccounts {{ A: {{ jetstream: enabled, users: [{{user: a, password: a}}], limits: {{{LIMIT}}} }} }}"
 
 
 @case()

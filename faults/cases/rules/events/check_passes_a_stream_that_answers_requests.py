@@ -8,7 +8,7 @@ from rig.nats import Nats
 def check_passes_a_stream_that_answers_requests(control: bool) -> None:
     """One stream keeps every event by the subject `homing.*.*`. The control lists each kind's subject."""
     kinds = "ping", "arrived", "departed", "photo", "gone", "quiet"
-    server = Nats(jetstream=True).start()
+    server = Nats(events=False).start()
     server.add_stream("E", *(f"homing.{it}.*" for it in (kinds if control else "*")))
     streams = [f"dispatch.streams.{it}=E" for it in kinds]
     fleet = Fleet()

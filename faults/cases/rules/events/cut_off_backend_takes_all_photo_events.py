@@ -11,17 +11,18 @@ from rig.process import HOMING
 
 @case()
 def cut_off_backend_takes_all_photo_events(control: bool) -> None:
-    """The photos' relay is on a leaf that loses the hub, with two backends and the subscriber. Only pings have a stream, which is on the leaf. In the control none is named."""
+    """The photos' relay is on a leaf that loses the hub, with two backends and the subscriber. The leaf has a stream with the name of the hub's. In the control it has none."""
     hub, leaf = hub_and_leaf(leaf_has_jetstream=True)
-    leaf.add_stream("E", "homing.ping.*")
-    streams = ['dispatch.streams.ping="E"', 'dispatch.streams.domain="edge"']
+    if not control:
+        leaf.add_events()
+    domain = 'dispatch.streams.domain="hub"'
     own = f'dispatch.nats="{leaf.url}"', "backend.weight=0"
     fleet = Fleet()
-    relay = fleet.backend(*setting(*own, *streams * (not control)), program=HOMING)
+    relay = fleet.backend(*setting(*own, domain), program=HOMING)
     relay.start()
     need(until(lambda: "publishing photos" in relay.process.log(), 30), "no relay")
-    serve(fleet, f'dispatch.nats="{hub.url}"')
-    table = setting(f'dispatch.nats="{hub.url}"')
+    serve(fleet, f'dispatch.nats="{hub.url}"', domain)
+    table = setting(f'dispatch.nats="{hub.url}"', domain)
     wait_ready(fleet.backend(*table, program=HOMING).start())
     events, app = Dispatcher(hub.url).follow("photo.ann"), App(fleet, kind="items")
     cut_tcp([7422])

@@ -55,9 +55,13 @@ def full_subjects_stop_all_photo_events(control: bool) -> None:
     """The stream keeps one event of each driver, and refuses more. 30 such drivers send 100 items each, and 1,000 send one. In the control 100 do."""
     drivers = [f"driver{it}" for it in range(130 if control else 1030)]
     server = Nats(jetstream=True).start()
-    stream = {"name": "E", "subjects": ["homing.photo.*"], "discard": "new"}
-    limit = {"max_msgs_per_subject": 1, "discard_new_per_subject": True}
-    server.api("STREAM.CREATE.E", **stream, **limit)
+    server.add_stream(
+        "E",
+        "homing.photo.*",
+        discard="new",
+        max_msgs_per_subject=1,
+        discard_new_per_subject=True,
+    )
     fleet, dispatcher = start(1, "dispatch.streams.photo=E", server=server)
     for driver in drivers:
         dispatcher.ask(f"photo.{driver}")
@@ -69,7 +73,7 @@ def full_subjects_stop_all_photo_events(control: bool) -> None:
     crowd(fleet, drivers)
     is_kept = until(lambda: holds(len(drivers) + 1), 30, 0.2)
     expect(is_kept, "Bob's event is not saved in 30 s")
-    server.api("STREAM.UPDATE.E", **stream)
+    server.api("STREAM.UPDATE.E", name="E", subjects=["homing.photo.*"], discard="new")
     total = 30 * 99 + 2 * len(drivers) + 1
     expect(until(lambda: holds(total), 60, 0.2), "events wait once there is room")
 

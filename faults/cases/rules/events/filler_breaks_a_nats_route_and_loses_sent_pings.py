@@ -3,7 +3,7 @@ import time
 from faults.kit.dispatch import App, Dispatcher, start
 from rig.case import case, expect, need, until
 from rig.fleet import setting
-from rig.nats import RECENT, Nats, join
+from rig.nats import Nats, join
 from rig.network import Device
 from rig.process import HOMING, sh
 
@@ -12,21 +12,23 @@ PINGS = 250
 
 @case(tries=2)
 def filler_breaks_a_nats_route_and_loses_sent_pings(control: bool) -> None:
-    """An idle backend, beyond a link of 10 Mbit/s between two NATS servers, pauses for 6 s. In the control it runs."""
+    """An idle backend, beyond a link of 10 Mbit/s between two NATS servers, pauses for 6 s. Pings are only sent. In the control it runs."""
     far = Device("wan", "lan")
     near, _ = join(
-        Nats(0, host="10.1.0.1", program=RECENT),
-        Nats(1, host="10.1.0.2", enter=far.enter, program=RECENT),
+        Nats(0, host="10.1.0.1"),
+        Nats(1, host="10.1.0.2", enter=far.enter),
     )
     shaper = "root tbf rate 10mbit burst 64kb latency 50ms"
     sh(f"tc qdisc add dev to-wan {shaper}")
     far.sh(f"tc qdisc add dev wan {shaper}")
-    fleet, _ = start(server=near)
+    fleet, _ = start(1, "dispatch.streams.ping=none", server=near)
     app = App(fleet)
     app.do("ping 0")
     # The far server's own clients have a link that is not shaped.
     url = "nats://10.2.0.2:4223"
-    table = setting(f'dispatch.nats="{url}"', "backend.weight=0")
+    table = setting(
+        f'dispatch.nats="{url}"', "backend.weight=0", "dispatch.streams.ping=none"
+    )
     idle = fleet.backend(*table, program=HOMING).start()
     heard = Dispatcher(url).follow("ping.ann")
     need(

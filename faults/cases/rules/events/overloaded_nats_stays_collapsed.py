@@ -13,7 +13,7 @@ def overloaded_nats_stays_collapsed(control: bool) -> None:
     """For 20 s, a dispatcher sends four times what the route to the drivers' backends carries. In the control it sends a tenth."""
     far = Device("wan", "lan")
     near, hub, _ = join(
-        Nats(0, host="10.1.0.1"),
+        Nats(0, "", False, "10.1.0.1"),
         *(Nats(n, "", True, "10.1.0.2", far.enter) for n in (1, 2)),
     )
     # The far servers' own clients have a link that is not shaped.

@@ -13,9 +13,7 @@ from rig.process import HOMING
 def oversized_event_stops_every_drivers_events(control: bool) -> None:
     """In the control the first item is no larger than the others."""
     server = Nats(jetstream=True).start()
-    server.api(
-        "STREAM.CREATE.E", name="E", subjects=["homing.photo.*"], max_msg_size=4096
-    )
+    server.add_stream("E", "homing.photo.*", max_msg_size=4096)
     settings = [f"dispatch.nats={server.url}", "dispatch.streams.photo=E"]
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     ann, size = Phone(fleet, fleet.token()), 2400 if control else 4096

@@ -4,26 +4,26 @@ import signal
 import time
 
 from faults.cases.rules.events.split_nats import ROUTES, start_apart
-from faults.cases.rules.updates.released_app_loses_a_kept_update import ReleasedApp
 from faults.kit.dispatch import App, Dispatcher, add_backend, start, wait_online
 from rig.case import case, expect, need, until
 from rig.fleet import setting, wait_ready
-from rig.nats import Nats
 from rig.network import cut_tcp
 from rig.process import HOMING, sh
 
 
 @case()
-def sent_ping_is_lost_in_a_cut(control: bool) -> None:
-    """No stream is named, and Ann pings while her backend's server is cut off. In the control it is not."""
+def confirmed_ping_is_lost_in_a_cut(control: bool) -> None:
+    """With the default settings, Ann pings while her backend's server is cut off. In the control it is not."""
     fleet, dispatcher = start_apart(far_weight=1000)
     pings, app = dispatcher.follow("ping.ann"), App(fleet)
     if not control:
         mend = cut_tcp(ROUTES)
-        time.sleep(12)
-    app.do("ping")
+        time.sleep(3)
+    app.tell("saved 1")
     if not control:
+        expect(not app.line(4), "a ping is confirmed that has not left its server")
         mend()
+    expect((app.line(30) or "").startswith("ok"), "the ping is never saved")
     expect(until(lambda: pings, 15), "the ping never reaches dispatch")
 
 
@@ -86,7 +86,7 @@ def stopping_backend_without_nats_hides_who_is_offline(control: bool) -> None:
 
 @case()
 def larger_side_takes_the_phones_from_dispatch(control: bool) -> None:
-    """No stream is named, and two backends of three are beyond a cut. In the control one of two is."""
+    """Two backends of three are cut from dispatch and the stream. In the control one of two is."""
     fleet, dispatcher = start_apart(far_weight=0)
     App(fleet).do("listen", "ping")
     if not control:
@@ -95,14 +95,3 @@ def larger_side_takes_the_phones_from_dispatch(control: bool) -> None:
     departures = dispatcher.follow("departed.ann")
     cut_tcp(ROUTES)
     expect(not until(lambda: departures, 35), "Ann is sent away from dispatch's side")
-
-
-@case()
-def released_app_confirms_an_unsaved_ping(control: bool) -> None:
-    """An app of 0.2 pings while the named stream does not exist. In the control it does."""
-    server = Nats(jetstream=True).start()
-    if control:
-        server.add_stream("E", "homing.ping.*")
-    fleet, _ = start(1, "dispatch.streams.ping=E", server=server)
-    is_confirmed = ReleasedApp(fleet).does("ping", 20)
-    expect(is_confirmed == control, "a ping is confirmed that no stream has")

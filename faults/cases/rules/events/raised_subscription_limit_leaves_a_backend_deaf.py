@@ -6,7 +6,7 @@ from rig.nats import Nats
 
 
 def account(most: int) -> str:
-    user = "users: [{user: a, password: a}]"
+    user = "jetstream: enabled, users: [{user: a, password: a}]"
     return (
         f"no_auth_user: a\naccounts {{ A: {{ {user}, limits: {{max_subs: {most}}} }} }}"
     )

@@ -3,7 +3,8 @@ import random
 import time
 
 from faults.kit.dispatch import App, start, stored
-from rig.case import case, expect, need, until
+from faults.kit.pings import expect_restart
+from rig.case import case, need, until
 from rig.nats import Nats, join
 
 
@@ -62,6 +63,4 @@ def restart(control: bool, pauses: bool) -> None:
             until(lambda: b"13" in stored(holder), 60), "the later pings are not saved"
         )
         former.resume()
-    need(until(lambda: len(stored(holder)) == 13, 60), "the stream lacks some")
-    kept = [int(it) for it in stored(holder)]
-    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
+    expect_restart(fleet, holder, range(1, 11), 11, 12, 13)

@@ -1,4 +1,4 @@
-"""Ann's app restarts onto another backend. The first is never given up, and the stream still has her newer ping first."""
+"""Ann's app restarts onto another backend. The earlier run's pings must not be saved after the new one's."""
 
 import base64
 import hmac
@@ -9,7 +9,8 @@ from functools import partial
 from faults.kit import app as sourced
 from faults.kit.clocks import Clock
 from faults.kit.dispatch import App, add_backend, start, stored
-from rig.case import case, expect, need, until
+from faults.kit.pings import expect_restart, expect_runs, wait_settled
+from rig.case import case, need, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp, resolve
@@ -18,11 +19,8 @@ from rig.process import Probe
 NAMED = "dispatch.streams.ping=E"
 
 
-def check(server: Nats, count: int) -> None:
-    need(until(lambda: len(stored(server)) >= count, 30), "the stream lacks some")
-    time.sleep(1)
-    kept = [int(it) for it in stored(server)]
-    expect(kept == sorted(kept), f"the stream has Ann's pings in the order {kept}")
+def check(fleet: Fleet, server: Nats) -> None:
+    expect_restart(fleet, server, range(41), 99)
 
 
 def begin(has_stream: bool) -> tuple[Nats, Fleet, App]:
@@ -55,7 +53,7 @@ def pings_sent_into_a_short_pause_are_saved_late(control: bool) -> None:
     App(fleet).do("say 99")
     time.sleep(2)
     fleet.backends[0].resume()
-    check(server, 4)
+    check(fleet, server)
 
 
 @case()
@@ -75,7 +73,7 @@ def pings_sent_into_a_balancers_pause_are_saved_late(control: bool) -> None:
     Probe("courier", "fleet.test:4433", fleet.ca, token, enter=enter).do("say 99")
     need(until(lambda: b"99" in stored(server), 30), "the new ping is not saved")
     fleet.balancers[0].resume()
-    check(server, 4)
+    check(fleet, server)
 
 
 @case()
@@ -100,7 +98,7 @@ def app_restarts_with_an_expired_token_during_a_short_pause(control: bool) -> No
     later.do("ping 99")
     time.sleep(2)
     fleet.backends[0].resume()
-    check(server, 4)
+    check(fleet, server)
 
 
 @case()
@@ -123,7 +121,7 @@ def app_restarts_onto_a_backend_that_began_without_nats(control: bool) -> None:
     need(until(lambda: log().count("connected to NATS") > control, 30), "no NATS")
     time.sleep(2)
     mends[0]()
-    check(server, 4)
+    check(fleet, server)
 
 
 @case()
@@ -155,7 +153,7 @@ def app_restarts_while_its_backend_stops_without_nats(control: bool) -> None:
     need(until(lambda: log().count("connected to NATS") > 1, 30), "no NATS")
     time.sleep(2)
     mends[0]()
-    check(server, 4)
+    check(fleet, server)
 
 
 def restart_beside_a_pause(control: bool, closes: bool) -> None:
@@ -190,10 +188,13 @@ def restart_beside_a_pause(control: bool, closes: bool) -> None:
             app.tell("20 close")
     time.sleep(3)
     server.add_stream("E", "homing.ping.*")
-    need(until(lambda: len(stored(server)) >= 2 * len(drivers), 30), "some are lost")
-    kept = [it.decode() for it in stored(server)]
-    in_order = all(kept.index(f"{it}-1") < kept.index(f"{it}-2") for it in drivers)
-    expect(in_order, f"the stream has the pings in the order {kept}")
+    wait_settled(fleet)
+    kept = [it.decode().split("-") for it in stored(server)]
+    for driver in drivers:
+        own = [int(number) for name, number in kept if name == driver]
+        # If both runs have ended, the first ping that reaches the stream shuts the other out.
+        if not (closes and own == [1]):
+            expect_runs(own, [1], [2])
 
 
 @case()
@@ -229,4 +230,4 @@ def clock_that_is_set_back_hides_a_pings_wait(control: bool) -> None:
     first.resume()
     time.sleep(3)
     server.add_stream("E", "homing.ping.*")
-    check(server, 4)
+    check(fleet, server)

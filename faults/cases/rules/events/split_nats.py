@@ -14,7 +14,7 @@ ROUTES = [6222, 6223]
 
 
 def start_apart(far_weight: int) -> tuple[Fleet, Dispatcher]:
-    """One backend is on the dispatcher's server, and another on the far one."""
+    """One backend is on the server of the dispatcher and the stream, and another on the far one."""
     near, far = join(Nats(0), Nats(1))
     fleet, dispatcher = start(1, "backend.weight=1", server=near)
     table = setting(f'dispatch.nats="{far.url}"', f"backend.weight={far_weight}")
@@ -66,7 +66,7 @@ def split_nats_never_answers_kept(control: bool) -> None:
 
 
 def arrive_in_a_cut(control: bool, advertise: bool) -> None:
-    near, far = join(Nats(0), Nats(1), advertise=advertise)
+    far, near = join(Nats(1), Nats(0), advertise=advertise)
     fleet, _ = start(server=near)
     dispatcher = Dispatcher(far.url)
     arrivals = dispatcher.follow("arrived.ann")
@@ -74,7 +74,8 @@ def arrive_in_a_cut(control: bool, advertise: bool) -> None:
     if not control:
         mend = cut_tcp(ROUTES)
         time.sleep(12)
-    App(fleet).do("ping")
+    App(fleet).do("post 1")
+    time.sleep(2)
     if not control:
         mend()
     expect(until(lambda: arrivals, 25), "no arrival follows `offline`")
@@ -82,7 +83,7 @@ def arrive_in_a_cut(control: bool, advertise: bool) -> None:
 
 @case()
 def arrival_is_lost_beyond_every_backend(control: bool) -> None:
-    """Ann arrives while the dispatcher's server, which has no backend, is cut off. In the control it is not."""
+    """Ann arrives while the dispatcher's server, which has the stream and no backend, is cut off. In the control it is not."""
     arrive_in_a_cut(control, advertise=True)
 
 

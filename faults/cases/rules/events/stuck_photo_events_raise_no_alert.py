@@ -12,13 +12,7 @@ from rig.nats import Nats
 def stuck_photo_events_raise_no_alert(control: bool) -> None:
     """The control has one backend, which nobody replaces as the relay."""
     server = Nats(jetstream=True).start()
-    server.api(
-        "STREAM.CREATE.E",
-        name="E",
-        subjects=["homing.photo.*"],
-        discard="new",
-        max_msgs=1,
-    )
+    server.add_stream("E", "homing.photo.*", discard="new", max_msgs=1)
     fleet = start_fleet(backends=1 if control else 2, photo="E")
     prometheus = Prometheus(fleet)
     start_app(fleet).do("upload 1", "upload 2")

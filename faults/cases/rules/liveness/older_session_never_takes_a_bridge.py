@@ -103,6 +103,17 @@ def two_sessions(stutters: int = 0) -> tuple[socket.socket, socket.socket]:
     return older, newer
 
 
+def settle_round_trip(connection: socket.socket) -> None:
+    """Echoes until 20 in a row are prompt, or 400 have passed."""
+    prompt = 0
+    for _ in range(400):
+        began = time.monotonic()
+        need(echoes(connection, 10), "there is no echo")
+        prompt = prompt + 1 if time.monotonic() - began < 0.02 else 0
+        if prompt == 20:
+            return
+
+
 def chat(connection: socket.socket) -> None:
     def send() -> None:
         for _ in range(SECONDS + 5):
@@ -136,6 +147,8 @@ def older_sessions_messages_hide_a_policer(control: bool) -> None:
 def older_sessions_messages_hide_a_download(control: bool) -> None:
     """The same, but the transfer is only a download."""
     older, newer = two_sessions()
+    # One late answer in its handshake would otherwise bring on the bug of a download after a pause.
+    settle_round_trip(newer)
     if not control:
         chat(older)
     expect_a_bridge(newer, DOWNLOAD)

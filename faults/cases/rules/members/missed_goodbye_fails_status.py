@@ -48,3 +48,20 @@ def missed_goodbye_fails_status(control: bool) -> None:
 def queued_heartbeat_passes_a_goodbye(control: bool) -> None:
     """The same, but a heartbeat waits in the paused one's socket, and is read after the goodbye."""
     miss_a_goodbye(control, 0.25)
+
+
+@case()
+def goodbye_hides_the_next_lifes_crash(control: bool) -> None:
+    """A balancer drains, restarts and crashes at once, and another misses that life. In the control it stays drained."""
+    fleet = Fleet(seeds=3).start(4, 1)
+    first, *_, leaver = fleet.balancers
+    time.sleep(2)
+    drain(leaver)
+    cut([first.ip], [leaver.ip])
+    if not control:
+        wait_ready(leaver.start())
+        leaver.kill()
+    time.sleep(3)
+    told = fleet.homing("status", check=False)
+    is_missed = f"missing balancers: {leaver.ip}" in told.stderr
+    expect(is_missed != control, f"`status` mistakes the balancer's end: {told}")

@@ -2,16 +2,14 @@
 
 import os
 
-from faults.kit.earlier import EarlierSite
+from faults.kit.archives import site_from_before_the_ledger
 from rig.case import case, expect, need
 
 
 @case()
 def second_import_sets_a_migrated_photo_aside(control: bool) -> None:
     """In the control it is put back before the first import."""
-    site, photo = EarlierSite(), os.urandom(50_000)
-    site.store("ann", "parcel", photo)
-    site.upgrade()
+    site = site_from_before_the_ledger(photo := os.urandom(50_000))
     file, bucket = site.folder / "v1/photos/ann/parcel", site.new_bucket()
     site.photos("create", *bucket)
     file.unlink()

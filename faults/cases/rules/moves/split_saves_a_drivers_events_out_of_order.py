@@ -17,7 +17,7 @@ def split_saves_a_drivers_events_out_of_order(control: bool) -> None:
     """In the control the driver stays in the first part."""
     server = Nats(jetstream=True).start()
     stream = {"name": "E", "subjects": ["homing.photo.*"], "discard": "new"}
-    server.api("STREAM.CREATE.E", **stream, max_msgs=1)
+    server.add_stream("E", "homing.photo.*", discard="new", max_msgs=1)
     fleet = start_fleet("backend.drain=1s", ledger=Ledger(), photo="E")
     events = Subscription(server, "unused")
     Path("photo").write_bytes(bytes(5000))

@@ -19,7 +19,7 @@ def split_strips_events_of_their_bodies(control: bool) -> None:
     """The second item gets its receipt while the stream is full. In the control the backend only restarts."""
     server = Nats(jetstream=True).start()
     stream = {"name": "E", "subjects": ["homing.photo.*"], "discard": "new"}
-    server.api("STREAM.CREATE.E", **stream, max_msgs=1)
+    server.add_stream("E", "homing.photo.*", discard="new", max_msgs=1)
     fleet = start_fleet("backend.drain=1s", ledger=Ledger(), photo="E")
     events, [backend] = Subscription(server, "unused"), fleet.backends
     Path("status").write_bytes(STATUS)

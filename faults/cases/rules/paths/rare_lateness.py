@@ -5,7 +5,7 @@ from rig.case import case, expect
 
 
 def play(name: str, control: bool, change: tuple[str, str]) -> None:
-    """Plays seeds until one fails, as about half do. Only the control makes the change."""
+    """Plays seeds until one fails, as at least half do. Only the control makes the change."""
     scenario = (ROOT / f"faults/scenarios/{name}.toml").read_text()
     scenario = changed(scenario, change) if control else scenario
     for seed in range(3, 15):
@@ -26,15 +26,29 @@ def updates_pile_up_beside_a_slow_path(control: bool) -> None:
 
 
 @case()
+def photo_repeats_what_a_paused_balancer_held(control: bool) -> None:
+    """In the control the balancer is killed, so nothing that it held arrives."""
+    play("balancer-holds-a-photos-packets", control, ('"pause"', '"kill"'))
+
+
+@case()
+def update_is_risked_in_a_size_probe(control: bool) -> None:
+    """It needs this seed's luck. In the control the narrow paths carry large packets."""
+    path = ROOT / "faults/scenarios/update-is-risked-in-a-size-probe.toml"
+    wider = [("mtu = 1280", "mtu = 1500")] * control
+    expect_promises(simulate(changed(path.read_text(), *wider)))
+
+
+@case()
 def poor_wifi_delays_an_update(control: bool) -> None:
-    """Few seeds fail, so a change of the transport may need another. In the control the Wi-Fi stays sound."""
+    """This seed passes, though a few others fail. In the control the Wi-Fi stays sound."""
     scenario = (ROOT / "faults/scenarios/poor-wifi.toml").read_text()
     expect_promises(simulate(without(scenario, "network") if control else scenario))
 
 
 @case()
 def dead_balancer_makes_a_rare_move_slow(control: bool) -> None:
-    """One seed in 40 fails, so a change of the transport may need another. In the control the balancer stays."""
+    """This seed passes, though about one in 40 fails. In the control the balancer stays."""
     scenario = (ROOT / "faults/scenarios/moves-beside-a-dead-balancer.toml").read_text()
     report = simulate(without(scenario, "cut") if control else scenario)
     took = report["handover"]["interrupted_ms"]["max"] / 1000

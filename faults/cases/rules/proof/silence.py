@@ -4,13 +4,13 @@ import time
 from pathlib import Path
 
 import faults.cases.events  # noqa: F401  # The kit cannot be imported before it.
-from faults.kit.earlier import EarlierSite
+from faults.kit.archives import PHOTO, archived_site
 from faults.kit.split import driver_in, start_app
 from faults.kit.tools import Site
 from rig.case import case, expect, need, until
 from rig.fleet import Fleet
 from rig.postgres import Ledger
-from rig.process import HOMING, sh
+from rig.process import sh
 from rig.service import Answer, Objects, Request, Service
 
 RECORD = "convert_from(label_written, 'UTF8')::json"
@@ -89,8 +89,10 @@ def restore_of_a_folders_ledger_goes_unseen(control: bool) -> None:
 
 
 @case()
-def restore_before_any_mark_goes_unseen(control: bool) -> None:
-    """A ledger loses a receipt that no mark has followed, and the backend its state. In the control it keeps that."""
+def recover_guards_a_restore_that_nothing_shows(control: bool) -> None:
+    """A ledger loses a receipt that no mark has followed, and the backend its state, so the operator must say so.
+    In the control the backend keeps its state, and notices by itself.
+    """
     Service().RequestHandlerClass = Filling
     site = Site(on_service=True)
     assert site.fleet.ledger
@@ -104,31 +106,30 @@ def restore_before_any_mark_goes_unseen(control: bool) -> None:
         lose_memory()
     Filling.is_full = False
     site.fleet.ledger.restore(backup)
-    site.backend.start()
-    is_twice = has_receipt(site.fleet, "ann", "shed")
-    expect(not is_twice, "one item has receipts for two bodies")
+    if control:
+        site.backend.start()
+        is_twice = has_receipt(site.fleet, "ann", "shed")
+        expect(not is_twice, "one item has receipts for two bodies")
+    else:
+        said = site.photos("recover").stdout
+        expect("small items" in said, "`recover` is silent about the loss")
+        site.start()
+        expect(has_receipt(site.fleet, "ann", "porch"), "the repeat has no receipt")
+        expect(site.read("ann", "parcel", "status") == b"porch", "it is not back")
 
 
 @case()
 def upgrade_refuses_a_store_that_lost_a_photo_for_good(control: bool) -> None:
-    """The last release's newest photo is lost, and the operator follows the log. In the control that release's `recover` has run."""
-    site = EarlierSite("a895c637")
-    site.stop()
-    site.put("courier.ledger", Ledger().url())
-    site.photos("create")
-    site.start()
-    site.store("ann", "parcel", b"porch")
-    site.stop()
-    for file in site.folder.glob("v?/photos/ann/*"):
-        file.unlink()
+    """The newest photo of a895c637 is lost, and the operator follows the log. In the control that release's `recover` has run, which sets only the epoch."""
+    site, ledger = archived_site("a895c637-moved")
+    sh(f"rm {site.folder}/v?/photos/ann/later*")
     if control:
-        site.photos("recover", check=False)
-    site.fleet.program = site.backend.argv[0] = HOMING
+        ledger.sql("UPDATE head SET epoch = (SELECT max(at_us) FROM photos) / 1000000")
     site.backend.start()
     if not control:
         remedy = "run `homing photos create`"
         is_refused = until(lambda: remedy in site.backend.process.log(), 30)
         expect(is_refused, "a store that lacks a photo is taken unasked")
         site.photos("create")
-    expect(site.send("ann", "parcel", b"porch", 60) == "receipt", "it stays refused")
-    expect(site.read("ann", "parcel") == b"porch", "the repeat mends nothing")
+    expect(site.send("ann", "later", PHOTO, 60) == "receipt", "it stays refused")
+    expect(site.read("ann", "later") == PHOTO, "the repeat mends nothing")

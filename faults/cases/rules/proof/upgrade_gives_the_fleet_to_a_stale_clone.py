@@ -4,12 +4,13 @@ import os
 import time
 from pathlib import Path
 
+from faults.kit.earlier import migrated_fleet
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.postgres import Ledger
 from rig.process import HOMING, Probe, release, sh
 
-EARLIER = release("a895c637")
+EARLIER = release("cf46680e")
 
 
 def upload(fleet: Fleet, deliveries: range) -> None:
@@ -23,7 +24,9 @@ def upload(fleet: Fleet, deliveries: range) -> None:
 def upgrade_gives_the_fleet_to_a_stale_clone(control: bool) -> None:
     """In the control the backend that serves is of the new release already."""
     sh("mkdir disk; mount -t tmpfs none disk; cd disk; mkdir store copy")
-    fleet = Fleet(ledger=Ledger(), folder=Path("disk/store").absolute())
+    fleet = migrated_fleet(
+        "cf46680e", ledger=Ledger(), folder=Path("disk/store").absolute()
+    )
     balancer, first = fleet.balancer(listen=PUBLIC), fleet.backend(program=HOMING)
     first.argv[0] = HOMING if control else EARLIER
     wait_ready(balancer.start(), first.start())

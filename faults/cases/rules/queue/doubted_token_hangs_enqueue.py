@@ -12,7 +12,9 @@ def doubted_token_hangs_enqueue(control: bool) -> None:
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, login.settings)
     token = login.sign(-3600, sub="17") if control else login.sign(sub="42", depot=17)
     app = App(fleet)
-    app.do(f"open 17 phone {token}")
+    opened = app.ask(f"open 17 phone {token}")
+    if not control:
+        return expect("another driver's" in opened, f"opening gave `{opened}`")
     need(until(lambda: "Rejected" in app.do("rejection"), 10, 0.2), "it is accepted")
     answer = app.ask("enqueue parcel normal 1000 1", 45)
     expect(answer != "timeout", "`enqueue` neither saves the photo nor fails in 45 s")

@@ -31,6 +31,7 @@ def change_shifts(subject: str | None) -> None:
     def run_as(driver: str) -> App:
         TOKEN.write_text(sign(login, driver, subject))
         app = App(fleet)
+        app.do("claim driver")
         app.do("open ann phone")
         return app
 
@@ -66,6 +67,7 @@ def connect_hangs_on_a_jwt_with_no_subject(control: bool) -> None:
     fleet, login = begin(f'services.api="tcp://{gateway.serve(gateway.Echo)}"')
     TOKEN.write_text(sign(login, "desk", "u-{}" if control else None))
     app = App(fleet)
+    app.do("claim driver")
     app.do("open desk phone")
     app.do("upload parcel normal 5000 1")
     process = connect(fleet, 8000, "--service", "api", "--token-file", Path("token"))

@@ -15,14 +15,14 @@ SIZE, CUT = 300_000, 6
 class Varying(slow_link.Direction):
     """A link whose rate can change, and whose queue is short."""
 
-    kbit = 800
+    kbit, drops = 800, True
 
     def carry(self, kbit: int) -> None:
         while True:
             outlet, data, to = self.waiting.get()
             time.sleep((len(data) + slow_link.HEADERS) * 8 / Varying.kbit / 1000)
             outlet.sendto(data, to)
-            while self.waiting.qsize() > 20:
+            while self.waiting.qsize() > 20 and Varying.drops:
                 self.waiting.get()
 
 
@@ -40,9 +40,11 @@ def saved_piece_lets_a_later_item_pass(control: bool) -> None:
     stored = fleet.home / "photos/v1/photos/ann"
 
     app.do("queue first - first", "queue second - second", f"sent {SIZE - 40_000}")
-    Varying.kbit = 200
+    # A loss just now could hold the phone's progress back until the photo is whole, before the cut.
+    Varying.kbit, Varying.drops = 200, False
     # The second has begun by then, since it does once 16 KiB of the first are unsent.
     app.do(f"sent {SIZE - 16_000}")
+    Varying.drops = True
     if not control:
         mend = network.cut([owner.ip], addresses(fleet.balancers))
         time.sleep(CUT)

@@ -35,15 +35,27 @@ def vanished_photos_refusal_is_forgotten(control: bool) -> None:
 
 
 @case()
-def photo_deleted_between_runs_has_no_outcome(control: bool) -> None:
-    """A queued file is deleted while no client has the folder. In the control it is emptied."""
+def photo_deleted_between_runs_harms_no_other(control: bool) -> None:
+    """One of three queued files is deleted while no client has the folder. In the control none is."""
     fleet = Fleet().start(1, 1, PUBLIC, HOMING)
     app = App(fleet)
-    for command in "open ann phone", "enqueue parcel normal 5000 2", "close":
-        app.do(command)
-    [file] = Path("phone/v1/photos").iterdir()
-    file.write_bytes(b"") if control else file.unlink()
+    app.do("open ann phone")
+    for name, size in ("first", 4000), ("second", 5000), ("third", 6000):
+        app.do(f"enqueue {name} normal {size} 1")
+    app.do("close")
+    [file] = [
+        it for it in Path("phone/v1/photos").iterdir() if it.stat().st_size == 5000
+    ]
+    if not control:
+        file.unlink()
     TOKEN.write_text(fleet.token())
     app.do("open ann phone")
-    outcome = app.ask("next-outcome", 10)
-    expect(outcome.startswith("ok parcel Err"), "a deleted photo has no outcome")
+    expect(until(lambda: app.do("queued") == "", 30), "the queue does not empty")
+    outcomes = list(iter(lambda: app.ask("next-outcome", 2), "timeout"))
+    kept = ["first", "second", "third"] if control else ["first", "third"]
+    receipts = [f"ok {it} Ok(())" for it in kept]
+    expect(outcomes == receipts, f"the outcomes are {outcomes}")
+    if not control:
+        app.do("enqueue second normal 5000 1")
+        outcome = app.ask("next-outcome")
+        expect(outcome == "ok second Ok(())", f"queued again, it gets {outcome}")

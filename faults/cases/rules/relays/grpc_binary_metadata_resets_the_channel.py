@@ -52,7 +52,7 @@ def grpc_binary_metadata_resets_the_channel(control: bool) -> None:
     python, key = python_with("grpc"), "trace" if control else "trace-bin"
     need(Process("service", python, "-c", SERVICE).line(60), "there is no service")
     fleet = Fleet().start(
-        1, 1, PUBLIC, HOMING, ['services.api="http://127.0.0.1:8080"']
+        1, 1, PUBLIC, HOMING, ['services.api="http://127.0.0.1:8080?identity=plain"']
     )
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     direct, through = (

@@ -1,9 +1,9 @@
-"""A backend with a withdrawn token key must ask before it serves, however long it has waited for a balancer."""
+"""A backend with a withdrawn token key must learn that before it serves, however long it has waited for a balancer."""
 
 import secrets
 import time
 
-from faults.kit.token_keys import load_keys, stays_out
+from faults.kit.token_keys import load_keys, record_keys, stays_out
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet, wait_ready
 from rig.process import HOMING, Probe
@@ -18,7 +18,7 @@ def backend_that_joins_late_admits_a_withdrawn_token(control: bool) -> None:
     away.kill()
     new = secrets.token_hex(32)
     load_keys(witness, new)
-    (fleet.home / "token.key").write_text(new)
+    record_keys(fleet, new)
     good = [fleet.token(f"driver{n}") for n in range(12)]
     balancer.kill()
     first, second = (balancer, away) if control else (away, balancer)

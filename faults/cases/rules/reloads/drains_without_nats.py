@@ -3,18 +3,21 @@
 import signal
 import time
 
-from faults.kit.dispatch import App, Dispatcher, start, wait_online
+from faults.cases.rules.events.deposits import kinds_saved
+from faults.kit.dispatch import App, Dispatcher, add_backend, start, wait_online
 from rig.case import case, expect, need, until
-from rig.fleet import Fleet
+from rig.fleet import Fleet, drain
 from rig.nats import Nats
 
 DRAIN = 10
 ASKING = "drain", "127.0.1.1:5000"
 
 
-def serving(is_hung: bool, limit: int = DRAIN) -> tuple[Fleet, Dispatcher, Nats, App]:
+def serving(
+    is_hung: bool, limit: int = DRAIN, grace: int = DRAIN
+) -> tuple[Fleet, Dispatcher, Nats, App]:
     server = Nats().start()
-    times = f'backend.drain="{DRAIN}s"', f'backend.drain_limit="{limit}s"'
+    times = f'backend.drain="{grace}s"', f'backend.drain_limit="{limit}s"'
     fleet, dispatcher = start(1, *times, server=server)
     app = App(fleet)
     app.do("ping")
@@ -81,5 +84,17 @@ def first_signal_ends_a_drain_by_command(control: bool) -> None:
 
 @case()
 def outage_of_nats_outlasts_the_drain_limit(control: bool) -> None:
-    """NATS is down for longer than `backend.drain_limit`. In the control that is longer still."""
-    stop_in_an_outage(DRAIN + 10, limit=120 if control else DRAIN)
+    """NATS is down until the backend has exited and been replaced. In the control it runs."""
+    fleet, _, server, app = serving(is_hung=False, limit=4, grace=3)
+    [backend] = fleet.backends
+    if not control:
+        server.kill()
+    drain(backend)
+    app.kill()
+    has_dropped = "events that NATS has not taken" in backend.process.log()
+    expect(not has_dropped, "a planned stop dropped an event that nobody had taken")
+    add_backend(fleet).start()
+    if not control:
+        server.start()
+    has_departed = until(lambda: "departed" in kinds_saved(server, backend), 30, 0.5)
+    expect(has_departed, "her departure is never saved")

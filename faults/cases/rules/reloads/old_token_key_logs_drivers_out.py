@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+from faults.kit.token_keys import record_keys
 from rig.case import case, expect, need, say, until
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING, Probe
@@ -19,7 +20,7 @@ def old_token_key_logs_drivers_out(control: bool) -> None:
     away.kill()
     old, new = file.read_text().strip(), secrets.token_hex(32)
     for step, lines in enumerate([[old, new], [new, old], [new]], 1):
-        file.write_text("\n".join(lines) + "\n")
+        record_keys(fleet, "\n".join(lines) + "\n")
         shutil.copy(file, running.folder)
         running.signal(signal.SIGHUP)
         has_reloaded = lambda: running.process.log().count("reloaded") == step  # noqa: B023
@@ -52,11 +53,13 @@ def lone_backend_admits_a_withdrawn_token(control: bool) -> None:
     fleet = Fleet().start(1, 2, PUBLIC, HOMING)
     running, away = fleet.backends
     away.kill()
-    (running.folder / "token.key").write_text(secrets.token_hex(32))
+    withdrawn = fleet.token()
+    record_keys(fleet, new := secrets.token_hex(32))
+    (running.folder / "token.key").write_text(new)
     running.signal(signal.SIGHUP)
     need(until(lambda: "reloaded" in running.process.log(), 20), "it does not reload")
     if not control:
         running.kill()
     until(away.start().is_ready, 15)
-    app = Probe("bare-courier", PUBLIC, fleet.ca, fleet.token())
+    app = Probe("bare-courier", PUBLIC, fleet.ca, withdrawn)
     expect(not app.does("ping", 30), "the withdrawn token is admitted")

@@ -13,9 +13,10 @@ from rig.nats import Nats
 def renewed_nats_credentials_are_never_read(control: bool) -> None:
     """The `.creds` file is renewed before its JWT expires. In the control the first JWT lasts."""
     operator, file, fleet = Operator(), Path("backend.creds").absolute(), Fleet()
-    server = Nats(more=operator.settings).start()
+    server = Nats(more=operator.settings, events=False).start()
     operator.write_credentials(file, 999 if control else 10)
     settings = f'dispatch.nats="{server.url}"', f'dispatch.credentials="{file}"'
+    fleet.homing("streams", "create", *setting(*settings))
     app, [backend] = App(serve(fleet, *settings)), fleet.backends
     app.do("ping")
     operator.write_credentials(file, 999)

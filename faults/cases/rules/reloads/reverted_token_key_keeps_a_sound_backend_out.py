@@ -3,7 +3,7 @@
 import secrets
 import time
 
-from faults.kit.token_keys import load_keys, stays_out
+from faults.kit.token_keys import load_keys, record_keys, stays_out
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, Node, drain
 from rig.process import HOMING, Probe
@@ -16,6 +16,7 @@ def after_a_replacement(backends: int) -> tuple[Fleet, str, str]:
     time.sleep(3)
     for backend in fleet.backends:
         load_keys(backend, new)
+    record_keys(fleet, new)
     return fleet, old, new
 
 
@@ -44,21 +45,16 @@ def reverted_token_key_keeps_a_sound_backend_out(control: bool) -> None:
 
 @case()
 def token_key_brought_back_on_new_backends_has_no_remedy(control: bool) -> None:
-    """Two new backends bring the old key back, and the one that withdrew it is drained. In the control it takes the key first."""
+    """Two new backends bring the old key back, and the one that withdrew it is drained. The ledger lists the key afterwards, or in the control first."""
     fleet, old, _ = after_a_replacement(1)
     [former] = fleet.backends
     if control:
-        load_keys(former, old)
+        record_keys(fleet, old)
+    (fleet.home / "token.key").write_text(old)
     fresh = [fleet.backend(program=HOMING).start() for _ in range(2)]
     need(control or all(stays_out(it, 15) for it in fresh), "the old key is accepted")
     drain(former)
-    for backend in fresh:
-        load_keys(backend, old)
-    if "stop all that stay out" in fresh[0].process.log():
-        for backend in fresh:
-            drain(backend)
-        for backend in fresh:
-            backend.start()
+    record_keys(fleet, old)
     expect_service(fleet, fresh[1])
 
 
@@ -66,6 +62,7 @@ def undo_a_wrong_key(second_restarts: bool) -> Fleet:
     """The first of two restarts with a wrong file, and then with the right one. The second may restart in between."""
     fleet = Fleet().start(1, 2, PUBLIC, HOMING)
     (first, second), right = fleet.backends, (fleet.home / "token.key").read_text()
+    record_keys(fleet, right)
 
     def restart_first(keys: str) -> None:
         first.kill()
@@ -73,10 +70,10 @@ def undo_a_wrong_key(second_restarts: bool) -> Fleet:
         first.start()
 
     restart_first(secrets.token_hex(32))
-    need(until(first.is_ready, 20), "it does not start")
+    expect(stays_out(first, 15), "the wrong key is accepted")
     if second_restarts:
         second.kill()
-        need(stays_out(second.start(), 15), "the first has not withdrawn the key")
+        expect_service(fleet, second.start())
     restart_first(right)
     return fleet
 

@@ -44,7 +44,11 @@ def cut_off_answer_to_a_post_looks_whole(control: bool) -> None:
     jars = ":".join(f"/usr/share/java/{it}.jar" for it in JARS)
     Process("jetty", "java", "-cp", jars, "Stops.java")
     service = web_servers.once_it_listens(8081)
-    settings = f'services.api="http://{service}"', f'http3.to="{service}"'
+    settings = (
+        f'services.api="http://{service}?identity=plain"',
+        f'http3.to="{service}"',
+        "http3.identity=plain",
+    )
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     program = Path(gateways.__file__).with_name("http3_client.py")

@@ -5,6 +5,7 @@ import random
 from faults.cases.rules.requests import real_servers
 from faults.cases.rules.requests.real_servers import clients, expect_no_forgery, play
 from faults.kit import web_servers
+from faults.kit.signatures import is_signed
 from rig.case import case, expect
 
 ROUNDS = 150
@@ -31,22 +32,24 @@ def crooked(rng: random.Random, control: bool) -> list[str]:
 
 @case()
 def fuzzed_bodies_pass_for_requests(control: bool) -> None:
-    """Each server is reached directly. In the control Ann sends no body."""
-    wrong = play(clients(web_servers.start()), control, crooked, ROUNDS)
+    """Each server is reached directly, and has a key. In the control Ann sends no body."""
+    wrong = play(clients(web_servers.start(), is_signed=True), control, crooked, ROUNDS)
+    expect(not wrong, f"Bob got {wrong}")
+    expect_no_forgery(is_signed)
+
+
+@case()
+def fuzzed_bodies_forge_identities_behind_nginx(control: bool) -> None:
+    """The headers are plain, so the servers are those that take no body for a request. In the control Ann sends none."""
+    services = real_servers.proxied(real_servers.careful())
+    wrong = play(clients(services), control, crooked, ROUNDS)
     expect(not wrong, f"Bob got {wrong}")
     expect_no_forgery(lambda *_: True)
 
 
 @case()
-def fuzzed_bodies_forge_identities_behind_nginx(control: bool) -> None:
-    """In the control Ann sends no body."""
-    wrong = play(clients(real_servers.proxied()), control, crooked, ROUNDS)
-    expect_no_forgery(real_servers.has_identity)
-    expect(not {"node", "gunicorn"} & set(wrong), f"Bob got {wrong}")
-
-
-@case()
 def fuzzed_bodies_forge_signatures_behind_nginx(control: bool) -> None:
     """In the control Ann sends no body."""
-    play(clients(real_servers.proxied(), is_signed=True), control, crooked, ROUNDS)
-    expect_no_forgery(real_servers.is_signed)
+    services = real_servers.proxied(web_servers.start())
+    play(clients(services, is_signed=True), control, crooked, ROUNDS)
+    expect_no_forgery(is_signed)

@@ -24,7 +24,10 @@ require("http").createServer((request, response) => request.resume().on("end", (
 def http3_posts_use_up_the_backends_ports(control: bool) -> None:
     """One client posts, one request at a time. The case's namespace has 200 ports, not 28,232. The control sends `GET`."""
     Process("node", "node", "-e", NODE)
-    settings = [f'http3.to="{web_servers.once_it_listens(8081)}"']
+    settings = [
+        f'http3.to="{web_servers.once_it_listens(8081)}"',
+        "http3.identity=plain",
+    ]
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     program = Path(gateways.__file__).with_name("http3_client.py")
     client = Process("http3", python_with("aioquic"), program, PUBLIC, fleet.ca)

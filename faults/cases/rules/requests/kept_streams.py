@@ -1,4 +1,4 @@
-"""An app keeps its stream, while each body takes a connection of its own to the service."""
+"""An app keeps its stream, and sends one request after another on it."""
 
 import http.client
 from pathlib import Path
@@ -24,7 +24,7 @@ require("http").createServer((request, response) => {
 
 def start() -> None:
     Process("node", "node", "-e", NODE)
-    settings = [f'services.api="http://{once_it_listens(8081)}"']
+    settings = [f'services.api="http://{once_it_listens(8081)}?identity=plain"']
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
 
@@ -62,6 +62,17 @@ def kept_streams_posts_use_up_the_backends_ports(control: bool) -> None:
     expect(link.sock is first, "the app had to open another stream")
 
 
+@case()
+def posts_without_timestamps_use_up_the_ports(control: bool) -> None:
+    """The namespace has 200 ports. The control has TCP timestamps."""
+    start()
+    few_ports = "net.ipv4.tcp_tw_reuse=0", "net.ipv4.ip_local_port_range=40000 40199"
+    run("sysctl", *few_ports, f"net.ipv4.tcp_timestamps={int(control)}")
+    link = http.client.HTTPConnection("127.0.0.1", 8000, 60)
+    answers = {upload(link, 1) for _ in range(300)}
+    expect(answers == {b"accepted"}, f"a post failed: {answers}")
+
+
 class Place(Site):
     def do_GET(self) -> None:
         self.reply(b"%d" % self.connection.getsockname()[1])
@@ -71,7 +82,7 @@ class Place(Site):
 def reload_leaves_open_streams_at_the_old_service(control: bool) -> None:
     """A reload moves the service. In the control the app opens another stream after it."""
     old, new, fleet = gateway.serve(Place), gateway.serve(Place), Fleet()
-    config.put(fleet.config, "services.api", f"http://{old}")
+    config.put(fleet.config, "services.api", f"http://{old}?identity=plain")
     fleet.start(1, 1, PUBLIC, HOMING)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     link = http.client.HTTPConnection("127.0.0.1", 8000, 60)
@@ -81,7 +92,7 @@ def reload_leaves_open_streams_at_the_old_service(control: bool) -> None:
         return link.getresponse().read().decode()
 
     need(port() == old.split(":")[1], "the first service does not answer")
-    config.put(fleet.backends[0].config, "services.api", f"http://{new}")
+    config.put(fleet.backends[0].config, "services.api", f"http://{new}?identity=plain")
     need(reload(fleet.backends[0]), "the reload is refused")
     if control:
         link.close()

@@ -27,14 +27,16 @@ require("readline").createInterface({input: process.stdin}).on("line", () => {
 def start(module: str) -> tuple[Fleet, Process]:
     services, fleet = Process("node", "node", "-e", SERVICES, module), Fleet()
     need(services.line(60), "Node did not start")
-    config.put(fleet.config, "services.api", "http://127.0.0.1:8081")
+    config.put(fleet.config, "services.api", "http://127.0.0.1:8081?identity=plain")
     fleet.start(1, 1, PUBLIC, HOMING)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     return fleet, services
 
 
 def move(fleet: Fleet) -> None:
-    config.put(fleet.backends[0].config, "services.api", "http://127.0.0.1:8082")
+    config.put(
+        fleet.backends[0].config, "services.api", "http://127.0.0.1:8082?identity=plain"
+    )
     need(reload(fleet.backends[0]), "the reload is refused")
 
 

@@ -26,8 +26,13 @@ def plain_table_is_refused_as_a_request(control: bool) -> None:
     body = f"date,ms,protocol\n{date},84,HTTP/1.1\n"
     Process("node", "node", "-e", NODE)
     one, two = (web_servers.once_it_listens(it) for it in (8081, 8082))
-    settings = f'services.one="http://{one}"', f'services.two="http://{two}"'
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING, [*settings, f'http3.to="{one}"'])
+    settings = (
+        f'services.one="http://{one}?identity=plain"',
+        f'services.two="http://{two}?identity=plain"',
+    )
+    fleet = Fleet().start(
+        1, 1, PUBLIC, HOMING, [*settings, f'http3.to="{one}"', "http3.identity=plain"]
+    )
     connect(fleet, 8000, *as_driver(fleet, "ann", "one"))
     connect(fleet, 8001, *as_driver(fleet, "bob", "two"))
     answers = {}

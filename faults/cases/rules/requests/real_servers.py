@@ -5,16 +5,15 @@ import json
 import random
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 from faults.kit import gateways, web_servers
 from faults.kit.gateways import as_driver, connect, python_with
+from faults.kit.signatures import is_signed, key_file
 from rig import gateway
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
 from rig.process import HOMING, Process, run
 
-KEY = "0123456789abcdef" * 4
 ROUNDS = 40
 FORGED = [
     "homing-driver: boss",
@@ -81,17 +80,14 @@ def by_http3(fleet: Fleet, name: str) -> Ask:
 
 
 def clients(services: dict[str, str], is_signed: bool = False) -> dict[str, list[Ask]]:
-    """Ann's and Bob's, for each service. HTTP/3 leads to the first."""
-    key = Path("api.key").absolute()
-    key.touch(0o600)
-    key.write_text(KEY + "\n")
-    query = f"?key_file={key}" * is_signed
+    """Ann's and Bob's, for each service. HTTP/3 leads to the first. With no key, the headers are plain."""
+    signed = {"key_file": key_file(), "probe": web_servers.PROBE}
+    choice = signed if is_signed else {"identity": "plain"}
+    query = "&".join(f"{name}={it}" for name, it in choice.items())
     settings = [
-        f'services.{name}="http://{it}{query}"' for name, it in services.items()
-    ]
-    settings += [
+        *(f'services.{name}="http://{it}?{query}"' for name, it in services.items()),
         f'http3.to="{next(iter(services.values()))}"',
-        *[f'http3.key_file="{key}"'] * is_signed,
+        *(f'http3.{name}="{it}"' for name, it in choice.items()),
     ]
     fleet, ports = (
         Fleet().start(1, 1, PUBLIC, HOMING, settings),
@@ -107,16 +103,19 @@ def clients(services: dict[str, str], is_signed: bool = False) -> dict[str, list
     return found
 
 
-def proxied() -> dict[str, str]:
-    servers = web_servers.start()
+def careful() -> dict[str, str]:
+    """The servers that skip a body which their handler leaves unread."""
+    return {name: it for name, it in web_servers.start().items() if name != "python"}
+
+
+def proxied(servers: dict[str, str]) -> dict[str, str]:
+    """HTTP/2 leads to the first."""
     services = {
         name: web_servers.behind_nginx(it, 8090 + n)
         for n, (name, it) in enumerate(servers.items())
     }
-    return {
-        **services,
-        "http2": web_servers.behind_nginx(servers["python"], 8099, "http2"),
-    }
+    first = next(iter(servers.values()))
+    return {**services, "http2": web_servers.behind_nginx(first, 8099, "http2")}
 
 
 def play(
@@ -145,41 +144,34 @@ def expect_no_forgery(is_believed: Callable[[str, str, dict[str, str]], bool]) -
         expect(is_true and "boss" not in str(headers), f"{target} came with {headers}")
 
 
-def has_identity(method: str, target: str, headers: dict[str, str]) -> bool:
-    return any(it.startswith(("homing-", "client-cert", "x-")) for it in headers)
-
-
-def is_signed(
-    method: str, target: str, headers: dict[str, str], key: str = KEY
-) -> bool:
-    """It runs the manual's own check."""
-    manual = Path(__file__).parents[4].joinpath("docs/gateways.md").read_text()
-    names: dict[str, Any] = {}
-    exec(manual.split("```python")[1].split("```")[0], names)  # noqa: S102
-    return bool(names["is_signed"](key.encode(), method, target, headers))
+@case()
+def bodies_pass_for_requests_at_real_servers(control: bool) -> None:
+    """Each is reached directly, and has a key. In the control Ann sends no body."""
+    wrong = play(clients(web_servers.start(), is_signed=True), control)
+    expect(not wrong, f"Bob got {wrong}")
+    expect_no_forgery(is_signed)
 
 
 @case()
-def bodies_pass_for_requests_at_real_servers(control: bool) -> None:
-    """Each is reached directly. In the control Ann sends no body."""
-    wrong = play(clients(web_servers.start()), control)
+def bodies_forge_plain_identities(control: bool) -> None:
+    """The servers that the manual calls safe for plain headers are reached directly. In the control Ann sends no body."""
+    wrong = play(clients(careful()), control)
     expect(not wrong, f"Bob got {wrong}")
     expect_no_forgery(lambda *_: True)
 
 
 @case()
 def bodies_forge_identities_behind_nginx(control: bool) -> None:
-    """In the control Ann sends no body."""
-    wrong = play(clients(proxied()), control)
-    expect_no_forgery(has_identity)
-    # nginx mixes up its clients' requests to Python's server, with or without a gateway in front.
-    expect(not {"node", "gunicorn"} & set(wrong), f"Bob got {wrong}")
+    """The headers are plain, so the servers are those that take no body for a request. In the control Ann sends none."""
+    wrong = play(clients(proxied(careful())), control)
+    expect(not wrong, f"Bob got {wrong}")
+    expect_no_forgery(lambda *_: True)
 
 
 @case()
 def bodies_forge_signatures_behind_nginx(control: bool) -> None:
-    """The services have a key, so a forged header is not refused. In the control Ann sends none."""
-    pairs = clients(proxied(), is_signed=True)
+    """The services have a key. In the control Ann sends no body."""
+    pairs = clients(proxied(web_servers.start()), is_signed=True)
     play(pairs, control)
     expect_no_forgery(is_signed)
     answer = pairs["node"][0]("/ann/log", ["homing-driver: boss"])

@@ -4,10 +4,10 @@ import http.client
 import time
 from pathlib import Path
 
-from faults.cases.rules.requests.real_servers import is_signed
 from faults.kit import web_servers
 from faults.kit.fleets import reload
 from faults.kit.gateways import as_driver, connect
+from faults.kit.signatures import is_signed
 from rig import gateway
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
@@ -23,7 +23,7 @@ class Site(web_servers.Site):
         for name, key in KEYS.items():
             if is_signed(self.command, self.path, self.joined_headers(), key):
                 return self.reply(name.encode())
-        self.reply(b"none")
+        self.send_error(403)
 
 
 def dial() -> http.client.HTTPConnection:

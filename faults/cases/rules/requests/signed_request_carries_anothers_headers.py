@@ -2,11 +2,10 @@
 
 import contextlib
 import http.client
-from pathlib import Path
 
-from faults.cases.rules.requests.real_servers import KEY, is_signed
 from faults.kit import web_servers
 from faults.kit.gateways import as_driver, connect
+from faults.kit.signatures import is_signed, key_file
 from rig import gateway
 from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet
@@ -22,7 +21,9 @@ class Site(web_servers.Site):
     def do_POST(self) -> None:
         headers = self.headers
         is_good = is_signed(self.command, self.path, self.joined_headers())
-        if not is_good or self.path != "/pay":
+        if not is_good:
+            return self.send_error(403)
+        if self.path != "/pay":
             return self.reply(b"no")
         body = self.rfile.read(int(headers["content-length"]))
         extra = headers.get("x-real-ip"), headers.get("homing-role")
@@ -40,18 +41,19 @@ def post(port: int, target: str, body: str) -> bytes:
 @case()
 def signed_request_carries_anothers_headers(control: bool) -> None:
     """Python's server is behind nginx. In the control Ann's body is empty."""
-    key = Path("api.key").absolute()
-    key.touch(0o600)
-    key.write_text(KEY)
     service = web_servers.behind_nginx(gateway.serve(Site), 8090)
-    settings = [f'services.api="http://{service}?key_file={key}"']
+    settings = [
+        f'services.api="http://{service}?key_file={key_file()}&probe={web_servers.PROBE}"'
+    ]
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     connect(fleet, 8001, *as_driver(fleet, "bob"))
     need(post(8000, "/other", "") == b"no", "Ann has no answer")
     with contextlib.suppress(ConnectionError):
         post(8000, "/other", "" if control else BODY)
-    post(8001, "/pay", "amount=1000")
+    # Her body can spoil his request, as it would with no gateway. He then asks again.
+    if post(8001, "/pay", "amount=1000") != b"paid" and not control:
+        post(8001, "/pay", "amount=1000")
     expect(
         BELIEVED == [("bob", b"amount=1000", None, None)],
         f"Bob sent amount=1000, and the service believed {BELIEVED}",

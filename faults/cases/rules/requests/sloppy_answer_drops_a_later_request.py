@@ -27,6 +27,8 @@ UNUSUAL = {
 
 class Site(web_servers.Site):
     def do_GET(self) -> None:
+        if self.path not in SLOPPY:
+            return super().do_GET()
         self.wfile.write(SLOPPY[self.path])
 
     def do_POST(self) -> None:

@@ -45,7 +45,9 @@ def unread_body_cuts_off_a_large_answer(control: bool) -> None:
         "--bind=127.0.0.1:8082",
         "wsgi",
     )
-    settings = [f'services.api="http://{web_servers.once_it_listens(8082)}"']
+    settings = [
+        f'services.api="http://{web_servers.once_it_listens(8082)}?identity=plain"'
+    ]
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     connect(fleet, 8000, *as_driver(fleet, "ann"))
     body = b"" if control else b"b" * 20_000

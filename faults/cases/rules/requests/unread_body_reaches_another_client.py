@@ -40,7 +40,7 @@ def ask(client: Process, **request: object) -> Any:
 @case()
 def unread_body_reaches_another_client(control: bool) -> None:
     """Ann's form gets a 401, and then Bob asks for a page. In the control her form is accepted, and so is read."""
-    settings = [f'http3.to="{gateway.serve(Site)}"']
+    settings = [f'http3.to="{gateway.serve(Site)}"', "http3.identity=plain"]
     fleet = Fleet().start(1, 1, PUBLIC, HOMING, settings)
     argv = python_with("aioquic"), ROOT / "faults/kit/http3_client.py"
     ann, bob = (Process(it, *argv, PUBLIC, fleet.ca) for it in ("ann", "bob"))

@@ -1,84 +1,61 @@
-"""What stays open about buckets that releases from before the ledger have used."""
+"""What earlier releases left in a bucket."""
 
 from xml.etree import ElementTree
 
-from faults.cases.upgrades import ask
-from faults.kit.tools import Site
+from faults.cases.migrations import OLD, migrate
+from faults.cases.upgrades import ask, send
 from rig.case import case, expect, need
-from rig.fleet import Fleet
-from rig.process import release, run
-from rig.service import Answer, Objects, Request, Service
+from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.postgres import Ledger
+from rig.process import HOMING
 
 
 @case()
-def whole_listing_lacks_a_hidden_photo(control: bool) -> None:
+def hidden_photo_is_listed_once_its_driver_is_named(control: bool) -> None:
     """MinIO has an old photo of the driver `bob__XLDIR__`, with no twin. In the control the driver is `bob`."""
     fleet, driver = Fleet(on_minio=True), "bob" if control else "bob__XLDIR__"
     url = f"{fleet.minio.endpoint}/photos/v1/photos/{driver}/old"
     kind = "-H", "content-type: application/octet-stream"
     ask(url, "a door", *kind, "-X", "PUT", "-d", "a door")
     fleet.homing("photos", "recover")
-    expect(driver in fleet.homing("photos", "list").stdout, "the photo is not listed")
+    for whose in ["--driver", driver], []:
+        listed = fleet.homing("photos", "list", *whose).stdout
+        expect(driver in listed, "the photo is not listed")
+    read = fleet.homing("photos", "read", driver, "old").stdout
+    expect(read == "a door", f"the photo reads as {read}")
+
+
+def odd_keys(fleet: Fleet) -> list[str]:
+    """Those under `v1/` at which the crate `object_store` fails a listing."""
+    listing = ask(f"{fleet.minio.endpoint}/photos?list-type=2&prefix=v1%2F", "")
+    keys = (
+        it.text or "" for it in ElementTree.fromstring(listing).iterfind(".//{*}Key")
+    )
+    return [it for it in keys if not it.isprintable() or "//" in it]
 
 
 @case()
 def fence_spoils_other_programs_listings(control: bool) -> None:
-    """All of `v1/` is listed by the rule of the crate `object_store`. The control lists `v1/photos/`."""
+    """A new store is recovered. In the control it is only created."""
     fleet = Fleet(on_minio=True)
-    prefix = "v1%2F" + "photos%2F" * control
-    listing = ask(f"{fleet.minio.endpoint}/photos?list-type=2&prefix={prefix}", "")
-    keys = ElementTree.fromstring(listing).iterfind(".//{*}Key")
-    is_plain = all((it.text or "").isprintable() for it in keys)
-    expect(is_plain, "a key has a control character")
-
-
-TYPES: dict[str, str] = {}
-
-
-class WithoutTabs(Request):
-    """Like every real service, it serves an object with the type that it was written with."""
-
-    def end_headers(self) -> None:
-        if self.command == "PUT":
-            TYPES[self.path] = self.headers.get("content-type", "binary/octet-stream")
-        elif self.path in TYPES:
-            self.send_header("content-type", TYPES[self.path])
-        super().end_headers()
-
-    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
-        if "\t" in key or "%09" in self.path:
-            return 400, b"<Error><Code>InvalidArgument</Code></Error>"
-        return super().act(objects, key, body)
+    if not control:
+        fleet.homing("photos", "recover")
+    expect(not odd_keys(fleet), "a key has a control character")
 
 
 @case()
-def earlier_create_takes_back_a_bucket_without_tabs(control: bool) -> None:
-    """The service takes no key with a tab, and release 0.2's `create` is run. In the control its `list` is."""
-    run_the_earlier_release(WithoutTabs, control)
-
-
-class WithPlainKeys(WithoutTabs):
-    def act(self, objects: Objects, key: str, body: bytes) -> Answer:
-        return super().act(objects, key.replace("//", "\t"), body)
-
-
-@case()
-def earlier_create_takes_back_a_bucket_with_plain_keys(control: bool) -> None:
-    """The same, but the service takes no key with `//` either."""
-    run_the_earlier_release(WithPlainKeys, control)
-
-
-def run_the_earlier_release(kind: type[Request], control: bool) -> None:
-    Service().RequestHandlerClass = kind
-    site, earlier = Site(on_service=True), release("c18dcb62")
-    settings = site.fleet.config.with_name("earlier.toml")
-    lines = site.fleet.config.read_text().splitlines()
-    settings.touch(0o600)
-    settings.write_text(
-        "\n".join(it for it in lines if not it.startswith(("ledger", "quorum")))
-    )
-    command = "list" if control else "create"
-    done = run(earlier, "photos", command, "-c", settings, check=False)
-    need("unknown" not in done.stderr, f"the settings are refused: {done.stderr}")
-    checked = site.fleet.homing("check", check=False)
-    expect(not checked.returncode, "an earlier release takes the bucket back")
+def last_releases_fence_can_be_deleted(control: bool) -> None:
+    """Backends of both releases give receipts afterwards. In the control it stays."""
+    fleet = Fleet(on_minio=True, ledger=Ledger(), program=OLD)
+    need(odd_keys(fleet), "that release made no fence")
+    migrate(fleet)
+    if not control:
+        fence = "v1/label%09/keeps-earlier-releases-out"
+        ask(f"{fleet.minio.endpoint}/photos/{fence}", "", "-XDELETE")
+        expect(not odd_keys(fleet), "the fence is left")
+    balancer = fleet.balancer(listen=PUBLIC).start()
+    for n, program in enumerate([OLD, HOMING]):
+        wait_ready(backend := fleet.backend(program=program).start(), balancer)
+        answer = send(fleet, "ann", f"parcel{n}", "a porch")
+        expect("is stored" in answer, f"{program} says {answer}")
+        backend.stop()

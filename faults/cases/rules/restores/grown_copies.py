@@ -5,7 +5,7 @@ import os
 import time
 from pathlib import Path
 
-from faults.kit.earlier import EarlierSite
+from faults.kit import archives
 from faults.kit.tools import Site
 from rig.case import case, expect, given, need
 from rig.postgres import Ledger
@@ -98,21 +98,22 @@ def recover_takes_a_grown_copy(control: bool) -> None:
 
 
 @case()
-def deletion_by_age_leaves_an_undecided_copy(control: bool) -> None:
-    """Release 0.3.0 wrote the photo, whose delivery is undecided when it is due. In the control this release did."""
-    ledger = Ledger()
-    site = Site(ledger=ledger) if control else EarlierSite("a895c637", ledger=ledger)
-    site.store("ann", "early", b"photo")
-    backup = ledger.back_up()
-    site.store("ann", "parcel", PHOTO)
-    site.upgrade() if isinstance(site, EarlierSite) else site.stop()
+def undecided_copy_of_an_erased_photo_is_named(control: bool) -> None:
+    """The photo's key has no time, as a895c637 wrote it, and a restore has lost its receipt. In the control no copy has grown."""
+    site, ledger = archives.archived_site("a895c637-moved")
     sh(f"cp -a {site.folder} damaged")
-    Path("damaged", site.listed()[1]["key"]).write_bytes(PHOTO + GARBAGE)
-    ledger.restore(backup)
+    grown = archives.PHOTO + GARBAGE * (not control)
+    Path("damaged", site.listed()[-1]["key"]).write_bytes(grown)
+    ledger.sql("DELETE FROM photos WHERE delivery = 'later'")
     site.photos("recover")
     due = time.strftime("%FT%TZ", time.gmtime(time.time() + 2))
     time.sleep(3)
     site.photos("import", "damaged", check=False)
     site.photos("delete", "--before", due)
-    left = sh(f"find {site.folder} -type f -path '*/ann/*'")
-    expect(not left, f"a copy of the erased photo is left: {left}")
+    expect(site.read("ann", "later") is None, "the erased photo is served")
+    find = f"cd {site.folder}; find v? -type f -path '*/ann/*'"
+    lines = map(json.loads, site.photos("verify").stdout.splitlines())
+    named = {it["key"] for it in lines if it["finding"] == "unclaimed"}
+    expect({*sh(find).split()} == named, f"{sh(find)} is left, and {named} is named")
+    site.photos("verify", "--clear-unclaimed")
+    expect(not sh(find), f"a copy of the erased photo is left: {sh(find)}")

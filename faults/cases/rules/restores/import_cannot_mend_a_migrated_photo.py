@@ -1,8 +1,8 @@
-"""A photo of the last release goes missing after the upgrade, and a backup that has it is imported."""
+"""A photo from before the ledger goes missing after the upgrade, and a backup that has it is imported."""
 
 import os
 
-from faults.kit.earlier import EarlierSite
+from faults.kit.archives import site_from_before_the_ledger
 from rig.case import case, expect, need
 from rig.process import run
 
@@ -10,9 +10,7 @@ from rig.process import run
 @case()
 def import_cannot_mend_a_migrated_photo(control: bool) -> None:
     """Nothing has read the photo since the upgrade. In the control `verify` has."""
-    site, photo = EarlierSite(), os.urandom(50_000)
-    site.store("ann", "parcel", photo)
-    site.upgrade()
+    site = site_from_before_the_ledger(photo := os.urandom(50_000))
     if control:
         site.photos("verify")
     run("cp", "-a", site.folder, "backup")

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from faults.kit.earlier import EarlierSite
+from faults.kit.archives import site_from_before_the_ledger
 from rig.case import case, expect, need
 from rig.process import run
 
@@ -12,9 +12,7 @@ from rig.process import run
 def import_erases_a_photo_that_its_source_mended(control: bool) -> None:
     """Nothing has read the photo before the backup. In the control `verify` has."""
     store, photo = Path("store").absolute(), os.urandom(50_000)
-    site = EarlierSite(folder=store)
-    site.store("ann", "parcel", photo)
-    site.upgrade()
+    site = site_from_before_the_ledger(photo, store)
     if control:
         site.photos("verify")
     os.truncate(store / "v1/photos/ann/parcel", 20_000)

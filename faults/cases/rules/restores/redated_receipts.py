@@ -5,6 +5,7 @@ import time
 from datetime import UTC, datetime
 
 from faults.cases.rules.restores.resent_photos import ERASE, PHOTO, forget_and_send
+from faults.kit.earlier import EarlierSite
 from faults.kit.tools import Site
 from rig.case import case, expect, given, need, until
 from rig.fleet import PUBLIC
@@ -115,8 +116,11 @@ def resent_photo_makes_a_second_recover_late(control: bool) -> None:
 
 @case()
 def recover_strips_headers_for_the_last_release(control: bool) -> None:
-    """A backend died in a repeat, and one of 0.3.0 gives the event. In the control there was no repeat."""
-    service, site = Service(), Site(dispatch=True, on_service=True)
+    """A backend died in a repeat, and one of the last release gives the event. In the control there was no repeat."""
+    service, ledger = Service(), Ledger()
+    site = EarlierSite("cf46680e", dispatch=True, on_service=True, ledger=ledger)
+    site.upgrade()
+    site.start()
     site.store_item("parcel", "door", PHOTO, "image/jpeg")
     if control:
         site.stop()
@@ -124,7 +128,7 @@ def recover_strips_headers_for_the_last_release(control: bool) -> None:
         time.sleep(0.2)
         die_in_a_repeat(site, service)
     site.photos("recover")
-    site.backend.argv[0] = release("a895c637")
+    site.backend.argv[0] = release("cf46680e")
     site.start()
     headers = [it.get("headers") for it in site.events()["events"]]
     expect(headers == [{"content-type": "image/jpeg"}], f"the events have {headers}")

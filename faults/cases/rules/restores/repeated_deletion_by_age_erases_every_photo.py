@@ -13,7 +13,7 @@ STEP = "repeat the deletions since then, each with `--before` the time that you 
 
 @case()
 def repeated_deletion_by_age_erases_every_photo(control: bool) -> None:
-    """In the control, and once the manual no longer says this, the deletion keeps its own bound."""
+    """The deletion keeps its own bound, unless the manual gives the harmful `STEP`. In the control it always does."""
     ledger, photo = Ledger(), os.urandom(50_000)
     site = Site(ledger=ledger)
     site.store("ann", "parcel", photo)

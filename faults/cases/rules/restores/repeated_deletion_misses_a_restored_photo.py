@@ -43,8 +43,8 @@ def repeated_deletion_misses_a_restored_photo(control: bool) -> None:
     )
 
 
-def repeat_a_deletion(control: bool) -> tuple[bool, str, Any]:
-    """Gives whether the erased photo is served, its key, and the second deletion's outcome."""
+def repeat_a_deletion(control: bool) -> tuple[Site, str, Any]:
+    """Gives the site, the erased photo's key, and the second deletion's outcome."""
     service, site = Service(), Site(on_service=True)
     site.store("bob", "parcel", b"shed")
     backup = given(site.fleet.ledger).back_up()
@@ -60,20 +60,18 @@ def repeat_a_deletion(control: bool) -> tuple[bool, str, Any]:
     service.objects[key] = b"porch", time.time()
     site.photos("recover")
     again = site.photos("delete", "--driver", "ann", "--before", ran_at, check=False)
-    return site.read("ann", "parcel") is not None, key, again
+    return site, key, again
 
 
 @case()
 def repeated_deletion_misses_an_undated_photo(control: bool) -> None:
     """The photo's key has the form of release 0.3, and its file a new time. In the control it has this release's."""
-    is_served, key, again = repeat_a_deletion(control)
+    site, key, again = repeat_a_deletion(control)
+    is_served = site.read("ann", "parcel") is not None
     expect(
         again.returncode == is_served == (key in again.stdout),
         f"the erased photo is served: {is_served}, and the deletion exits with {again.returncode}",
     )
-
-
-@case()
-def repeated_deletion_leaves_an_undated_photo_to_the_operator(control: bool) -> None:
-    """The same, but the deletion alone should erase it."""
-    expect(not repeat_a_deletion(control)[0], "the erased photo is served")
+    site.photos("delete", "--driver", "ann", "--delivery", "parcel")
+    site.photos("recover")
+    expect(site.read("ann", "parcel") is None, "the named remedy leaves the photo")

@@ -1,17 +1,15 @@
-"""A photo of the last release loses most of its bytes after the upgrade."""
+"""A photo from before the ledger loses most of its bytes after the upgrade."""
 
 import os
 
-from faults.kit.earlier import EarlierSite
+from faults.kit.archives import site_from_before_the_ledger
 from rig.case import case, expect, need
 
 
 @case()
 def verify_passes_a_truncated_migrated_photo(control: bool) -> None:
     """Nothing has read the photo since the upgrade. In the control `verify` has."""
-    site, photo = EarlierSite(), os.urandom(50_000)
-    site.store("ann", "parcel", photo)
-    site.upgrade()
+    site = site_from_before_the_ledger(photo := os.urandom(50_000))
     need(site.listed()[0]["bytes"] == len(photo), "the ledger lacks the size")
     if control:
         site.photos("verify")

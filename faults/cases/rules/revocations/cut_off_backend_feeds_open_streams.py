@@ -1,8 +1,9 @@
-"""A backend that cannot know who is revoked must hold its open streams, in both directions."""
+"""A backend whose term has ended must pass nothing on its open streams, in either direction."""
 
 import time
 
 from faults.kit.fleets import NATS, Dispatcher
+from faults.kit.terms import SHORT_TERM, wait_out
 from faults.kit.visitors import Credential, Ticker, Visitor, secret
 from rig import gateway
 from rig.case import case, expect, need
@@ -20,7 +21,9 @@ def cut_off_backend_feeds_open_streams(control: bool) -> None:
     own = [
         f'forward.to="{service}"',
         f'http3.to="{service}"',
-        f'services.api="http://{service}"',
+        "http3.identity=plain",
+        f'services.api="tcp://{service}"',
+        SHORT_TERM,
     ]
     own.append(f'forward.client_ca="{secret("root", root.pem)}"')
     fleet = Fleet(ledger=(ledger := Ledger())).start(1, 1, PUBLIC, HOMING, own)
@@ -34,7 +37,7 @@ def cut_off_backend_feeds_open_streams(control: bool) -> None:
     )
     if not control:
         ledger.cut_off(1)
-    Dispatcher().revoke("ann")
+    wait_out(Dispatcher().revoke("ann"))
     time.sleep(1)
     fed = [way for way, it in visitors.items() if it.keeps_its_stream(2)]
     expect(not fed, f"after `revoked`, the service still reaches the driver by {fed}")

@@ -1,10 +1,9 @@
-"""A backend whose lease has lapsed goes on admitting a revoked driver, and later publishes what it took."""
-
-import time
+"""A backend whose lease has lapsed must stop a revoked driver's services, and close her session once it is back."""
 
 from faults.kit.fleets import NATS, Dispatcher, echoes
+from faults.kit.terms import SHORT_TERM, wait_out
 from rig import gateway
-from rig.case import case, expect, need, say, until
+from rig.case import case, expect, need
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
 from rig.nats import Nats
 from rig.network import cut_tcp
@@ -19,6 +18,7 @@ def cut_off_backend_serves_a_revoked_driver(control: bool) -> None:
     own = (
         'dispatch.nats="nats://127.0.2.1:4222"',
         f'services.api="tcp://{gateway.serve(gateway.Echo)}"',
+        SHORT_TERM,
     )
     fleet = Fleet(ledger=(ledger := Ledger())).start(1, 1, PUBLIC, HOMING, own)
     wait_ready(
@@ -31,11 +31,7 @@ def cut_off_backend_serves_a_revoked_driver(control: bool) -> None:
     app = Probe("bare-courier", PUBLIC, fleet.ca, token.read_text())
     app.do("ping")
     mends = [ledger.cut_off(1), *([] if control else [cut_tcp([4222], "127.0.2.1")])]
-    dispatcher.revoke("ann")
-    time.sleep(20)
-
-    pings, arrivals = dispatcher.follow("ping.ann"), dispatcher.follow("arrived.ann")
-    app.ask("say revoked", 5)
+    wait_out(dispatcher.revoke("ann"))
     place = "--name", "localhost", "--listen", "127.0.0.1:8000", "--ca", fleet.ca
     connect = Process(
         "connect",
@@ -49,18 +45,9 @@ def cut_off_backend_serves_a_revoked_driver(control: bool) -> None:
         token,
     )
     need(connect.line(60), "homing connect did not start")
-    is_served = echoes(8000)
+    expect(not echoes(8000), "after its term, a new session reaches the service")
     for mend in mends:
         mend()
+    wait_ready(*fleet.backends)
     Probe("bare-courier", PUBLIC, fleet.ca, fleet.token("bob")).do("ping", seconds=40)
-    until(lambda: pings and arrivals, 5)
-    say(pings, arrivals)
-    got = {
-        "a new session reached the service": is_served,
-        "a ping was published": pings,
-        "`arrived` was published": arrivals,
-    }
-    expect(
-        not any(got.values()),
-        f"from 20 s after `revoked`: {[it for it in got if got[it]]}",
-    )
+    expect(not app.does("ping", 5), "the backend is back, and still takes her pings")

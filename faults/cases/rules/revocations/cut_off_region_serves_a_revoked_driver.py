@@ -1,15 +1,11 @@
-"""A region that is cut from the shared ledger and NATS must not take that for an outage of the ledger."""
-
-import shutil
-import time
-from pathlib import Path
+"""A region that is cut from the ledger, and keeps a quorum, must stop its services when its term ends."""
 
 from faults.kit.fleets import NATS, Dispatcher, echo_service, echoes, open_service
-from rig import config
-from rig.case import case, expect, need, say, until
-from rig.fleet import PUBLIC, Fleet, setting, wait_ready
+from faults.kit.terms import SHORT_TERM, wait_out
+from rig.case import case, expect, need, until
+from rig.fleet import PUBLIC, Fleet, addresses, setting, wait_ready
 from rig.nats import Nats
-from rig.network import cut_tcp
+from rig.network import cut, cut_tcp
 from rig.postgres import Ledger
 from rig.process import HOMING
 
@@ -17,46 +13,37 @@ from rig.process import HOMING
 def play(
     control: bool, keeps_nats: bool, has_dispatch: bool = True, had_nats: bool = True
 ) -> None:
-    """The east loses the ledger and NATS, which are in the west. In the control it loses only the ledger."""
+    """The east is cut from the west, which has the ledger and NATS. In the control there is no cut."""
     Nats().start()
-    ledger, folder = Ledger(), Path("store").absolute()
-    east = Fleet(ledger=ledger, folder=folder)
-    west = Fleet(name="west", ledger=ledger, folder=folder)
-    shutil.copy(east.home / "token.key", west.home)
-    service = echo_service()
+    fleet = Fleet(seeds=3, ledger=(ledger := Ledger()))
     servers = ["nats://127.0.2.1:4222", *["nats://127.0.0.1:4223"] * keeps_nats]
     dispatch = [f"dispatch.nats={servers}"] * has_dispatch
     if not had_nats and not control:
         cut_tcp([4222], "127.0.2.1")
-    east.balancer(listen=PUBLIC).start()
-    east.backend(*setting(service, *dispatch), program=HOMING).start()
-    if had_nats or control:
-        wait_ready(*east.nodes)
-    west.balancer().start()
-    other = west.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
-    config.put(other.config, "courier.ledger", ledger.url(2))
-    wait_ready(other.start())
-    open_service(east, 8000)
+    own = setting(echo_service(), SHORT_TERM, *dispatch)
+    east = [fleet.balancer(listen=PUBLIC), fleet.balancer()]
+    west = [fleet.balancer()]
+    east.append(fleet.backend(*own, program=HOMING))
+    wait_ready(*[it.start() for it in fleet.nodes])
+    open_service(fleet, 8000)
     need(until(lambda: echoes(8000), 20), "the service is not reached")
-    if has_dispatch or not control:
-        ledger.cut_off(1)
+    west.append(fleet.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING))
+    wait_ready(west[-1].start())
     if not control:
+        cut(addresses(east), addresses(west))
+        ledger.cut_off(1)
         cut_tcp([4222], "127.0.2.1")
         if keeps_nats:
             Nats(1).start()
-    Dispatcher().revoke("ann")
-    time.sleep(20)
+    wait_out(Dispatcher().revoke("ann"))
     if keeps_nats and not control:
-        log = east.backends[0].process.log
+        log = east[-1].process.log
         need(until(lambda: log().count("connected to NATS") > 1, 30), "it has no NATS")
-        time.sleep(5)
-    say([it.get("/ready") for it in east.nodes + west.nodes])
-    need(other.is_ready(), "the west is not well")
-    open_service(east, 8001)
+    open_service(fleet, 8001)
     served = echoes(8000), echoes(8001)
     expect(
         not any(served),
-        f"20 s after `revoked`, the old and a new session reach the service: {served}",
+        f"after its term, the old and a new session reach the service: {served}",
     )
 
 
@@ -73,7 +60,7 @@ def cut_off_region_with_its_own_nats_serves_on(control: bool) -> None:
 
 @case()
 def cut_off_region_without_dispatch_serves_on(control: bool) -> None:
-    """The east has no `[dispatch]`. In the control it keeps the ledger."""
+    """The east has no `[dispatch]`."""
     play(control, keeps_nats=False, has_dispatch=False)
 
 

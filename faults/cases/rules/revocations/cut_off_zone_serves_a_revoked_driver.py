@@ -1,9 +1,10 @@
-"""A backend that is cut off together with one balancer of three must not take that for an outage of the ledger."""
+"""A backend that is cut off together with one balancer of three must stop its services when its term ends."""
 
 import time
 
 from faults.kit.dispatch import add_backend
 from faults.kit.fleets import Dispatcher, echo_service, echoes, open_service
+from faults.kit.terms import SHORT_TERM, wait_out
 from rig.case import case, expect, need, say
 from rig.fleet import PUBLIC, Fleet, addresses, wait_ready
 from rig.nats import Nats
@@ -18,11 +19,11 @@ def play(control: bool, restarts: bool, rejects: bool = False) -> None:
     service = echo_service()
     zone = [fleet.balancer(listen=PUBLIC).start()]
     rest = [fleet.balancer().start(), fleet.balancer().start()]
-    zone.append(add_backend(fleet, service).start())
+    zone.append(add_backend(fleet, service, SHORT_TERM).start())
     wait_ready(*fleet.nodes)
     open_service(fleet, 8000)
     need(echoes(8000), "the service is not reached")
-    rest.append(add_backend(fleet, service).start())
+    rest.append(add_backend(fleet, service, SHORT_TERM).start())
     wait_ready(*rest)
     time.sleep(2)
 
@@ -40,15 +41,14 @@ def play(control: bool, restarts: bool, rejects: bool = False) -> None:
             zone[0].start()
     ledger.cut_off(1)
     cut_tcp([4222], "127.0.2.1")
-    Dispatcher().revoke("ann")
-    time.sleep(20)
+    wait_out(Dispatcher().revoke("ann"))
     say([it.get("/ready") for it in fleet.nodes])
     need(rest[-1].is_ready(), "the other backend is not well")
     open_service(fleet, 8001)
     served = echoes(8000), echoes(8001)
     expect(
         not any(served),
-        f"20 s after `revoked`, the old and a new session reach the service: {served}",
+        f"after its term, the old and a new session reach the service: {served}",
     )
 
 

@@ -1,4 +1,4 @@
-"""A backend that serves only a gateway must tell an outage of the ledger from a cut, as others do."""
+"""A backend that serves only a gateway must serve through an outage of the ledger for its term, as others do."""
 
 import time
 

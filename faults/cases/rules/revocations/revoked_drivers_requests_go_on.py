@@ -43,7 +43,10 @@ def revoked_drivers_requests_go_on(control: bool) -> None:
 
     threading.Thread(target=work, daemon=True).start()
     Nats().start()
-    settings = ['services.api="http://127.0.0.1:8080"', f'dispatch.nats="{NATS}"']
+    settings = [
+        'services.api="http://127.0.0.1:8080?identity=plain"',
+        f'dispatch.nats="{NATS}"',
+    ]
     fleet, dispatcher = Fleet().start(1, 1, PUBLIC, HOMING, settings), Dispatcher()
     Path("token").write_text(fleet.token())
     words = "--listen", gateway.LOCAL, "--service", "api", "--token-file", "token"

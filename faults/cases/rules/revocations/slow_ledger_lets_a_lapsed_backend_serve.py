@@ -1,10 +1,12 @@
-"""A backend that has lost the ledger and NATS must hold its sessions while the others can revoke."""
+"""A backend that has lost the ledger and NATS must stop its services by the time that `revoked` gives."""
 
 import time
+from typing import Any
 
 from faults.cases.rules.revocations.slow_ledger_holds_sessions import Slow
 from faults.kit.dispatch import add_backend
 from faults.kit.fleets import Dispatcher, echo_service, echoes, open_service
+from faults.kit.terms import SHORT_TERM, wait_out
 from rig import config
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, drain, wait_ready
@@ -19,7 +21,7 @@ def lapse() -> tuple[Fleet, Slow, Dispatcher]:
     Nats().start()
     fleet, dispatcher = Fleet(ledger=(ledger := Slow())), Dispatcher()
     fleet.balancer(listen=PUBLIC)
-    first = add_backend(fleet, echo_service())
+    first = add_backend(fleet, echo_service(), SHORT_TERM)
     config.put(first.config, "courier.ledger", Ledger.url(ledger, 1))
     wait_ready(*(it.start() for it in fleet.nodes))
     open_service(fleet, 8000)
@@ -39,9 +41,9 @@ def cut_from_nats() -> None:
     drop("ip saddr 127.0.2.1 tcp sport 4222", "reject with tcp reset")
 
 
-def expect_shut_out() -> None:
-    time.sleep(15)
-    expect(not echoes(8000), "15 s after `revoked`, a session reaches the service")
+def expect_shut_out(revoked: dict[str, Any]) -> None:
+    wait_out(revoked)
+    expect(not echoes(8000), "after its term, a session reaches the service")
 
 
 @case()
@@ -51,10 +53,7 @@ def slow_ledger_lets_a_lapsed_backend_serve(control: bool) -> None:
     ledger.lag.round_trip = 0 if control else 1.6
     time.sleep(5)
     cut_from_nats()
-    if dispatcher.settle("revoke.ann", seconds=30)["result"] != "revoked":
-        ledger.lag.round_trip = 0
-        dispatcher.revoke("ann")
-    expect_shut_out()
+    expect_shut_out(dispatcher.revoke("ann"))
 
 
 @case(tries=2)
@@ -62,10 +61,10 @@ def outage_just_after_a_revocation_lets_a_backend_serve(control: bool) -> None:
     """It loses NATS, Ann is revoked, and the ledger dies at once. In the control that runs on."""
     _, ledger, dispatcher = lapse()
     cut_from_nats()
-    dispatcher.revoke("ann")
+    revoked = dispatcher.revoke("ann")
     if not control:
         ledger.kill()
-    expect_shut_out()
+    expect_shut_out(revoked)
 
 
 @case()
@@ -76,9 +75,9 @@ def newcomer_revokes_between_two_outages(control: bool) -> None:
     mend = ledger.cut_off()
     cut_from_nats()
     add_backend(fleet, echo_service()).start()
-    time.sleep(10)
+    time.sleep(3)
     mend()
-    dispatcher.revoke("ann")
+    revoked = dispatcher.revoke("ann")
     if not control:
         ledger.kill()
-    expect_shut_out()
+    expect_shut_out(revoked)

@@ -1,8 +1,9 @@
-"""The balancers say whether other backends are well, which is not always whether they reach the ledger."""
+"""Whether other backends are well has no bearing on whom a backend serves."""
 
 import time
 
-from faults.kit.fleets import NATS, Dispatcher
+from faults.kit.fleets import NATS, Dispatcher, echo_service, echoes, open_service
+from faults.kit.terms import SHORT_TERM, wait_out
 from rig import gateway
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
@@ -15,9 +16,10 @@ from rig.process import HOMING, Probe
 def failed_store_hides_a_cut_from_the_ledger(control: bool) -> None:
     """A backend without NATS loses the ledger, and the other its store. In the control the store stays."""
     Nats().start()
-    fleet = Fleet(ledger=(ledger := Ledger())).start(1, 1, PUBLIC, HOMING)
-    app = Probe("bare-courier", PUBLIC, fleet.ca, fleet.token())
-    app.do("ping")
+    own = echo_service(), SHORT_TERM
+    fleet = Fleet(ledger=(ledger := Ledger())).start(1, 1, PUBLIC, HOMING, own)
+    open_service(fleet, 8000)
+    need(echoes(8000), "the service is not reached")
     other = fleet.backend(*setting(f'dispatch.nats="{NATS}"'), program=HOMING)
     wait_ready(other.start())
     if not control:
@@ -27,8 +29,8 @@ def failed_store_hides_a_cut_from_the_ledger(control: bool) -> None:
             "the store works",
         )
     ledger.cut_off(1)
-    Dispatcher().revoke("ann")
-    expect(not app.does("ping", 5), "a revoked driver's ping is confirmed")
+    wait_out(Dispatcher().revoke("ann"))
+    expect(not echoes(8000), "a revoked driver reaches the service")
 
 
 @case()
@@ -38,7 +40,8 @@ def backend_without_a_ledger_hides_an_outage(control: bool) -> None:
     app = Probe("bare-courier", PUBLIC, fleet.ca, fleet.token())
     app.do("ping")
     other = fleet.backend(
-        *setting(f'http3.to="{gateway.serve(gateway.Web)}"'), program=HOMING
+        *setting(f'http3.to="{gateway.serve(gateway.Web)}"', "http3.identity=plain"),
+        program=HOMING,
     )
     if not control:
         tables = other.config.read_text().split("\n[")

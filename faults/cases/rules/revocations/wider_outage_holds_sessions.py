@@ -1,8 +1,6 @@
-"""An outage of the ledger must stop no session, whatever else has failed."""
+"""An outage of the ledger must stop no service within the term, whatever else has failed."""
 
-import shutil
 import time
-from pathlib import Path
 from signal import SIGSTOP
 
 from faults.kit.fleets import NATS, echo_service, echoes, open_service
@@ -20,20 +18,19 @@ def expect_served(fleet: Fleet) -> None:
 
 
 def lose_two_regions_servers(control: bool, has_dispatch: bool) -> None:
-    server, ledger, folder = Nats().start(), Ledger(), Path("store").absolute()
-    east = Fleet(ledger=ledger, folder=folder)
-    west = Fleet(name="west", ledger=ledger, folder=folder)
-    shutil.copy(east.home / "token.key", west.home)
-    dispatch = f'dispatch.nats="{NATS}"'
-    east.start(1, 1, PUBLIC, HOMING, [echo_service(), *[dispatch] * has_dispatch])
-    west.start(1, 1, None, HOMING, [dispatch])
-    open_service(east, 8000)
+    server, ledger = Nats().start(), Ledger()
+    fleet, dispatch = Fleet(ledger=ledger), f'dispatch.nats="{NATS}"'
+    east = echo_service(), 'node.zone="east"', *[dispatch] * has_dispatch
+    fleet.start(1, 1, PUBLIC, HOMING, east)
+    open_service(fleet, 8000)
     need(echoes(8000), "the service is not reached")
+    west = setting(dispatch, 'node.zone="west"')
+    wait_ready(fleet.backend(*west, program=HOMING).start())
     time.sleep(3)
     ledger.kill()
     if not control:
         server.kill()
-    expect_served(east)
+    expect_served(fleet)
 
 
 @case()

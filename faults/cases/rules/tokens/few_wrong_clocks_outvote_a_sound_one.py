@@ -1,10 +1,11 @@
-"""A backend whose clock is right must not follow clocks that are no majority of the fleet's."""
+"""Tokens must be judged by the ledger's time, whichever nodes' clocks are wrong."""
 
 import time
 
 from faults.kit.clocks import Clock
 from rig.case import case, expect
 from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 
@@ -21,7 +22,7 @@ def expect_receipt(app: Probe) -> None:
 @case(tries=3)
 def one_fast_machine_logs_anothers_drivers_out(control: bool) -> None:
     """One balancer of three and one backend of two step two hours ahead, as on one machine. In the control only the backend does."""
-    fleet = Fleet(3)
+    fleet = Fleet(3, ledger=Ledger())
     fleet.balancer(listen=PUBLIC)
     fleet.balancer()
     fleet.backend(program=HOMING)
@@ -39,7 +40,7 @@ def one_fast_machine_logs_anothers_drivers_out(control: bool) -> None:
 @case(tries=3)
 def lone_backend_takes_its_balancers_fast_clock(control: bool) -> None:
     """The balancer is two hours ahead as the only backend starts. In the control it is right."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     Clock(fleet.balancer(listen=PUBLIC), 0 if control else 7200)
     fleet.backend(program=HOMING)
     wait_ready(*(it.start() for it in fleet.nodes))
@@ -50,7 +51,7 @@ def lone_backend_takes_its_balancers_fast_clock(control: bool) -> None:
 @case(tries=3)
 def lone_backend_takes_its_balancers_slow_clock(control: bool) -> None:
     """The same, two hours behind."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     Clock(fleet.balancer(listen=PUBLIC), 0 if control else -7200)
     fleet.backend(program=HOMING)
     wait_ready(*(it.start() for it in fleet.nodes))
@@ -63,7 +64,7 @@ def lone_backend_takes_its_balancers_slow_clock(control: bool) -> None:
 @case()
 def lone_backend_goes_by_its_wrong_clock(control: bool) -> None:
     """The only backend starts two hours ahead of the only balancer. In the control its clock is right."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     fleet.balancer(listen=PUBLIC)
     Clock(fleet.backend(program=HOMING), 0 if control else 7200)
     wait_ready(*(it.start() for it in fleet.nodes))

@@ -5,13 +5,14 @@ import time
 from faults.kit.clocks import Clock
 from rig.case import case, expect, say, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 
 @case()
 def one_fast_clock_logs_drivers_out(control: bool) -> None:
     """Tokens last an hour, and one backend of two is two hours ahead. In the control its clock is right."""
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+    fleet = Fleet(ledger=Ledger()).start(1, 1, PUBLIC, HOMING)
     odd = fleet.backend(program=HOMING)
     clock = Clock(odd, 0)
     wait_ready(odd.start())
@@ -36,20 +37,15 @@ def one_fast_clock_logs_drivers_out(control: bool) -> None:
 
 
 @case()
-def fast_clock_keeps_drawing_phones(control: bool) -> None:
-    """One backend of two steps two hours ahead, and is later set. In the control it is only two minutes ahead."""
-    fleet = Fleet().start(1, 1, PUBLIC, HOMING)
+def fast_clock_serves_and_warns(control: bool) -> None:
+    """The only backend steps two hours ahead. In the control it is only 20 s ahead."""
+    fleet = Fleet(ledger=Ledger())
+    fleet.balancer(listen=PUBLIC)
     clock = Clock(odd := fleet.backend(program=HOMING), 0)
-    wait_ready(odd.start())
-    time.sleep(3)
-    clock.set(120 if control else 7200)
+    wait_ready(*(it.start() for it in fleet.nodes))
+    clock.set(20 if control else 7200)
+    has_warned = until(lambda: "far from the ledger's" in odd.process.log(), 5)
+    expect(bool(has_warned) != control, f"it has warned: {has_warned}")
     token = fleet.homing("token", "ann", "--valid", "1h").stdout.strip()
-    for _ in range(40):
-        expect(
-            Probe("bare-courier", PUBLIC, fleet.ca, token).does("ping", 20), "no ping"
-        )
-        if is_impaired := "impaired" in odd.grade():
-            break
-    expect(is_impaired != control, f"it says {odd.grade()}")
-    clock.set(0)
-    expect(until(lambda: "impaired" not in odd.grade(), 15), "it stays impaired")
+    expect(Probe("bare-courier", PUBLIC, fleet.ca, token).does("ping", 20), "no ping")
+    expect("impaired" not in odd.grade(), f"it says {odd.grade()}")

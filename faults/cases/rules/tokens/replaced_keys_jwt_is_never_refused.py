@@ -63,17 +63,22 @@ def unseen_keys_jwt_waits_out_a_key_outage(control: bool) -> None:
 
 
 @case()
-def app_with_no_source_waits_out_a_key_outage(control: bool) -> None:
-    """The same, for an app that would call `set_token` after a refusal."""
+def app_with_no_source_is_refused_after_a_key_outage(control: bool) -> None:
+    """The same, for an app that would call `set_token` after a refusal. The outage then ends."""
     issuer, fleet = start(Key("main"), 1)
     issuer.is_down = not control
-    why = refusal(fleet, Key("main").sign(), 20)
-    expect("not valid" in why, f"a dead token is not refused: {why}")
+    app = Probe("bare-courier", PUBLIC, fleet.ca, Key("main").sign())
+    app.tell("upload parcel")
+    early = app.line(6)
+    expect(control or not early, f"a token that nobody can judge gets `{early}`")
+    issuer.is_down = False
+    answer = early or app.line(30) or "no answer"
+    expect("not valid" in answer, f"a dead token is not refused: {answer}")
 
 
 @case()
 def released_client_waits_out_a_key_outage(control: bool) -> None:
-    """The same, for `homing connect` of 0.3.0, whose source is a file."""
+    """The same, for `homing connect` of the last release, whose source is a file."""
     issuer, fleet = Issuer(new := Key("main")), Fleet()
     trust(fleet.config, issuer.url)
     config.put(fleet.config, "services.api", f"tcp://{gateway.serve(gateway.Echo)}")
@@ -82,7 +87,7 @@ def released_client_waits_out_a_key_outage(control: bool) -> None:
     (token := Path("token").absolute()).write_text(Key("main").sign())
     place = "--name", "localhost", "--listen", "127.0.0.1:8000", "--ca", fleet.ca
     words = "connect", PUBLIC, *place, "--service", "api", "--token-file", token
-    need(Process("connect", release("a895c637"), *words).line(60), "it did not start")
+    need(Process("connect", release("cf46680e"), *words).line(60), "it did not start")
     time.sleep(1)
     token.write_text(new.sign())
     expect(until(lambda: echoes(8000), 30), "the client keeps its dead token")

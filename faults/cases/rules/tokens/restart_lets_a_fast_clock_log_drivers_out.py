@@ -1,17 +1,18 @@
-"""A clock that has been outvoted must not become right because a voter has left."""
+"""A wrong clock must not come to count because the sound backend has left."""
 
 import time
 
 from faults.kit.clocks import Clock
 from rig.case import case, expect
 from rig.fleet import PUBLIC, Fleet, drain, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 
 @case()
 def restart_lets_a_fast_clock_log_drivers_out(control: bool) -> None:
     """One backend of two is two hours ahead, and the other is restarted. In the control it runs on."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     fleet.balancer(listen=PUBLIC)
     clock = Clock(fleet.backend(program=HOMING), 0)
     wait_ready(*(it.start() for it in fleet.nodes))

@@ -8,6 +8,7 @@ from faults.kit.clocks import Clock
 from faults.kit.issuer import Issuer, Key, refusal, trust
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet, setting, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 BEHIND = -7200
@@ -15,7 +16,7 @@ BEHIND = -7200
 
 def start(own_clock: int, other_clocks: int) -> tuple[Fleet, Key, list[Clock]]:
     """One backend takes every session. The other clocks are the balancer's and a cordoned backend's, which it gives too."""
-    issuer, fleet = Issuer(key := Key("only")), Fleet()
+    issuer, fleet = Issuer(key := Key("only")), Fleet(ledger=Ledger())
     trust(fleet.config, issuer.url)
     balancer = fleet.balancer(listen=PUBLIC)
     Clock(fleet.backend(program=HOMING), own_clock)
@@ -100,7 +101,7 @@ def one_slow_clock_keeps_a_phone_from_its_source(control: bool) -> None:
 @case()
 def session_from_a_tie_of_clocks_outlives_its_token(control: bool) -> None:
     """The first backend is two hours behind its balancer, and admits a phone before a second starts. In the control it is right."""
-    issuer, fleet = Issuer(key := Key("only")), Fleet()
+    issuer, fleet = Issuer(key := Key("only")), Fleet(ledger=Ledger())
     trust(fleet.config, issuer.url)
     fleet.balancer(listen=PUBLIC)
     Clock(fleet.backend(program=HOMING), 0 if control else BEHIND)
@@ -137,9 +138,9 @@ def one_fast_clock_admits_a_jwt_early(control: bool) -> None:
 @case()
 def fast_clocks_end_the_sessions_of_a_tie(control: bool) -> None:
     """A sound backend admits a phone beside a balancer that is two hours ahead, and a backend that is as far ahead joins. In the control all are right."""
-    fleet, ahead = Fleet(), 0 if control else 7200
+    fleet, ahead = Fleet(ledger=Ledger()), 0 if control else 7200
     Clock(fleet.balancer(listen=PUBLIC), ahead)
-    sound = fleet.backend(program=HOMING)
+    fleet.backend(program=HOMING)
     wait_ready(*(it.start() for it in fleet.nodes))
     time.sleep(3)
     token = fleet.homing("token", "ann", "--valid", "1h").stdout.strip()
@@ -147,6 +148,6 @@ def fast_clocks_end_the_sessions_of_a_tie(control: bool) -> None:
     app.do("ping")
     Clock(fast := fleet.backend(*setting("backend.weight=0"), program=HOMING), ahead)
     wait_ready(fast.start())
-    until(lambda: control or "this clock is far from" in sound.process.log(), 30)
+    until(lambda: control or "clock is far from" in fast.process.log(), 30)
     time.sleep(2)
     expect(app.does("upload parcel", 8), "a sound backend serves no good token")

@@ -1,17 +1,18 @@
-"""A step of one backend's clock must close no session whose token is good by the fleet's clocks."""
+"""A step of one backend's clock must close no session whose token is good by the ledger's clock."""
 
 import time
 
 from faults.kit.clocks import Clock
 from rig.case import case, expect, until
 from rig.fleet import PUBLIC, Fleet, wait_ready
+from rig.postgres import Ledger
 from rig.process import HOMING, Probe
 
 
 @case()
 def stepped_clock_ends_open_sessions(control: bool) -> None:
     """One of two backends steps two hours ahead, under tokens of an hour and of 30 s. In the control it does not."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     fleet.balancer(listen=PUBLIC).start()
     clock = Clock(odd := fleet.backend(program=HOMING), 0)
     odd.start()
@@ -34,7 +35,7 @@ def stepped_clock_ends_open_sessions(control: bool) -> None:
 @case()
 def clock_that_is_set_back_ends_a_session_early(control: bool) -> None:
     """The backend's clock is 50 s ahead for a moment, under a token of 62 s. In the control it does not step."""
-    fleet = Fleet()
+    fleet = Fleet(ledger=Ledger())
     fleet.balancer(listen=PUBLIC)
     clock = Clock(fleet.backend(program=HOMING), 0)
     wait_ready(*(it.start() for it in fleet.nodes))

@@ -35,7 +35,7 @@ async def keep(url: str, sequence: int) -> str:
 
 @case(tries=2)
 def kept_update_is_passed_after_a_nats_restart(control: bool) -> None:
-    steady, restarted = cluster(2, jetstream=False)
+    steady, restarted = cluster(2)
     fleet = Fleet(ledger=(ledger := Ledger()))
     fleet.balancer(listen=PUBLIC).start()
 

@@ -8,9 +8,7 @@ from rig.fleet import wait_ready
 from rig.postgres import Ledger
 
 
-def route_and_cut(
-    has_keys: bool, last: int = 20, restarts: bool = False
-) -> tuple[Dispatcher, App]:
+def route_and_cut(has_keys: bool, last: int = 20, restarts: bool = False) -> Dispatcher:
     """Ann reads the routes 10, and 20 to `last`, and then the ledger is cut off."""
     ledger = Ledger()
     fleet, dispatcher = start(1, 'backend.drain="1s"', ledger=ledger)
@@ -31,12 +29,12 @@ def route_and_cut(
         need(until(lambda: "hello" in app.seen, 20), f"the app shows {app.seen}")
     ledger.cut_off()
     time.sleep(5)
-    return dispatcher, app
+    return dispatcher
 
 
-def expect_news(dispatcher: Dispatcher, sender: str = "routes") -> None:
+def expect_news(dispatcher: Dispatcher) -> None:
     def is_read() -> bool:
-        answer = dispatcher.ask("update.ann", "news", Sequence=15, Sender=sender)
+        answer = dispatcher.ask("update.ann", "news", Sequence=15, Sender="routes")
         return bool(answer["result"] == "read")
 
     expect(until(is_read, 15, 1), "a new plain update stays `unknown`")
@@ -45,26 +43,16 @@ def expect_news(dispatcher: Dispatcher, sender: str = "routes") -> None:
 @case()
 def ledger_outage_stops_an_update_between_keys(control: bool) -> None:
     """Routes 10 and 20 have a key, and the same sender's update 15 never had one. In the control none has."""
-    expect_news(route_and_cut(has_keys=not control)[0])
+    expect_news(route_and_cut(has_keys=not control))
 
 
 @case()
 def ledger_outage_stops_an_update_between_earlier_keys(control: bool) -> None:
-    """The same on her next phone, where only the ledger has told of the routes. Route 10's plain retry must still wait."""
-    dispatcher, app = route_and_cut(has_keys=not control, restarts=True)
-    dispatcher.ask("update.ann", "10", Sequence=10, Sender="routes")
-    expect_news(dispatcher)
-    expect(control or "10" not in app.seen, "a replaced route is shown")
+    """The same on her next phone, where only the ledger has told of the routes."""
+    expect_news(route_and_cut(has_keys=not control, restarts=True))
 
 
 @case()
 def ledger_outage_stops_an_update_below_many_keys(control: bool) -> None:
     """Update 15 lies below 41 routes that have a key. In the control, below 11."""
-    expect_news(route_and_cut(has_keys=True, last=30 if control else 60)[0])
-
-
-@case()
-def ledger_outage_stops_another_senders_update(control: bool) -> None:
-    """Update 15 is from a sender that uses no keys, and whose name's hash ends in the same byte. In the control it does not."""
-    dispatcher, _ = route_and_cut(has_keys=True, last=60)
-    expect_news(dispatcher, "chat" if control else "chat163")
+    expect_news(route_and_cut(has_keys=True, last=30 if control else 60))

@@ -1,4 +1,4 @@
-"""What neither a phone nor a backend remembers. journal/one-identity-for-each-update.md gives the reasons."""
+"""Each answer is one phone's word, about the update that a request's headers name."""
 
 import os
 import signal
@@ -9,8 +9,8 @@ from rig.nats import Nats, join
 
 
 @case()
-def two_phones_show_one_update(control: bool) -> None:
-    """Ann's newer phone is suspended while an update is pushed. In the control it runs."""
+def each_of_two_phones_shows_an_update_once(control: bool) -> None:
+    """Ann's newer phone is suspended while an update is pushed, which is retried once it has woken. In the control it runs."""
     fleet, dispatcher = start()
     phones = []
     for name in "older", "newer":
@@ -21,50 +21,59 @@ def two_phones_show_one_update(control: bool) -> None:
         os.waitid(os.P_PID, phones[1].child.pid, os.WSTOPPED)
     need(dispatcher.settle("update.ann", "route", Sequence=1) == "read", "it is unread")
     phones[1].child.send_signal(signal.SIGCONT)
-    expect(not until(lambda: all(it.seen for it in phones), 10), "both phones show it")
+    for phone in reversed(phones):
+        phone.do("ping")
+        dispatcher.settle("update.ann", "route", Sequence=1)
+        need(dispatcher.settle("update.ann", "end") == "read", "the next is unread")
+        need(until(lambda: "end" in phone.seen, 20), "it is not shown")  # noqa: B023
+        expect(phone.seen.count("route") == 1, f"a phone shows {phone.seen}")
+        phone.kill()
 
 
-@case()
-def unnumbered_update_follows_a_later_one(control: bool) -> None:
-    """A paused NATS server holds one update, while its dispatcher gives up and sends the next by another. The control has sequences."""
+def hold_up(is_numbered: bool) -> None:
+    """A paused NATS server holds one update, while its dispatcher gives up and sends the next by another."""
     near, far = join(Nats(0), Nats(1))
     fleet, dispatcher = start(server=near)
     app, former = App(fleet), Dispatcher(far.url)
     app.do("listen", "ping")
     need(former.settle("update.nobody", Sequence=1) == "offline", "there is no route")
-    first, second = ({"Sequence": it} if control else {} for it in (1, 2))
+    first, second = ({"Sequence": it} if is_numbered else {} for it in (1, 2))
     far.pause()
     former.ask("update.ann", "old", 0.5, **first)
     need(dispatcher.settle("update.ann", "new", **second) == "read", "it is unread")
     far.resume()
-    expect(not until(lambda: "old" in app.seen, 10), f"the app shows {app.seen}")
+    until(lambda: len(app.seen) > 2, 10)
+    allowed = [["new"]] if is_numbered else [["new"], ["new", "old"]]
+    expect(app.seen in allowed, f"the app shows {app.seen}")
 
 
-def keep_what_was_superseded(is_kept: bool, restarts: bool) -> None:
+@case()
+def held_up_update_is_dropped(control: bool) -> None:
+    hold_up(is_numbered=True)
+
+
+@case()
+def held_up_update_with_no_sequence_shows_at_most_once(control: bool) -> None:
+    hold_up(is_numbered=control)
+
+
+@case()
+def superseded_update_is_never_shown(control: bool) -> None:
+    """A plain update is `superseded`, and is retried after the app has restarted. With `Homing-Keep` it is another update. In the control the app runs on."""
     fleet, dispatcher = start()
     app = App(fleet)
     app.do("listen", "ping")
     results = [dispatcher.settle("update.ann", str(it), Sequence=it) for it in (2, 1)]
     need(results == ["read", "superseded"], f"the updates are {results}")
-    if restarts:
+    if not control:
         app.kill()
         app = App(fleet)
         app.do("listen", "ping")
-    keep = {"Keep": 60} if is_kept else {}
-    result = dispatcher.settle("update.ann", "1", Sequence=1, **keep)
-    expect(not until(lambda: "1" in app.seen, 10), "a superseded update is shown")
+    result = dispatcher.settle("update.ann", "1", Sequence=1)
     expect(result == "superseded", f"its retry is {result}")
-    dispatcher.settle("update.ann", "other", Sequence=1, Keep=60)
-    expect(until(lambda: "other" in app.seen, 20), "another update is refused with it")
-
-
-@case()
-def superseded_update_is_shown_once_it_is_kept(control: bool) -> None:
-    """A plain update is `superseded`, and is sent again with `Homing-Keep`. In the control it is sent as it was."""
-    keep_what_was_superseded(not control, restarts=False)
-
-
-@case()
-def superseded_update_is_kept_for_the_next_session(control: bool) -> None:
-    """The same, but the app restarts before the retry. In the control it runs on."""
-    keep_what_was_superseded(True, restarts=not control)
+    for _ in range(2):
+        result = dispatcher.settle("update.ann", "kept", Sequence=1, Keep=60)
+        expect(result in ("read", "kept"), f"with `Homing-Keep` it is {result}")
+    dispatcher.settle("update.ann", "end", Sequence=3, Keep=60)
+    need(until(lambda: "end" in app.seen, 20), f"the app shows {app.seen}")
+    expect(app.seen[control:] == ["kept", "end"], f"the app shows {app.seen}")

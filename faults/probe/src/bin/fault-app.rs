@@ -15,6 +15,8 @@ type Failure = Box<dyn std::error::Error>;
 struct App {
     client: Option<Client>,
     token_file: String,
+    /// Names a JWT's driver, for the couriers that are opened from now on.
+    claim: String,
     courier: Option<CourierClient>,
     /// An earlier courier that is still open.
     aside: Option<CourierClient>,
@@ -60,13 +62,15 @@ impl App {
                     token_source: token.is_empty().then_some(source),
                     folder: Some(folder.into()),
                 };
-                let (courier, updates) = CourierClient::for_driver(
+                let (courier, updates) = CourierClient::with_claim(
                     self.client.clone().ok_or("shut down")?,
                     driver.parse()?,
+                    &self.claim,
                     options,
                 )?;
                 (self.courier, self.updates) = (Some(courier), Some(updates));
             }
+            ["claim", claim] => self.claim = claim.into(),
             ["close"] => self.courier.take().ok_or("no courier")?.close(),
             ["release"] => (self.courier, self.updates) = (None, None),
             ["set-aside"] => self.aside = self.courier.take(),
@@ -147,6 +151,9 @@ impl App {
             }
             ["confirm"] => self.updates.as_mut().ok_or("no courier")?.confirm(),
             ["ping", text] => self.courier()?.ping(text.as_bytes()).await?,
+            ["latest", key, text] => {
+                (self.courier()?.set_latest(key.parse()?, text.as_bytes())).await?
+            }
             ["ping-confirmed", text] => {
                 return Ok(format!(
                     "{:?}",
@@ -200,6 +207,7 @@ async fn main() -> Result<(), Failure> {
     let mut app = App {
         client,
         token_file,
+        claim: "sub".into(),
         courier: None,
         aside: None,
         updates: None,

@@ -1,10 +1,13 @@
 //! Ann's app with one socket, on the calls that Kotlin and Swift get: app IP:PORT CA.pem TOKEN
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use homing_mobile::{Courier, HomingError, ServiceSocket, Settings, TokenProvider};
+use homing_mobile::{
+    Courier, DescriptorListener, HomingError, ServiceSocket, Settings, TokenProvider,
+};
 
 type Failure = Box<dyn std::error::Error>;
 
@@ -20,7 +23,17 @@ impl TokenProvider for Login {
 }
 
 #[derive(Default)]
+struct Failed(OnceLock<HomingError>);
+
+impl DescriptorListener for Failed {
+    fn failed(&self, error: HomingError) {
+        _ = self.0.set(error);
+    }
+}
+
+#[derive(Default)]
 struct App {
+    failed: Arc<Failed>,
     courier: Option<Courier>,
     socket: Option<ServiceSocket>,
     descriptor: Option<UnixStream>,
@@ -33,7 +46,13 @@ impl App {
 
     fn read(&mut self) -> Result<usize, Failure> {
         Ok(match &mut self.descriptor {
-            Some(descriptor) => descriptor.read(&mut [0; 16_384])?,
+            Some(descriptor) => loop {
+                match (self.failed.0.get(), descriptor.read(&mut [0; 16_384])) {
+                    (Some(failure), Err(_)) => return Err(failure.clone().into()),
+                    (None, Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
+                    (_, read) => break read?,
+                }
+            },
             None => self.socket()?.read(TIMEOUT_MS)?.len(),
         })
     }
@@ -47,6 +66,7 @@ impl App {
                     roots: Some(std::fs::read_to_string(&args[2])?),
                     identity: None,
                     bridge: None,
+                    keep_alive: None,
                 };
                 let login = Arc::new(Login(args[3].clone()));
                 let opened = Courier::new(settings, "phone".into(), login, None, "ann".into());
@@ -59,9 +79,11 @@ impl App {
                 socket.connect(TIMEOUT_MS)?
             }
             ["detach"] => {
-                let descriptor = self.socket()?.detach_descriptor()?;
+                let descriptor = self.socket()?.detach_descriptor(self.failed.clone())?;
                 // SAFETY: The descriptor is the caller's to close.
-                self.descriptor = Some(unsafe { UnixStream::from_raw_fd(descriptor) });
+                let descriptor = unsafe { UnixStream::from_raw_fd(descriptor) };
+                descriptor.set_read_timeout(Some(Duration::from_millis(100)))?;
+                self.descriptor = Some(descriptor);
             }
             ["write", size] => {
                 let data = vec![b'x'; size.parse()?];

@@ -59,9 +59,11 @@ async fn a_request_of_any_bytes_is_answered_and_keeps_the_link() {
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn a_backend_moves_to_a_server_that_its_own_announced() {
-    let mut nats = Nats::start(2, &[]).await;
+    let mut nats = Nats::start(3, &[]).await;
     let urls = nats.urls();
-    let (first, second) = urls.split_once(',').unwrap();
+    let [first, second, _] = Vec::from_iter(urls.split(','))[..] else {
+        unreachable!()
+    };
     let dispatcher = Dispatcher(async_nats::connect(second).await.unwrap());
     let mut pings = dispatcher.follow("homing.ping.*").await;
     let fleet = one_backend(first, &[]).await;
@@ -80,8 +82,12 @@ async fn a_backend_moves_to_a_server_that_its_own_announced() {
 /// What NATS's own tools would issue, with no limits.
 fn jwt(kind: &str, subject: &KeyPair, issuer: &KeyPair) -> String {
     let part = |value: Value| URL_SAFE_NO_PAD.encode(value.to_string());
-    let limits = json!({"subs": -1, "data": -1, "payload": -1, "conn": -1, "wildcards": true});
+    let mut limits = json!({"subs": -1, "data": -1, "payload": -1, "conn": -1, "wildcards": true});
     let mut nats = limits.clone();
+    if kind == "account" {
+        (limits["disk_storage"], limits["streams"]) = (json!(-1), json!(-1));
+    }
+    let kind = kind.replace("system", "account");
     (nats["type"], nats["version"], nats["limits"]) = (json!(kind), json!(2), limits);
     let claims = json!({"iss": issuer.public_key(), "sub": subject.public_key(), "nats": nats});
     let header = json!({"typ": "JWT", "alg": "ed25519-nkey"});
@@ -101,10 +107,13 @@ async fn a_backend_logs_in_with_credentials_or_a_token() {
         path.display().to_string()
     };
     let (operator, account) = (KeyPair::new_operator(), KeyPair::new_account());
-    let user = KeyPair::new_user();
+    let (user, system) = (KeyPair::new_user(), KeyPair::new_account());
     let settings = format!(
-        "operator: {}\nresolver: MEMORY\nresolver_preload: {{ {}: {} }}",
+        "operator: {}\nsystem_account: {}\nresolver: MEMORY\nresolver_preload: {{ {}: {}, {}: {} }}",
         jwt("operator", &operator, &operator),
+        system.public_key(),
+        system.public_key(),
+        jwt("system", &system, &operator),
         account.public_key(),
         jwt("account", &account, &operator),
     );

@@ -1,4 +1,4 @@
-//! With no stream, each event is kept until the NATS server has taken it.
+//! Each event is kept until its stream has it, whatever happens to the way there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +27,7 @@ struct Rig {
 
 impl Rig {
     async fn start() -> Self {
-        let nats = Nats::start(1, &["--no_advertise"]).await;
+        let nats = Nats::start(1, &[]).await;
         let (is_cut, cut) = watch::channel(false);
         let relay = TcpListener::bind(any_port()).await.unwrap();
         let url = format!("nats://{}", relay.local_addr().unwrap());
@@ -155,8 +155,8 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     for _ in 0..160 {
         assert!(next(&mut pages).await.payload.len() > 160_000);
     }
-    let sent = "homing_dispatch_events_total{outcome=\"sent\"}";
-    assert!(backend.metric(sent).await >= 800.0);
+    let saved = "homing_dispatch_events_total{outcome=\"saved\"}";
+    until("every event", async || backend.metric(saved).await >= 800.0).await;
 }
 
 fn deny_publishing(settings: &std::path::Path, subjects: &str) {

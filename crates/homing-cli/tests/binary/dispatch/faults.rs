@@ -7,9 +7,39 @@ use futures_util::future::join_all;
 use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
+use super::doors::library;
 use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, show, token, update};
 use super::sessions::abandon_session;
 use crate::support::{Fleet, Role, any_port, until};
+
+/// How updates are pushed.
+enum Way {
+    Nats(Dispatcher),
+    Doors(homing_dispatcher::Dispatcher),
+}
+
+impl Way {
+    async fn new(nats: &Nats, fleet: &Fleet, has_doors: bool) -> Self {
+        match has_doors {
+            true => Self::Doors(library(nats, fleet).await),
+            false => Self::Nats(Dispatcher::connect(nats).await),
+        }
+    }
+
+    async fn push(&self, driver: &str, sequence: u64) -> String {
+        let dispatcher = match self {
+            Self::Nats(dispatcher) => return dispatcher.push_once(driver, sequence, 1).await,
+            Self::Doors(dispatcher) => dispatcher,
+        };
+        let outcome = dispatcher.push_update(homing_dispatcher::Update {
+            driver: driver.into(),
+            body: update(driver, sequence).into(),
+            sequence: Some(sequence),
+            ..Default::default()
+        });
+        format!("{:?}", outcome.await.verdict).to_lowercase()
+    }
+}
 
 /// A stream of updates to each of many phones, every one pushed until it is read.
 struct Traffic {
@@ -27,13 +57,13 @@ impl Traffic {
     }
 
     /// Runs `faults` once every phone is connected, and checks each update meanwhile.
-    async fn during(&self, phones: Vec<Phone>, dispatcher: &Dispatcher, faults: impl Future) {
+    async fn during(&self, phones: Vec<Phone>, way: &Way, faults: impl Future) {
         join_all(phones.iter().map(|phone| phone.upload("1"))).await;
         let drive = async |(number, mut phone): (usize, Phone)| {
             let ([reported, read], driver) = (&self.counts[number], format!("d{number}"));
             let send = async {
                 loop {
-                    let answer = dispatcher.push_once(&driver, reported.get() + 1, 1).await;
+                    let answer = way.push(&driver, reported.get() + 1).await;
                     reported.set(reported.get() + u64::from(answer == "read"));
                     assert!(reported.get() <= read.get(), "{driver} has not read it");
                     self.answers.borrow_mut().push(answer);
@@ -75,9 +105,20 @@ async fn phones(fleet: &Fleet, count: usize) -> Vec<Phone> {
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn updates_are_read_once_and_in_order_while_backends_drain_die_and_pause() {
+    backends_drain_die_and_pause(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn updates_through_doors_are_read_once_and_in_order_while_backends_drain_die_and_pause() {
+    backends_drain_die_and_pause(true).await;
+}
+
+async fn backends_drain_die_and_pause(has_doors: bool) {
     let nats = Nats::start(1, &[]).await;
     let mut fleet = fleet(&nats, 3).await;
     let (phones, traffic) = (phones(&fleet, 16).await, Traffic::new(16));
+    let way = Way::new(&nats, &fleet, has_doors).await;
     let backends = fleet.nodes(Role::Backend);
     let faults = async {
         traffic.flows().await;
@@ -92,18 +133,26 @@ async fn updates_are_read_once_and_in_order_while_backends_drain_die_and_pause()
         backends[2].signal(Signal::SIGCONT);
         traffic.flows().await;
     };
-    traffic
-        .during(phones, &Dispatcher::connect(&nats).await, faults)
-        .await;
+    traffic.during(phones, &way, faults).await;
     assert!(!traffic.has_had("superseded"));
 }
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
 async fn no_connected_driver_is_called_offline_while_nats_servers_die_and_pause() {
+    nats_servers_die_and_pause(false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn no_door_calls_a_connected_driver_offline_while_nats_servers_die_and_pause() {
+    nats_servers_die_and_pause(true).await;
+}
+
+async fn nats_servers_die_and_pause(has_doors: bool) {
     let mut nats = Nats::start(3, &[]).await;
     let fleet = fleet(&nats, 4).await;
-    let dispatcher = Dispatcher::connect(&nats).await;
+    let way = Way::new(&nats, &fleet, has_doors).await;
     let (phones, traffic) = (phones(&fleet, 16).await, Traffic::new(16));
     let faults = async {
         traffic.flows().await;
@@ -118,7 +167,7 @@ async fn no_connected_driver_is_called_offline_while_nats_servers_die_and_pause(
         nats.start_again(2).await;
         traffic.flows().await;
     };
-    traffic.during(phones, &dispatcher, faults).await;
+    traffic.during(phones, &way, faults).await;
     assert!(!traffic.has_had("offline") && !traffic.has_had("superseded"));
 }
 
@@ -175,8 +224,8 @@ async fn a_backend_without_nats_sends_its_phones_away_only_while_others_have_it(
     }
 
     fleet.start_again(&other).await;
-    let (dispatcher, traffic) = (Dispatcher::connect(&nats).await, Traffic::new(4));
-    traffic.during(phones, &dispatcher, traffic.flows()).await;
+    let (way, traffic) = (Way::new(&nats, &fleet, false).await, Traffic::new(4));
+    traffic.during(phones, &way, traffic.flows()).await;
     assert!(!traffic.has_had("offline"));
     assert!(cut_off.get("/ready").await.unwrap().1.contains("impaired"));
 

@@ -13,21 +13,28 @@ use nix::unistd::Pid;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::Value;
+use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
 use crate::support::{Fleet, Role, any_port, until, within};
 
+const PROGRAM: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../.tools/nats/bin/nats-server"
+);
+
+/// One server or a cluster, with JetStream.
 pub struct Nats {
     /// Each server's address for clients, and for the other servers.
     addresses: Vec<[SocketAddr; 2]>,
     _reserved: Vec<[TcpSocket; 2]>,
     options: Vec<String>,
+    folder: TempDir,
     servers: Vec<Option<Child>>,
 }
 
 impl Nats {
-    /// In an option, `{server}` stands for the server's number.
     pub async fn start(count: usize, options: &[&str]) -> Self {
         // These never listen. A listener would live on in any child that another test is
         // starting, where it keeps the server from its port and answers in its place.
@@ -43,6 +50,7 @@ impl Nats {
             addresses: reserved.iter().map(address).collect(),
             _reserved: reserved,
             options: options.iter().map(ToString::to_string).collect(),
+            folder: tempfile::tempdir().unwrap(),
             servers: (0..count).map(|_| None).collect(),
         };
         for server in 0..count {
@@ -54,7 +62,11 @@ impl Nats {
     pub async fn start_again(&mut self, server: usize) {
         let [address, cluster] = self.addresses[server];
         let (cluster, routes) = (format!("nats://{cluster}"), self.urls_of(1));
+        let name = format!("n{server}");
+        // A server cannot reload its settings if these are on its command line.
         let cluster = [
+            "--name",
+            &name,
             "--cluster_name",
             "test",
             "--cluster",
@@ -62,37 +74,26 @@ impl Nats {
             "--routes",
             &routes,
         ];
-        // A server cannot reload its settings if its cluster is on its command line.
-        let has_own_settings = self.options.iter().any(|it| it == "-c");
-        // Streams need the recent server that `rig/install` fetches.
-        let program = match self.options.iter().any(|it| it == "-js") {
-            true => concat!(
-                env!("CARGO_MANIFEST_DIR"),
-                "/../../.tools/nats/bin/nats-server"
-            ),
-            false => "nats-server",
-        };
-        let child = Command::new(program)
+        let is_clustered = self.servers.len() > 1;
+        let child = Command::new(PROGRAM)
+            .args(["-js", "-sd"])
+            .arg(self.folder.path().join(&name))
             .args([
                 "-a",
                 &address.ip().to_string(),
                 "-p",
                 &address.port().to_string(),
             ])
-            .args(cluster.iter().filter(|_| !has_own_settings))
+            .args(cluster.iter().filter(|_| is_clustered))
             .args([
                 "-c",
                 concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nats.conf"),
             ])
-            .args(
-                self.options
-                    .iter()
-                    .map(|it| it.replace("{server}", &server.to_string())),
-            )
+            .args(&self.options)
             .stderr(Stdio::null())
             .kill_on_drop(true)
             .spawn();
-        self.servers[server] = Some(child.expect("nats-server is installed"));
+        self.servers[server] = Some(child.expect("`rig/install` has fetched NATS"));
         let listens = async || tokio::net::TcpStream::connect(address).await.is_ok();
         until("a NATS server", listens).await;
     }

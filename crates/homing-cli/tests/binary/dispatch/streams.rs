@@ -1,4 +1,4 @@
-//! The JetStream streams that the settings name get every event, in order.
+//! The JetStream streams get every event, in order.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_nats::{Client, Request, Subscriber};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use futures_util::{FutureExt, StreamExt};
 use homing_courier::{ClientError, PingOutcome};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -27,7 +28,11 @@ struct Rig {
 /// Gives null for no answer.
 async fn try_api(client: &Client, call: &str, body: &Value) -> Value {
     let request = Request::new().timeout(Some(Duration::from_secs(2)));
-    let request = request.payload(body.to_string().into());
+    let request = request.payload(if body.is_null() {
+        "".into()
+    } else {
+        body.to_string().into()
+    });
     let answer = client
         .send_request(format!("$JS.API.{call}"), request)
         .await;
@@ -58,10 +63,9 @@ impl Rig {
         let pairs = pairs.chain(more.iter().map(ToString::to_string));
         let named = Vec::from_iter(pairs.map(|it| format!("--set=dispatch.streams.{it}")));
         let folder = tempfile::tempdir().unwrap();
-        let store = format!("{}/{{server}}", folder.path().display());
         let file = folder.path().join("nats.conf");
         std::fs::write(&file, settings).unwrap();
-        let mut options = vec!["-js", "-sd", &store, "-n", "n{server}"];
+        let mut options = Vec::new();
         if servers == 1 {
             options.extend(["-c", file.to_str().unwrap()]);
         }
@@ -228,13 +232,19 @@ async fn a_user_that_may_not_ask_about_streams_has_its_pings_saved_all_the_same(
 
 #[tokio::test]
 #[ignore = "needs nats-server"]
-async fn a_ping_is_only_sent_if_no_setting_names_its_stream() {
-    let rig = Rig::start(1, "", json!({"subjects": ["homing.photo.*"]})).await;
+async fn a_ping_is_only_sent_if_the_settings_opt_out() {
+    let rig = Rig::naming(
+        1,
+        "",
+        json!({"subjects": ["homing.photo.*"]}),
+        &["ping=none"],
+    )
+    .await;
     let stream = json!({"name": "F", "subjects": ["homing.ping.*"]});
     api(&rig.dispatcher.0, "STREAM.CREATE.F", stream).await;
     let outcome = within("an outcome", rig.phone.courier.ping_confirmed(b"")).await;
     assert_eq!(outcome.unwrap(), PingOutcome::Sent);
-    let (passes, said) = rig.check("photo='E'").await;
+    let (passes, said) = rig.check("photo='E', ping='none'").await;
     assert!(
         passes && said.contains("name it in dispatch.streams.ping"),
         "{said}"
@@ -246,7 +256,7 @@ async fn a_ping_is_only_sent_if_no_setting_names_its_stream() {
 async fn check_says_what_keeps_a_stream_from_acknowledging_and_what_it_could_lose() {
     let stream = json!({"subjects": ["homing.ping.*"], "storage": "memory", "retention": "interest", "duplicate_window": 1_000_000_000});
     let rig = Rig::start(1, "", stream).await;
-    let mute = json!({"name": "F", "subjects": ["homing.photo.*"], "no_ack": true});
+    let mute = json!({"name": "F", "subjects": ["other.*"], "no_ack": true});
     api(&rig.dispatcher.0, "STREAM.CREATE.F", mute).await;
     let (passes, said) = rig.check("ping='E'").await;
     assert!(passes, "{said}");
@@ -264,6 +274,7 @@ async fn check_says_what_keeps_a_stream_from_acknowledging_and_what_it_could_los
         ("arrived='E'", "E lacks the subject homing.arrived.*"),
         ("photo='F'", "turn no_ack off"),
         ("ping='E', domain='hub'", "set dispatch.streams.domain"),
+        ("photo='none'", "only pings can do without a stream"),
         ("ping='a.b'", "expected a name in JetStream"),
     ] {
         let (passes, said) = rig.check(streams).await;
@@ -302,8 +313,6 @@ async fn a_lost_stream_costs_another_nothing() {
     let stream = json!({"subjects": ["homing.ping.*"], "num_replicas": 1});
     let mut rig = Rig::naming(3, "", stream, &["photo=F"]).await;
     let lost = rig.leader("E").await;
-    let stream = json!({"name": "F", "subjects": ["homing.photo.*"], "num_replicas": 3});
-    api(&rig.dispatcher.0, "STREAM.CREATE.F", stream).await;
     rig.nats.kill(lost).await;
     rig.send(0..5).await;
     rig.holds("F", 5).await;
@@ -365,6 +374,17 @@ async fn a_ping_over_the_servers_or_the_streams_limit_is_refused_and_holds_up_no
 async fn a_leader_that_steps_down_puts_no_ping_out_of_order() {
     let rig = Rig::start(3, "", of_pings_and_photos()).await;
     let mut pings = rig.dispatcher.follow("homing.ping.*").await;
+    // A subscription takes a moment to reach the other servers, and a later one follows it.
+    let mut marks = rig.dispatcher.follow("mark").await;
+    for url in rig.nats.urls().split(',') {
+        let other = async_nats::connect(url).await.unwrap();
+        until("a route", async || {
+            other.publish("mark", url.to_owned().into()).await.unwrap();
+            let mut heard = std::iter::from_fn(|| marks.next().now_or_never().flatten());
+            heard.any(|it| it.payload == url)
+        })
+        .await;
+    }
     let (client, mut count) = (&rig.dispatcher.0, 1_u32);
     rig.phone.courier.ping_confirmed(b"0").await.unwrap();
     next(&mut pings).await;
@@ -414,4 +434,47 @@ async fn a_driver_whom_nats_refuses_does_not_keep_the_others_from_a_stream() {
     .await;
     rig.holds("E", count).await;
     assert!(backend.metric("homing_dispatch_denied_total").await > 0.0);
+}
+
+#[tokio::test]
+#[ignore = "needs nats-server"]
+async fn create_completes_the_streams_and_names_one_that_is_in_its_way() {
+    let rig = Rig::start(
+        1,
+        "",
+        json!({"subjects": ["homing.ping.*"], "max_msgs": 77}),
+    )
+    .await;
+    let client = &rig.dispatcher.0;
+    let nats = format!("--set=dispatch.nats='{}'", rig.nats.urls());
+    let create = async |streams: &str| {
+        let streams = format!("--set=dispatch.streams={{{streams}}}");
+        let words = ["streams", "create", "--max-age=1h", &nats, &streams];
+        let output = rig.fleet.homing(&words).await;
+        (
+            output.status.code(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    };
+    let (code, said) = create("").await;
+    let remedy = "E already keeps homing.ping.*: name it in dispatch.streams.ping";
+    assert!(code == Some(2) && said.contains(remedy), "{said}");
+
+    api(client, "STREAM.DELETE.HOMING", json!(null)).await;
+    let streams = "ping='E', gone='E'";
+    let (passes, said) = rig.check(streams).await;
+    assert!(
+        !passes && said.contains("run `homing streams create`"),
+        "{said}"
+    );
+    for _ in 0..2 {
+        assert_eq!(create(streams).await, (Some(0), String::new()));
+        assert!(rig.check(streams).await.0);
+    }
+    let config = async |name| api(client, name, json!({})).await["config"].take();
+    assert_eq!(config("STREAM.INFO.E").await["max_msgs"], 77);
+    assert_eq!(
+        config("STREAM.INFO.HOMING").await["max_age"],
+        3_600_000_000_000_u64
+    );
 }

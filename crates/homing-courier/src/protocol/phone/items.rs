@@ -7,6 +7,7 @@
 //! An item *stands aside* only for a fault that may be its own, and may last: the store has failed it,
 //! or its file cannot be read. The later items of its delivery stand aside with it. After such a
 //! failure of a large item, all large ones stand aside while they pause, since small ones need no room.
+//! Those that were refused for room take turns whatever their rank, so that none waits behind one that never fits.
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -347,8 +348,13 @@ impl Items {
     }
 
     fn insert(&mut self, new: Waiting) {
-        let namesake = (self.waiting.iter()).rposition(|it| it.item.id == new.item.id);
-        let mut places = namesake.map_or(0, |it| it + 1)..self.waiting.len();
+        let stays_ahead = |it: &Waiting| {
+            it.item.id == new.item.id
+                || it.item.id.delivery == new.item.id.delivery && !new.rank.passes(it.rank)
+                || it.asks && new.asks
+        };
+        let last_ahead = self.waiting.iter().rposition(stays_ahead);
+        let mut places = last_ahead.map_or(0, |it| it + 1)..self.waiting.len();
         let place = places.find(|&place| new.rank.passes(self.waiting[place].rank));
         self.waiting
             .insert(place.unwrap_or(self.waiting.len()), new);

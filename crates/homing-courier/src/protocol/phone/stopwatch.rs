@@ -1,10 +1,12 @@
 //! Times what the driver waits for, and tells the backend. A report has no timer of its own. It only
-//! follows something else that the phone sends, so it never wakes the radio.
+//! follows something else that the phone sends, so it never wakes the radio. Each new session is also told
+//! how the last ones ended.
 
-use homing::quic::{CloseReason, Event as Transport, PathEvent};
+use homing::quic::{CloseReason, ConnectionId, Event as Transport, PathEvent};
 
 use super::link::Link;
 use super::{PhoneEvent, Sessions};
+use crate::protocol::history::{MAX_PAST, PastSession};
 use crate::protocol::waits::MAX_WAITS;
 use crate::protocol::{Event, PhoneSession, Reason, Wait, WaitKind};
 
@@ -17,6 +19,10 @@ const MESSAGE_GAP_US: u64 = 1_000_000;
 pub(super) struct Stopwatch {
     /// The session that was welcomed last.
     session: Option<u32>,
+    /// Its ID, and when that was.
+    welcome: Option<(ConnectionId, u64)>,
+    /// Those before it, the newest first. Each has the time at which it stopped working.
+    history: Vec<(PastSession, u64)>,
     /// Why it needs a successor.
     reason: Option<Reason>,
     /// Since when no session has worked.
@@ -101,6 +107,13 @@ impl Stopwatch {
         for (_, since_us) in &mut self.items {
             since_us.get_or_insert(now_us);
         }
+        for event in events {
+            if let PhoneEvent::Session(session, Event::Welcomed(_)) = event
+                && let Some(link) = links.iter_mut().find(|it| it.session == *session)
+            {
+                self.tell_history(sessions, link, now_us);
+            }
+        }
         let mut is_sending = false;
         let mut newest = links.last_mut().filter(|it| it.is_welcomed);
         if let Some(link) = &mut newest {
@@ -133,6 +146,35 @@ impl Stopwatch {
             self.written = Some((link.session, end));
             self.reported = Some((end, std::mem::take(&mut self.unreported)));
         }
+    }
+
+    /// The radio is awake for the welcome.
+    fn tell_history(&mut self, sessions: &mut impl Sessions, link: &mut Link, now_us: u64) {
+        let newest = sessions.with(link.session, |it| it.first_id());
+        let Some((id, began_us)) = self.welcome.replace((newest, now_us)) else {
+            return;
+        };
+        let ended_us = self.cut_off_us.unwrap_or(now_us);
+        let span = |from_us: u64, to_us: u64, unit_us: u64| {
+            (to_us.saturating_sub(from_us) / unit_us)
+                .try_into()
+                .unwrap_or(u32::MAX)
+        };
+        let past = PastSession {
+            id,
+            reason: self.reason.unwrap_or(Reason::Silence),
+            lasted_s: span(began_us, ended_us, 1_000_000),
+            ago_s: 0,
+            gap_ms: span(ended_us, now_us, 1000),
+        };
+        self.history.truncate(MAX_PAST - 1);
+        self.history.insert(0, (past, ended_us));
+        let history =
+            PastSession::encode_all(self.history.iter().map(|&(past, ended_us)| PastSession {
+                ago_s: span(ended_us, now_us, 1_000_000),
+                ..past
+            }));
+        link.act(sessions, |protocol, it| protocol.send_history(it, &history));
     }
 
     /// Says whether a message has been written on this link since the last call.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use homing::Session;
 use serde::{Deserialize, Serialize};
 
+pub use super::drops::{DropView, Witness};
 use crate::{Courier, Name};
 
 pub const LONGEST_TRACE: Duration = Duration::from_secs(3600);
@@ -21,6 +22,23 @@ pub struct Inquiry {
     pub driver: String,
     /// Traces the driver's sessions for this long from now, later ones included. Zero ends a trace.
     pub trace_for: Option<Duration>,
+}
+
+/// What an operator sends. The answer is a list of [`Finding`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    #[serde(flatten)]
+    pub inquiry: Inquiry,
+    /// cf46680e neither asks for them nor gives them.
+    #[serde(default)]
+    pub with_drops: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Finding {
+    Session(SessionView),
+    Drop(DropView),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +87,35 @@ pub struct UploadView {
 }
 
 impl Courier {
+    /// Like [`Self::answer`], and adds what this backend knows of the driver's earlier sessions if that is asked.
+    pub fn findings(
+        &self,
+        question: &Question,
+        traces: Option<&Path>,
+    ) -> Result<Vec<Finding>, String> {
+        let sessions = self.answer(&question.inquiry, traces)?;
+        let driver = question
+            .inquiry
+            .driver
+            .parse()
+            .ok()
+            .filter(|_| question.with_drops);
+        let drops = driver.into_iter().flat_map(|it| self.drops(&it));
+        let sessions = sessions.into_iter().map(Finding::Session);
+        Ok(sessions.chain(drops.map(Finding::Drop)).collect())
+    }
+
+    fn drops(&self, driver: &Name) -> Vec<DropView> {
+        let lines = self.0.roster.lock().sessions(driver).to_vec();
+        let mut drops = self.0.records.drops.of(driver);
+        for (_, line) in lines.iter().rev().take(MOST_SHOWN) {
+            let protocol = &line.state.lock().protocol;
+            let age_s = protocol.age_s(line.clock.now_us());
+            drops.extend(DropView::of_history(protocol.history(), age_s));
+        }
+        drops
+    }
+
     /// Gives the driver's sessions here. A trace gets a folder in `traces`, so this may block on the disk.
     /// Give none if every session is traced anyway.
     pub fn answer(

@@ -3,6 +3,7 @@
 //! Each line is written when its event happens, since a backend that crashes writes nothing at the end.
 
 mod allowance;
+mod drops;
 pub mod inquiry;
 mod metrics;
 mod traces;
@@ -14,6 +15,7 @@ use homing::Session;
 use prometheus_client::registry::Registry;
 
 use self::allowance::Allowance;
+use self::drops::Drops;
 use self::metrics::Metrics;
 use self::traces::Traces;
 pub(super) use self::uploads::TimedUploads;
@@ -21,7 +23,7 @@ use self::uploads::{Party, TimedUpload};
 use super::Courier;
 use super::line::{Line, State};
 use crate::Name;
-use crate::protocol::{BackendSession, Wait};
+use crate::protocol::{BackendSession, Wait, WaitKind};
 
 /// An update or a stored item gets a line if it took this long. A line for each would add a twentieth to a
 /// worker's cost for a photo.
@@ -53,6 +55,9 @@ pub(super) struct Records {
     metrics: Metrics,
     lines: Allowance,
     waits: Allowance,
+    drops: Drops,
+    /// For what goes into `drops`.
+    endings: Allowance,
     pub traces: Traces,
 }
 
@@ -69,6 +74,8 @@ impl Records {
             metrics: Metrics::new(),
             lines: Allowance::new(2, 64),
             waits: Allowance::new(4, 512),
+            drops: Drops::default(),
+            endings: Allowance::new(1, 16),
             traces: Traces::default(),
         }
     }
@@ -110,6 +117,13 @@ impl Records {
         for wait in (waits.iter()).filter(|it| self.allows(&self.waits, driver, it.count)) {
             self.metrics.count_wait(wait);
             if wait.is_notable() {
+                if wait.kind == WaitKind::Silence && self.endings.take(driver, 1) {
+                    self.drops.note_silence(line, protocol, wait);
+                }
+                let previous = protocol
+                    .history()
+                    .first()
+                    .filter(|_| wait.kind.reason().is_some());
                 log!(
                     INFO,
                     self,
@@ -117,6 +131,7 @@ impl Records {
                     protocol,
                     kind = wait.kind.name(),
                     reason = wait.kind.reason(),
+                    previous = previous.map(|it| tracing::field::debug(it.id)),
                     ms = wait.millis,
                     ago_s = wait.ago_s,
                     phone_rtt_ms = wait.rtt_ms,
@@ -162,7 +177,12 @@ impl Records {
     }
 
     pub fn on_end(&self, line: &Line) {
+        let cause = line.departure();
         let state = &mut *line.state.lock();
+        if (state.protocol.driver()).is_some_and(|it| self.endings.take(it, 1)) {
+            self.drops
+                .note_end(line, &state.protocol, cause.to_string());
+        }
         self.follow_uploads(line, state);
         for upload in state.timed.iter() {
             self.log_upload(&line.session, &state.protocol, upload, Some("cut_off"));

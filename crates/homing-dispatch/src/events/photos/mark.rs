@@ -142,14 +142,14 @@ impl Standstill {
 
 /// One backend's view of a part that it does not relay.
 #[derive(Default)]
-pub struct Watch {
+pub struct RelayMonitor {
     /// The relay's progress, and since when events have waited with no more.
     waiting: Option<(Mark, Duration)>,
     /// The same for the cursor's version.
     silent: Option<(u64, Duration)>,
 }
 
-impl Watch {
+impl RelayMonitor {
     /// Says whether backend `own` should take over, given what it has just read.
     pub fn sees(&mut self, now: Duration, cursor: &EventCursor, own: BackendId) -> bool {
         let mark = Mark {
@@ -215,7 +215,7 @@ mod tests {
     fn a_relay_is_replaced_only_while_events_wait_and_ever_more_slowly_if_that_does_not_help() {
         let (mut cursor, mut now) = (EventCursor::default(), Duration::ZERO);
         let mut wait_for_turn = |cursor: &mut EventCursor, own| {
-            let mut watch = Watch::default();
+            let mut watch = RelayMonitor::default();
             let seconds = (0..100).find(|_| {
                 now += BEAT;
                 cursor.version += u64::from(own < 9);

@@ -7,7 +7,7 @@ use homing_courier::Name;
 use homing_ledger::{Error, Event, EventCursor, EventPage, NumberEvents, ReadEvents};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::mark::{BEAT, Mark, Watch, has_work};
+use super::mark::{BEAT, Mark, RelayMonitor, has_work};
 use super::places::Places;
 use super::{PAGE, PAGE_BYTES, Parts, message, split};
 use crate::events::message::{Class, Kind};
@@ -29,7 +29,7 @@ pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: i
         ledger,
         part,
     };
-    let mut watch = Watch::default();
+    let mut watch = RelayMonitor::default();
     loop {
         let is_finishing = *events.finishing.borrow();
         let may_relay = || events.client.is_connected() && is_joined();
@@ -48,7 +48,7 @@ pub async fn run(events: &Events, ledger: &impl Parts, part: usize, is_joined: i
             }
             // The events are safe, and whoever next reaches the ledger publishes them.
             Err(_) if is_finishing => return,
-            Err(_) => watch = Watch::default(),
+            Err(_) => watch = RelayMonitor::default(),
         }
         // A backend that has just started or lost NATS looks as soon as it could take a turn.
         let (until, could_relay) = (Instant::now() + WATCH_EVERY, may_relay());

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use homing_ledger::ReadEvents;
+use homing_packs::{Ping, Reader};
 use serde_json::Value;
 
-use super::nats::{MAX_MESSAGE_IN_STREAM, MAX_PAYLOAD, Published};
+use super::nats::{MAX_MESSAGE_IN_STREAM, MAX_PAYLOAD, Published, id_of};
 use super::world::World;
 use crate::events::message::{Class, Kind};
 use crate::events::queue::Fate;
@@ -28,9 +29,12 @@ impl World {
         for (number, fate) in phone.fates.iter().enumerate().skip(from) {
             let (id, size) = (phone.id_of(number), phone.pings[number]);
             let is_true = match fate {
+                Fate::Saved if self.streams.pack_parts() > 0 => cluster.packed.contains(&id),
                 Fate::Saved => has_stream && cluster.sequences.contains_key(&id),
+                Fate::Sent | Fate::Refused if self.streams.pack_parts() > 0 => false,
                 Fate::Sent => !has_stream && cluster.taken.iter().rev().any(|it| it.id == id),
                 Fate::Refused => size >= MAX_PAYLOAD || has_stream && size > MAX_MESSAGE_IN_STREAM,
+                Fate::Overtaken => false,
             };
             require!(is_true, "fate: ping {id} is falsely {fate:?}");
         }
@@ -39,7 +43,7 @@ impl World {
 
     pub fn check_memory(&self) -> Verdict {
         for backend in &self.backends {
-            let bytes = backend.events.state.lock().queue.bytes(Class::Pings);
+            let bytes = backend.events.state.lock().bytes(Class::Pings);
             let limit = Class::Pings.limit_bytes() + 2 * MAX_PAYLOAD;
             require!(
                 bytes < limit,
@@ -63,10 +67,25 @@ impl World {
 
     /// Judges all that was published, once nothing waits.
     pub fn check_record(&self) -> Verdict {
+        let (mut reader, mut packed) = (Reader::default(), Vec::new());
+        for pack in self.delivered(Kind::Pack) {
+            packed.extend(reader.read(pack.body.to_vec().into()).unwrap());
+        }
         for phone in &self.phones {
+            let own = packed
+                .iter()
+                .map(|it| &it.ping)
+                .filter(|it| it.driver == phone.driver.as_str());
+            let is_whole = |it: &Ping| phone.pings.get(it.number as usize) == Some(&it.body.len());
+            require!(
+                own.clone().all(is_whole),
+                "pings: one of {} has changed",
+                phone.driver
+            );
             let subject = format!("homing.ping.{}", phone.driver);
             let kept = self.delivered(Kind::Ping).into_iter();
-            let kept = Vec::from_iter(kept.filter(|it| it.subject == subject).map(|it| it.id));
+            let kept = kept.filter(|it| it.subject == subject).map(|it| it.id);
+            let kept = Vec::from_iter(kept.chain(own.map(id_of)));
             let fates = phone.fates.iter().enumerate();
             let sent = fates.filter(|it| *it.1 != Fate::Refused);
             let sent = Vec::from_iter(sent.map(|it| phone.id_of(it.0)));
@@ -86,7 +105,6 @@ impl World {
                 require!(is_first, "visits: {} comes twice", event.id);
             }
         }
-        let has_streams = (self.streams.of(Kind::Arrived)).and(self.streams.of(Kind::Departed));
         for (backend, kind, session) in &self.visits {
             let place_of = |kind| places.get(&(kind, format!("{session:?}")));
             let is_excused = self.killed.contains(backend);
@@ -94,7 +112,7 @@ impl World {
                 place_of(kind).is_some() || is_excused,
                 "visits: {session:?} never {kind}"
             );
-            if has_streams.is_some() && place_of("departed").is_some() {
+            if place_of("departed").is_some() {
                 let (arrived, departed) = (place_of("arrived"), place_of("departed"));
                 require!(
                     arrived.is_some() && arrived < departed,

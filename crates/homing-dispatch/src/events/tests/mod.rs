@@ -40,10 +40,19 @@ pub enum Plant {
     LeaderNeverReturns,
 }
 
-fn streams(has_stream: impl FnMut(&Kind) -> bool) -> Streams {
-    let kinds = Kind::ALL.into_iter().filter(has_stream);
-    let pairs = kinds.map(|it| (it.name(), "E")).chain([("domain", "hub")]);
-    serde_json::from_value(pairs.collect()).unwrap()
+fn streams(saves_pings: bool) -> Streams {
+    streams_with("ping", if saves_pings { "E" } else { "none" }.into())
+}
+
+fn packs(parts: usize) -> Streams {
+    streams_with("packs", vec!["E"; parts].into())
+}
+
+fn streams_with(key: &str, value: serde_json::Value) -> Streams {
+    let kinds = Kind::ALL.into_iter().filter(|&it| it != Kind::Pack);
+    let mut table: serde_json::Value = kinds.map(|it| (it.name(), "E")).collect();
+    (table["domain"], table[key]) = ("hub".into(), value);
+    serde_json::from_value(table).unwrap()
 }
 
 fn on_a_virtual_clock<T>(story: impl Future<Output = T>) -> T {
@@ -82,6 +91,8 @@ impl World {
             0..30 if is_heavy => self.phones[phone].pings.extend([60_000; 2]),
             0..30 => self.phones[phone].pings.push(rng.usize(..200)),
             30..32 => self.phones[phone].pings.extend([10; 12]),
+            // No phone can send a ping that is too large for a pack.
+            32 if self.streams.pack_parts() > 0 => self.phones[phone].pings.push(65_536),
             32 => (self.phones[phone].pings).push(nats::MAX_PAYLOAD - rng.usize(..2) * 10_000),
             33..43 => (0..rng.u8(1..4)).for_each(|_| self.upload(phone)),
             43..47 => self.connect(phone, rng.usize(..BACKENDS)),
@@ -135,12 +146,19 @@ impl World {
 
 /// Gives what the servers took, by ID and time.
 fn play(seed: u64, plant: Option<Plant>) -> Result<Vec<(String, Duration)>, String> {
+    play_with(streams(seed % 3 != 1), seed, plant)
+}
+
+fn play_with(
+    streams: Streams,
+    seed: u64,
+    plant: Option<Plant>,
+) -> Result<Vec<(String, Duration)>, String> {
     on_a_virtual_clock(async {
         let (rng, began) = (
             &mut fastrand::Rng::with_seed(seed),
             tokio::time::Instant::now(),
         );
-        let streams = streams(|_| [true, false, rng.bool()][seed as usize % 3]);
         let (mut world, is_heavy) = (World::new(rng, streams, PHONES), seed % 8 == 7);
         world.cluster.lock().plant = plant;
         world.cluster.lock().has_namesake = rng.bool();
@@ -161,14 +179,34 @@ fn play(seed: u64, plant: Option<Plant>) -> Result<Vec<(String, Duration)>, Stri
     })
 }
 
-#[test]
-fn no_mix_of_faults_loses_repeats_or_reorders_an_event() {
+fn each_seed<T>(play: impl Fn(u64) -> Result<T, String>) {
     let seeds = std::env::var("EVENT_SEEDS").unwrap_or("0..24".into());
     let (first, end) = seeds.split_once("..").expect("FIRST..END");
     for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
-        if let Err(fault) = play(seed, None) {
+        if let Err(fault) = play(seed) {
             panic!("EVENT_SEEDS={seed}..{}: {fault}", seed + 1);
         }
+    }
+}
+
+#[test]
+fn no_mix_of_faults_loses_repeats_or_reorders_an_event() {
+    each_seed(|seed| play(seed, None));
+}
+
+#[test]
+fn nor_does_any_if_pings_go_in_packs() {
+    each_seed(|seed| play_with(packs(1 + seed as usize % 3), seed, None));
+}
+
+#[test]
+fn faults_that_are_planted_among_packs_are_caught() {
+    for (plant, rule) in [
+        (Plant::AckWithoutALeader, "fate"),
+        (Plant::EarlyCopiesKept, "pings"),
+    ] {
+        let mut faults = (0..24).filter_map(|seed| play_with(packs(1), seed, Some(plant)).err());
+        assert!(faults.any(|it| it.starts_with(rule)), "{plant:?}");
     }
 }
 

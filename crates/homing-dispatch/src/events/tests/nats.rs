@@ -1,10 +1,11 @@
 //! A model of a NATS cluster with one stream. Each backend has a server of its own, and speaks the
 //! real protocol to it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use homing_packs::{Pack, Ping};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
@@ -21,8 +22,20 @@ pub struct Published {
     pub subject: String,
     pub id: String,
     pub is_early: bool,
+    /// The number that it names as its subject's last.
+    pub expected: Option<usize>,
     pub body: Arc<[u8]>,
     pub at: Instant,
+}
+
+impl Published {
+    pub fn is_a_pack(&self) -> bool {
+        self.subject.starts_with("homing.pings.")
+    }
+}
+
+pub fn id_of(ping: &Ping) -> String {
+    format!("{}.{:x}.{}", ping.driver, ping.run, ping.number)
 }
 
 /// What is wrong with one backend's server, or with the way to it.
@@ -56,6 +69,10 @@ pub struct Cluster {
     pub taken: Vec<Published>,
     pub stream: Vec<Published>,
     pub sequences: HashMap<String, usize>,
+    /// The pings in the stream's packs, each named as it would be alone.
+    pub packed: HashSet<String>,
+    /// The number of each subject's last message.
+    pub lasts: HashMap<String, usize>,
 }
 
 pub type Shared = Arc<Mutex<Cluster>>;
@@ -70,20 +87,34 @@ impl Cluster {
             _ => "leaf",
         };
         let mut replies = Vec::from_iter(self.has_namesake.then(|| ack(namesake, 1)));
+        let is_repeat = self.sequences.contains_key(&message.id);
+        let last = self.lasts.get(&message.subject).copied().unwrap_or(0);
         if self.has_no_leader || self.rng.f64() < self.loss {
             replies.extend(match self.plant {
                 Some(Plant::AckWithoutALeader) => Some(ack("hub", 1)),
                 _ => self.rng.bool().then(|| error(10008)),
             });
-        } else if message.body.len() > MAX_MESSAGE_IN_STREAM {
+        } else if message.body.len() > MAX_MESSAGE_IN_STREAM && !message.is_a_pack() {
             replies.push(error(10054));
+        } else if !is_repeat && message.expected.is_some_and(|it| it != last) {
+            let error =
+                json!({"err_code": 10071, "description": format!("wrong last sequence: {last}")});
+            replies.push(json!({"stream": "E", "error": error}));
         } else if !message.is_early || self.plant == Some(Plant::EarlyCopiesKept) {
-            if !self.sequences.contains_key(&message.id) || self.plant == Some(Plant::RepeatsKept) {
+            if !is_repeat || self.plant == Some(Plant::RepeatsKept) {
                 self.stream.push(message.clone());
+                if message.is_a_pack() {
+                    let pack = Pack::read(message.body.to_vec().into()).unwrap();
+                    self.packed.extend(pack.pings.iter().map(id_of));
+                }
                 self.sequences.insert(message.id.clone(), self.stream.len());
+                self.lasts
+                    .insert(message.subject.clone(), self.stream.len());
             }
             let is_heard = self.rng.f64() >= self.loss;
-            replies.extend(is_heard.then(|| ack("hub", self.sequences[&message.id])));
+            let mut reply = ack("hub", self.sequences[&message.id]);
+            reply["duplicate"] = is_repeat.into();
+            replies.extend(is_heard.then_some(reply));
         }
         replies
     }
@@ -143,6 +174,11 @@ pub async fn serve(cluster: Shared, backend: usize, socket: DuplexStream) {
                         subject: subject.into(),
                         id: id.expect("each event has an ID").into(),
                         is_early: head.contains("Nats-Expected-Stream"),
+                        expected: head.lines().find_map(|it| {
+                            it.strip_prefix("Nats-Expected-Last-Subject-Sequence: ")?
+                                .parse()
+                                .ok()
+                        }),
                         body: body.into(),
                         at: Instant::now(),
                     };

@@ -13,10 +13,10 @@ use super::{BACKENDS, STEP, checks, on_a_virtual_clock, streams};
 use crate::events::message::{Class, Kind};
 use crate::events::photos;
 
-fn world(has_streams: bool, phones: usize) -> World {
+fn world(saves_pings: bool, phones: usize) -> World {
     World::new(
         &mut fastrand::Rng::with_seed(1),
-        streams(|_| has_streams),
+        streams(saves_pings),
         phones,
     )
 }
@@ -35,9 +35,9 @@ impl World {
 
 #[test]
 fn without_a_fault_each_event_is_published_once() {
-    for has_streams in [false, true] {
+    for saves_pings in [false, true] {
         on_a_virtual_clock(async {
-            let mut world = world(has_streams, 30);
+            let mut world = world(saves_pings, 30);
             for phone in 0..30 {
                 world.phones[phone].pings.extend([1; 20]);
                 (0..5).for_each(|_| world.upload(phone));
@@ -103,6 +103,22 @@ fn photos_events_past_a_relays_room_are_shown_early_and_saved_in_order() {
             world.settle().await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_ping_that_another_has_passed_goes_back_to_its_phone_and_is_saved_once() {
+    on_a_virtual_clock(async {
+        let mut world = world(true, 1);
+        for place in 0..BACKENDS {
+            world.connect(0, place);
+            world.phones[0].pings.extend([1; 5]);
+            world.wait(0.5).await;
+            assert_eq!(world.phones[0].fates.len(), 5 * (place + 1));
+            let overtaken = world.backends[place].events.stats().outcomes[3];
+            assert_eq!(overtaken, ("overtaken", 5 * u64::from(place > 0)));
+        }
+        world.settle().await.unwrap();
+    });
 }
 
 #[test]

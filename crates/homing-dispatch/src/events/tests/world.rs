@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::ledger::{Ledger, Link};
 use super::nats::{self, Cluster, Trouble};
 use crate::events::queue::Fate;
-use crate::events::{Events, Source, Streams};
+use crate::events::{Events, Place, Source, Streams};
 use crate::message::BackendId;
 use crate::nats::{Client, Info};
 
@@ -190,9 +190,10 @@ impl Phone {
 
     /// Takes the fates that have come, and offers what it may.
     pub fn advance(&mut self) {
-        let events = &self.session.as_ref().unwrap().1;
+        let (_, events, visit) = self.session.as_ref().unwrap();
         while let Some(first) = self.offered.front_mut() {
             match first.try_recv() {
+                Ok(Fate::Overtaken) => self.offered.clear(),
                 Ok(fate) => self.fates.push(fate),
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Closed) => panic!("a ping that was taken is dropped"),
@@ -208,7 +209,17 @@ impl Phone {
                 sequence: next as u64,
             };
             let (driver, bytes) = (self.driver.clone(), vec![0; self.pings[next]].into());
-            events.offer_ping(driver, Some(mark), bytes, Source::Simulated(source));
+            let place = Place {
+                session: visit.session,
+                leads: self.offered.is_empty(),
+                ran_at: None,
+            };
+            events.offer_ping(
+                driver,
+                (Some(mark), Some(place)),
+                bytes,
+                Source::Simulated(source),
+            );
             self.is_declined = fate.try_recv() == Err(TryRecvError::Closed);
             self.offered.extend((!self.is_declined).then_some(fate));
             next += 1;

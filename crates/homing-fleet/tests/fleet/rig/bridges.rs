@@ -29,8 +29,10 @@ impl Rig {
             self.secrets.clone(),
             seed,
         );
+        let mut core = core.unwrap();
+        core.set_region((self.region_of)(address));
         self.bridges.push(BridgeNode {
-            core: core.unwrap(),
+            core,
             phones: BTreeMap::new(),
             verdicts: 0,
         });

@@ -9,7 +9,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use homing_fleet::admin::{Exchange, Progress, Request, Response};
-use homing_fleet::{Action, BackendRange, Event, Secrets, State, Time};
+use homing_fleet::balancer::Watched;
+use homing_fleet::{Action, BackendRange, Event, Region, Secrets, State, Time};
 use homing_route::tunnel::HEADER_LEN;
 
 pub use self::bridges::{BridgeNode, bridge};
@@ -88,14 +89,22 @@ pub struct Rig {
     /// The addresses of the first workers, if they share a machine.
     pub siblings: Vec<SocketAddr>,
     pub phones: Vec<Phone>,
+    /// The address at which a packet from there reaches the balancers.
+    pub public_of: Box<dyn Fn(SocketAddr) -> SocketAddr>,
     /// The router sends every phone to this one, whatever its grade.
     pub only_balancer: Option<usize>,
     /// Datagrams inside the fleet for which this is true are lost.
     pub lose: Box<dyn Fn(&Datagram) -> bool>,
     /// Those for which this is true draw a report of a closed port.
     pub refuse: Box<dyn Fn(&Datagram) -> bool>,
+    /// Changes datagrams inside the fleet as they are sent.
+    pub alter: Box<dyn Fn(&mut Datagram)>,
     /// How long each datagram inside the fleet waits.
     pub queue: Duration,
+    /// Each node's region, which those that start from now on are told.
+    pub region_of: fn(SocketAddr) -> Option<Region>,
+    /// How much longer a datagram takes from one node to another.
+    pub distance: Box<dyn Fn(&Datagram) -> Duration>,
     /// Set to `Some` to record what passes inside the fleet.
     pub tape: Option<Vec<Datagram>>,
     /// What the fleet sent to addresses that no phone has.
@@ -127,10 +136,14 @@ impl Rig {
             siblings: Vec::new(),
 
             phones: Vec::new(),
+            public_of: Box::new(|_| PUBLIC),
             only_balancer: None,
             lose: Box::new(|_| false),
             refuse: Box::new(|_| false),
+            alter: Box::new(|_| {}),
             queue: Duration::ZERO,
+            region_of: |_| None,
+            distance: Box::new(|_| Duration::ZERO),
             queued: VecDeque::new(),
             tape: None,
             strays: Vec::new(),
@@ -262,8 +275,11 @@ impl Rig {
     pub fn arrive(&mut self, index: usize, from: SocketAddr, packet: &[u8]) -> Action {
         let mut buffer = [&[0; HEADER_LEN], packet].concat();
         let forwarder = &mut self.balancers[index].forwarder;
-        let action = forwarder.phone_packet(self.now, from, PUBLIC, 0, &mut buffer);
-        if matches!(action, Action::Doubted { .. }) {
+        let action = forwarder.phone_packet(self.now, from, (self.public_of)(from), 0, &mut buffer);
+        if matches!(
+            action,
+            Action::Doubted { .. } | Action::Watch(Watched::Answered | Watched::Doubted)
+        ) {
             let doubt = Datagram {
                 from: PUBLIC,
                 to: from,
@@ -296,7 +312,7 @@ impl Rig {
                 self.outside.push_back((self.now + RTT / 2, datagram));
             }
             Action::ToBridge { to, len } => self.send(balancer(index), to, bytes[..len].to_vec()),
-            Action::Control | Action::Held | Action::Drop(_) => {}
+            Action::Control | Action::Held | Action::Watch(_) | Action::Drop(_) => {}
         }
     }
 
@@ -306,17 +322,23 @@ impl Rig {
 
     /// Delivers all that is in flight inside the fleet.
     pub fn settle(&mut self) {
-        while let Some(datagram) = self.inside.pop_front() {
+        while let Some(mut datagram) = self.inside.pop_front() {
+            (self.alter)(&mut datagram);
             if (self.refuse)(&datagram) {
                 self.report_closed(&datagram);
             } else if !(self.lose)(&datagram) {
                 if let Some(tape) = &mut self.tape {
                     tape.push(datagram.clone());
                 }
-                if self.queue.is_zero() {
+                let distance = (self.distance)(&datagram);
+                let due = self.now + self.queue + distance;
+                if due == self.now {
                     self.deliver(datagram);
+                } else if self.queue.is_zero() {
+                    let place = self.queued.partition_point(|it| it.0 <= due);
+                    self.queued.insert(place, (due, datagram));
                 } else {
-                    self.queued.push_back((self.now + self.queue, datagram));
+                    self.queued.push_back((due, datagram));
                 }
             }
         }

@@ -18,6 +18,7 @@ use crate::Refusal;
 /// - `sslmode` is `verify-full` by default, except on loopback and Unix sockets. `require` and `verify-ca` mean the same.
 ///   `disable` turns TLS off.
 /// - `sslrootcert` names a PEM file to trust in place of the system's certificates.
+/// - `sslcert` and `sslkey` name the PEM files of a client's certificate.
 /// - `password_file` names a file that is read at each connection.
 #[derive(Clone)]
 pub struct PostgresUrl {
@@ -25,6 +26,8 @@ pub struct PostgresUrl {
     pub(super) hosts: Vec<(String, Config)>,
     pub(super) needs_standby: bool,
     pub(super) root_certificates: Option<PathBuf>,
+    /// The client's certificate and key.
+    pub(super) identity: Option<(PathBuf, PathBuf)>,
     pub(super) password_file: Option<PathBuf>,
     shown: String,
 }
@@ -62,10 +65,12 @@ impl FromStr for PostgresUrl {
             hosts: Vec::new(),
             needs_standby: true,
             root_certificates: None,
+            identity: None,
             password_file: None,
             shown: format!("postgres://{hosts}/{database}"),
         };
         let (mut tls, mut passed_on) = (None, Vec::new());
+        let (mut certificate, mut private_key) = (None, None);
         for parameter in query.split('&').filter(|parameter| !parameter.is_empty()) {
             let (key, value) = parameter.split_once('=').unwrap_or((parameter, ""));
             match (key, &*percent_decode_str(value).decode_utf8_lossy()) {
@@ -80,9 +85,32 @@ impl FromStr for PostgresUrl {
                 ("sslrootcert", "system") => {}
                 ("sslrootcert", path) => url.root_certificates = Some(path.into()),
                 ("password_file", path) => url.password_file = Some(path.into()),
-                _ => passed_on.push(parameter),
+                ("sslcert", path) => certificate = Some(path.into()),
+                ("sslkey", path) => private_key = Some(path.into()),
+                ("target_session_attrs", "any" | "read-write" | "primary") => {}
+                ("gssencmode", "disable" | "prefer") => {}
+                ("target_session_attrs" | "gssencmode", _) => {
+                    return Err(refusal(
+                        "target_session_attrs must be read-write or primary, and gssencmode must be disable",
+                    ));
+                }
+                ("keepalives_count", _) => passed_on.push(format!("keepalives_retries={value}")),
+                _ if format!("postgres://?{parameter}").parse::<Config>().is_ok() => {
+                    passed_on.push(parameter.into())
+                }
+                // What follows a password may be the rest of it.
+                _ if query.contains("password=") => {
+                    return Err(refusal(
+                        "a parameter is wrong or unknown. Write & in a password as %26",
+                    ));
+                }
+                _ => return Err(refusal(&format!("its parameter {key} is wrong or unknown"))),
             }
         }
+        if certificate.is_some() != private_key.is_some() {
+            return Err(refusal("sslcert and sslkey must come together"));
+        }
+        url.identity = certificate.zip(private_key);
         for host in hosts.split(',') {
             let single = format!(
                 "postgres://{login}@{host}/{database}?{}",
@@ -102,8 +130,10 @@ impl FromStr for PostgresUrl {
                     ));
                 }
             };
-            let local =
-                local && config.get_hostaddrs().is_empty() && url.root_certificates.is_none();
+            let local = local
+                && config.get_hostaddrs().is_empty()
+                && url.root_certificates.is_none()
+                && url.identity.is_none();
             config.ssl_mode(if tls.unwrap_or(!local) {
                 SslMode::Require
             } else {
@@ -148,6 +178,25 @@ mod tests {
         assert_eq!(modes(""), [false, false, false, false, true, true]);
         assert_eq!(modes("?sslmode=disable"), [false; 6]);
         assert_eq!(modes("?sslmode=require&connect_timeout=3"), [true; 6]);
+    }
+
+    #[test]
+    fn libpqs_parameters_are_taken_or_named() {
+        let parse = |query| format!("postgres://u@localhost/d?{query}").parse::<PostgresUrl>();
+        let usual = "sslcert=/c&sslkey=/k&target_session_attrs=primary&keepalives_count=3&gssencmode=disable";
+        let url = parse(usual).unwrap();
+        assert_eq!(url.identity, Some(("/c".into(), "/k".into())));
+        assert_eq!(url.hosts[0].1.get_keepalives_retries(), Some(3));
+        assert_eq!(url.hosts[0].1.get_ssl_mode(), SslMode::Require);
+        for query in [
+            "sslcrl=/l",
+            "connect_timeout=soon",
+            "sslkey=/k",
+            "gssencmode=require",
+        ] {
+            let name = query.split('=').next().unwrap();
+            assert!(parse(query).unwrap_err().to_string().contains(name));
+        }
     }
 
     #[test]

@@ -69,6 +69,11 @@ pub const fn path_of(local: u32) -> u32 {
     local & ((1 << PATH_BITS) - 1)
 }
 
+/// A port's number on its path.
+pub(crate) const fn number_of(local: u32) -> u8 {
+    (local >> PATH_BITS) as u8
+}
+
 /// The paths that the application wants used. A dialer holds one, and its sessions follow it.
 ///
 /// A wish proves nothing, so a path that has worked is forgotten only when another has.

@@ -92,6 +92,6 @@ impl Meter {
 }
 
 /// Bytes a second.
-pub(super) fn rate(bytes: u64, time: Duration) -> u64 {
+pub(crate) fn rate(bytes: u64, time: Duration) -> u64 {
     bytes.saturating_mul(1_000_000) / micros(time).max(1)
 }

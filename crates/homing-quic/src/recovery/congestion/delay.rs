@@ -34,6 +34,8 @@ pub(super) struct Delay {
     least: [u32; 2],
     epoch_began: Time,
     epoch_samples: u8,
+    /// The next sample replaces the base.
+    is_base_stale: bool,
     latest: u32,
     /// The last two samples of packets of one size, the newest last, or 0.
     recent: [u32; 2],
@@ -54,6 +56,7 @@ impl Delay {
         least: [u32::MAX; 2],
         epoch_began: Time::ZERO,
         epoch_samples: 0,
+        is_base_stale: false,
         latest: 0,
         recent: [0; 2],
         in_bulk: false,
@@ -79,9 +82,17 @@ impl Delay {
         self.least = [base as u32; 2];
     }
 
+    pub fn forget_base(&mut self) {
+        self.is_base_stale = true;
+    }
+
     /// `bulk` is given for a full packet of a transfer.
     pub fn on_sample(&mut self, rtt: u64, bulk: Option<Bulk>) {
         let rtt = rtt.clamp(1, u32::MAX.into()) as u32;
+        if std::mem::take(&mut self.is_base_stale) {
+            self.set_base(rtt.into());
+            self.forget_trend();
+        }
         self.epoch_samples = self.epoch_samples.saturating_add(1);
         let base = self.base() as u32;
         // The time that the link takes over a full packet is no part of the base.

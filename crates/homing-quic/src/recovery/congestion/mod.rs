@@ -208,6 +208,14 @@ impl Congestion {
         }
     }
 
+    /// The next round trip becomes the base, and the cuts that the rise has caused are taken back.
+    pub fn on_longer_way(&mut self) {
+        self.signs.delay.forget_base();
+        if let Some(model) = &mut self.model {
+            model.take_back_cuts(&self.signs);
+        }
+    }
+
     /// The last loss was only reordering.
     pub fn undo_loss(&mut self) {
         match &mut self.model {

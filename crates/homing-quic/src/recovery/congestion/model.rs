@@ -122,6 +122,12 @@ impl Model {
         self.fit_window(signs);
     }
 
+    pub fn take_back_cuts(&mut self, signs: &Signs) {
+        if self.cuts > 0 && self.uncut_search.rate() > self.search.rate() {
+            self.restart(self.uncut_search, signs);
+        }
+    }
+
     pub fn phase(&self) -> &'static str {
         match self.phase {
             Phase::Opening => "slow_start",

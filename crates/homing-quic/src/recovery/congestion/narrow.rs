@@ -118,7 +118,7 @@ impl Spacing {
 /// Counts what is lost with no queue, from a first loss on. A policer has no burst left by then.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Policer {
-    tally: Option<Tally>,
+    tally: Option<LossTally>,
     /// The percentage that was lost before the sender slowed, while that is on trial.
     lost_before: Option<u64>,
     /// A lower rate has failed to cure this spell of loss.
@@ -129,7 +129,7 @@ pub(super) struct Policer {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Tally {
+struct LossTally {
     began: Time,
     arrived: u64,
     lost: u64,
@@ -148,7 +148,7 @@ pub(super) enum Finding {
 
 impl Policer {
     pub fn on_lost(&mut self, sent: Time, size: u16) {
-        let tally = self.tally.get_or_insert(Tally::new(sent));
+        let tally = self.tally.get_or_insert(LossTally::new(sent));
         if sent >= tally.began {
             tally.lost += u64::from(size);
             if tally.parted_at <= sent {
@@ -175,7 +175,7 @@ impl Policer {
 
     /// A start has lost nearly all that it sent, to a policer or to a dark spell.
     pub fn loses_whole_windows(&self) -> bool {
-        let is_flood = |it: Tally| it.lost >= FLOOD * PACKET && it.percent() >= 85;
+        let is_flood = |it: LossTally| it.lost >= FLOOD * PACKET && it.percent() >= 85;
         self.tally.is_some_and(is_flood) && !self.has_run_freely()
     }
 
@@ -222,14 +222,14 @@ impl Policer {
             (self.is_refuted, self.findings) = (true, 0);
             return Some(Finding::NoPolicer);
         }
-        (self.lost_before, self.tally) = (Some(percent), Some(Tally::new(now.after(1))));
+        (self.lost_before, self.tally) = (Some(percent), Some(LossTally::new(now.after(1))));
         let is_confirmed = self.findings > 0;
         (self.arrived, self.findings) = (0, self.findings.saturating_add(1));
         Some(Finding::Rate { rate, is_confirmed })
     }
 }
 
-impl Tally {
+impl LossTally {
     fn percent(self) -> u64 {
         100 * self.lost / (self.lost + self.arrived).max(1)
     }

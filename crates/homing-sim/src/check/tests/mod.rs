@@ -429,6 +429,42 @@ fn p4_catches_a_balancer_that_swallows_a_live_session() {
 }
 
 #[test]
+fn p4_excuses_a_reply_through_another_balancer_only_just_after_that_fails() {
+    let broken = |has_heartbeats: bool, other: Fault, packets_after: u32| {
+        let mut run = Run::new();
+        if !has_heartbeats {
+            run.begin(Node::Balancer(0), Fault::CutFromConfig);
+        }
+        run.send(PING).wait(700).begin(Node::Balancer(1), other);
+        for _ in 0..packets_after {
+            run.wait(300).send(PING).wait(400);
+        }
+        run.broken()
+    };
+    assert_eq!(broken(false, Fault::Paused, 3), []);
+    assert_eq!(broken(false, Fault::Paused, 4), [Promise::P4]);
+    assert_eq!(broken(true, Fault::Paused, 2), [Promise::P4]);
+    assert_eq!(broken(false, Fault::CutFromConfig, 2), [Promise::P4]);
+}
+
+#[test]
+fn p4_takes_a_notice_for_an_answer_only_if_it_is_authentic_and_a_node_can_be_short_of_cpu() {
+    let broken = |notice: [u8; 21], has_endless_cpu| {
+        let mut run = Run::new();
+        if has_endless_cpu {
+            run.judge.expect_endless_cpu();
+        }
+        for _ in 0..3 {
+            run.wait(700).send(PING).deliver(HOME, &notice);
+        }
+        run.broken()
+    };
+    assert_eq!(broken(run::NOTICE, false), []);
+    assert_eq!(broken([1; 21], false), [Promise::P4]);
+    assert_eq!(broken(run::NOTICE, true), [Promise::P4]);
+}
+
+#[test]
 fn p5_catches_an_id_that_is_issued_twice_or_resembles_the_last() {
     assert_eq!(
         Run::new()

@@ -23,6 +23,8 @@ pub const RESPONSE: &[u8] = &[0x1b, 1, 2, 3, 4, 5, 6, 7, 8];
 pub const WRONG_RESPONSE: &[u8] = &[0x1b, 9, 9, 9, 9, 9, 9, 9, 9];
 /// The last byte of a session's first probe.
 pub const PROBE: &[u8] = &[0x0e, 4, 31, 1, 0xff];
+/// The only notice that the session's keys open.
+pub const NOTICE: [u8; 21] = [0; 21];
 
 pub struct Clear;
 
@@ -36,6 +38,10 @@ impl Decrypt for Clear {
 
     fn first_server_id(&self) -> Option<ConnectionId> {
         None
+    }
+
+    fn is_notice(&self, datagram: &[u8]) -> bool {
+        datagram == NOTICE
     }
 }
 

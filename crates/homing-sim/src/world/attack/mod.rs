@@ -193,3 +193,8 @@ fn tamper(datagram: &mut Vec<u8>, dice: &mut Dice) {
         datagram[position] ^= 1 + dice.below(255) as u8;
     }
 }
+
+/// A watch never reaches a backend, so an attacker would rather copy other packets. It takes one in 16.
+pub(super) fn is_worth_copying(datagram: &[u8]) -> bool {
+    !homing_route::watch::is_watch(datagram) || datagram.last().is_some_and(|it| it % 16 == 0)
+}

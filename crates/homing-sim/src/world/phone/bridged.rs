@@ -2,7 +2,8 @@
 //! links, and the engine plays the bridge behind the far end.
 //!
 //! The phone sends its upgrade and first datagrams with TLS's last flight, so a connection opens in
-//! two round trips. A NAT has no timeout for TCP, but after a `rebind` it answers with a reset.
+//! two round trips. Where UDP has never failed, a session's awaits the upgrade's answer, unless an earlier one has shown that it need not.
+//! A NAT has no timeout for TCP, but after a `rebind` it answers with a reset.
 
 use std::net::SocketAddrV4;
 
@@ -39,6 +40,8 @@ pub(super) struct Bridged {
     /// The phone has closed its socket.
     is_closed: bool,
     is_closed_by_bridge: bool,
+    /// It opens before the upgrade's answer.
+    is_early: bool,
     /// The end of the latest bytes that the network has lost, up and down.
     lost_below: [u64; 2],
     is_forgotten_by_nat: bool,
@@ -130,6 +133,9 @@ impl Phone {
         stage
             .judge
             .tcp_dialled(stage.at(), self.index, path_of(name));
+        let network = self.path(name).map(|it| it.network() as u32);
+        let is_move = self.dialer.current().is_some()
+            && (self.dialer.networks_without_udp()).all(|it| Some(it) != network);
         let mut connection = Bridged {
             holder,
             address,
@@ -139,6 +145,7 @@ impl Phone {
             is_connected: false,
             is_closed: false,
             is_closed_by_bridge: false,
+            is_early: self.may_be_early || !is_move,
             lost_below: [0; 2],
             is_forgotten_by_nat: false,
             note: Note::default(),
@@ -260,7 +267,10 @@ impl Phone {
                 return None;
             }
             match message {
-                Message::Datagram(packet) if way == Way::Down => return Some(packet),
+                Message::Datagram(packet) if way == Way::Down => {
+                    self.may_be_early |= connection.is_early;
+                    return Some(packet);
+                }
                 Message::Datagram(packet) if connection.is_closed_by_bridge => {
                     stage.judge.lost(stage.at(), packet.note, Loss::PathGone);
                 }
@@ -285,11 +295,12 @@ impl Phone {
                 Message::ClientHello => self.greet(place),
                 Message::ServerHello => {
                     connection.write(Way::Up, Message::Upgrade);
-                    trace!(self, stage, "TCP path {name} is open, from {address}");
-                    stage
-                        .judge
-                        .tcp_opened(stage.at(), self.index, path_of(name));
-                    self.client(stage).tcp_opened(stage.now, name);
+                    if connection.is_early {
+                        self.open_connection(name, address, stage);
+                    }
+                }
+                Message::Upgraded if !connection.is_early => {
+                    self.open_connection(name, address, stage)
                 }
                 Message::Upgrade => connection.write(Way::Down, Message::Upgraded),
                 Message::Upgraded | Message::Close => {}
@@ -301,6 +312,12 @@ impl Phone {
         }
         self.send_segments(place, stage);
         None
+    }
+
+    fn open_connection(&mut self, name: u32, address: SocketAddrV4, stage: &mut Stage) {
+        trace!(self, stage, "TCP path {name} is open, from {address}");
+        (stage.judge).tcp_opened(stage.at(), self.index, path_of(name));
+        self.client(stage).tcp_opened(stage.now, name);
     }
 
     fn place_of(&self, address: SocketAddrV4) -> Option<usize> {

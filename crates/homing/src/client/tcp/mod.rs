@@ -12,15 +12,13 @@ use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::sync::mpsc;
 
-pub(super) use self::opening::Bridges;
 use self::opening::Opened;
+pub(super) use self::opening::{Bridges, Errand};
 pub use self::proxy::Proxy;
 use self::stream::unless_blocked;
 use self::wire::Received;
@@ -39,16 +37,11 @@ pub(super) struct TcpPort {
 }
 
 enum Stage {
-    Opening(
-        Pin<Box<dyn Future<Output = io::Result<Opened>> + Send>>,
-        mpsc::Receiver<()>,
-    ),
+    Opening(Pin<Box<dyn Future<Output = io::Result<Opened>> + Send>>),
     Open(Box<Opened>),
 }
 
 pub(super) enum News {
-    /// A bridge has accepted, so there is coverage, but it waits for a likelier one.
-    HeldBack,
     Opened,
     Datagram(Vec<u8>),
     /// The bridge is stopping.
@@ -62,24 +55,14 @@ impl TcpPort {
         bridges: Arc<Bridges>,
         network: Arc<dyn Network>,
         addresses: Vec<SocketAddr>,
-        home: Option<SocketAddr>,
-        is_brief: bool,
+        errand: Errand,
     ) -> Self {
-        let (tell, told) = mpsc::channel(1);
-        let opening = bridges.open(network, addresses, home, is_brief.then_some(tell));
+        let opening = bridges.open(network, addresses, errand);
         Self {
             local,
-            stage: Stage::Opening(Box::pin(opening), told),
+            stage: Stage::Opening(Box::pin(opening)),
             queued: 0,
             failure: None,
-        }
-    }
-
-    /// Its bridge's address, once it is open, unless it goes through a proxy.
-    pub fn bridge(&self) -> Option<SocketAddr> {
-        match &self.stage {
-            Stage::Open(opened) => opened.address,
-            Stage::Opening(..) => None,
         }
     }
 
@@ -88,10 +71,7 @@ impl TcpPort {
         self.failure.take().map_or(Ok(()), Err)?;
         match &mut self.stage {
             Stage::Open(opened) => opened.poll_news(cx),
-            Stage::Opening(opening, held_back) => {
-                if held_back.poll_recv(cx) == Poll::Ready(Some(())) {
-                    return Poll::Ready(Ok(News::HeldBack));
-                }
+            Stage::Opening(opening) => {
                 self.stage = Stage::Open(Box::new(ready!(opening.as_mut().poll(cx))?));
                 Poll::Ready(Ok(News::Opened))
             }
@@ -156,11 +136,13 @@ impl Opened {
         loop {
             let received = unless_blocked(self.datagrams.receive());
             if received.is_err() && !self.has_carried {
-                self.bridges.awaits_upgrade.fetch_not(Relaxed);
+                *self.bridges.takes_early.lock() = self.is_early.then_some(false);
             }
             return Poll::Ready(Ok(match received? {
                 Some(Received::Datagram(datagram)) => {
-                    self.has_carried = true;
+                    if !std::mem::replace(&mut self.has_carried, true) && self.is_early {
+                        *self.bridges.takes_early.lock() = Some(true);
+                    }
                     News::Datagram(datagram)
                 }
                 Some(Received::Drain) => News::Draining,

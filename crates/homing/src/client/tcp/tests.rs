@@ -28,7 +28,7 @@ fn strict_server() -> (Arc<Bridges>, impl Fn() -> Option<Accepted>) {
 #[tokio::test]
 async fn a_closing_port_delivers_its_last_datagrams_though_more_arrive() {
     let (bridges, accept) = strict_server();
-    bridges.awaits_upgrade.store(true, Relaxed);
+    *bridges.takes_early.lock() = Some(false);
     let (start, started) = std::sync::mpsc::channel();
     let server = std::thread::spawn(move || {
         let mut socket = accept().unwrap();
@@ -36,7 +36,13 @@ async fn a_closing_port_delivers_its_last_datagrams_though_more_arrive() {
         socket.send(vec![1].into()).unwrap();
         std::iter::from_fn(|| socket.read().ok()).count()
     });
-    let mut port = TcpPort::open(0, bridges, Arc::new(DefaultRoute), Vec::new(), None, false);
+    let mut port = TcpPort::open(
+        0,
+        bridges,
+        Arc::new(DefaultRoute),
+        Vec::new(),
+        Errand::default(),
+    );
     assert!(poll_fn(|cx| port.poll_news(cx)).await.is_ok());
     let mut sent = 0;
     let has_room = async |port: &mut TcpPort| {
@@ -76,8 +82,7 @@ async fn after_a_strict_server_the_next_connection_resumes_and_awaits_the_upgrad
             bridges.clone(),
             Arc::new(DefaultRoute),
             Vec::new(),
-            None,
-            false,
+            Errand::default(),
         );
         assert!(matches!(
             poll_fn(|cx| port.poll_news(cx)).await,
@@ -118,9 +123,9 @@ fn a_proxy_is_read_as_the_phones_write_it() {
 async fn no_part_of_a_segment_is_held_back_where_that_could_fill_the_socket() {
     let (bridges, accept) = strict_server();
     let server = std::thread::spawn(accept);
-    bridges.awaits_upgrade.store(true, Relaxed);
+    *bridges.takes_early.lock() = Some(false);
     let opened = bridges
-        .open(Arc::new(DefaultRoute), Vec::new(), None, None)
+        .open(Arc::new(DefaultRoute), Vec::new(), Errand::default())
         .await
         .unwrap();
     let stream = opened.datagrams.stream();

@@ -26,6 +26,11 @@ impl Gaps {
         self.expected = Some(expected.max(arrival.number + 1));
     }
 
+    /// More than a single loss explains.
+    pub fn are_several(&self) -> bool {
+        self.score > MISSING
+    }
+
     pub fn are_many(&self) -> bool {
         self.score > MOST
     }

@@ -357,8 +357,15 @@ impl ClientPaths {
     }
 
     /// How long the active path may be quiet. With a cold standby, the server has no other way to the phone.
+    /// One that has just lost packets may be losing the acknowledgements too, so it is asked sooner.
     pub fn keep_alive(&self) -> Option<Duration> {
-        self.has_cold_standby().then_some(QUICK_KEEP_ALIVE)
+        let gap = QUICK_KEEP_ALIVE / if self.has_gaps() { 2 } else { 1 };
+        self.has_cold_standby().then_some(gap)
+    }
+
+    /// Whether several of the server's last few packets have gone missing.
+    pub fn has_gaps(&self) -> bool {
+        self.reserve.gaps.are_several()
     }
 
     fn has_cold_standby(&self) -> bool {

@@ -1,0 +1,80 @@
+"""The cores that each part of a depot uses."""
+
+import os
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+
+from layout import PERIODS
+
+from rig.usage import threads_us
+
+# By the start of a program's command line, and then by its thread.
+PARTS = {
+    "homing balancer": {"": "balancers"},
+    "homing backend": {
+        "worker": "backends: workers",
+        "dispatch": "backends: dispatch",
+        "": "backends: store and ledger",
+    },
+    "nats-server": {"": "NATS"},
+    "postgres": {"": "PostgreSQL"},
+    "minio": {"": "MinIO, with the checks' reads and deletes"},
+    "nginx": {"": "nginx, before MinIO"},
+    "dispatch-bench share": {
+        "phones": "load: phones",
+        "dispatcher": "load: dispatchers",
+        "": "load: checks of photos",
+    },
+    "dispatch-bench": {"": "load: judge"},
+}
+REST = "other programs"
+STOLEN = "withheld by the host"
+
+
+def parts_of(pid: str) -> dict[str, str]:
+    with suppress(OSError):
+        words = Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
+        # PostgreSQL keeps rewriting its first word.
+        line = " ".join([Path(f"/proc/{pid}/comm").read_text().strip(), *words[1:2]])
+        return next(
+            (it for key, it in PARTS.items() if line.startswith(key)), {"": REST}
+        )
+    return {"": REST}
+
+
+class Meter:
+    """It loses what a program has used since the last reading when that is killed."""
+
+    def __init__(self, has_own_kernel: bool) -> None:
+        self.has_own_kernel, self.before = has_own_kernel, Counter[tuple[str, ...]]()
+        self.read()
+
+    def read(self) -> dict[str, float]:
+        """CPU seconds since the last reading."""
+        now = Counter[tuple[str, ...]]()
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            parts = parts_of(pid)
+            for thread, used in threads_us(int(pid)).items():
+                now[parts.get(thread.removeprefix("homing-"), parts[""]), pid] += used
+        if self.has_own_kernel:
+            now[STOLEN,] = int(Path("/proc/stat").read_text().split()[8]) * 10_000
+        parts_us = Counter[str]()
+        for (part, *_), used in (now - self.before).items():
+            parts_us[part] += used
+        self.before = now
+        return {part: used / 1e6 for part, used in parts_us.items()}
+
+
+def table(used: dict[tuple[str, str], float], seconds: int) -> str:
+    """`used` has CPU seconds by period and part."""
+
+    def row(name: str, parts: list[str]) -> str:
+        sums = (sum(used.get((period, it), 0) for it in parts) for period in PERIODS)
+        return f"{name:<42}" + "".join(f"{it / seconds:>16.2f}" for it in sums)
+
+    names = [part for parts in PARTS.values() for part in parts.values()]
+    lines = [f"{'cores':<42}" + "".join(f"{it:>16}" for it in PERIODS)]
+    lines += [row(it, [it]) for it in (*names, REST, STOLEN)]
+    lines += [row("all but the load", [it for it in names if "load" not in it])]
+    return "\n".join([*lines, row("all", [*names, REST])])

@@ -1,0 +1,54 @@
+"""An app's stock clients lose no request while backends restart in turn, and it drops its streams when one hangs.
+
+`RESTARTS=50` makes it the full trial.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+from stage import DRIVER, HOSTS, PUBLIC_IP, Program
+
+from faults.kit import deploys
+from rig.case import expect, expect_soon, until
+from rig.fleet import Fleet
+from rig.network import Device, resolve
+from rig.process import sh
+
+# The fleet's verdict on a silent backend would end the stream after 12 s.
+BEFORE_THE_VERDICT_S = 8
+
+
+def start_app(fleet: Fleet, app: list[str]) -> Program:
+    Path("token").write_text(fleet.token(DRIVER))
+    launch = *Device("wifi").enter, "env", f"SSL_CERT_FILE={fleet.ca}"
+    phone = Program("phone", *launch, *app, "fleet.test:443", "phone", "token", DRIVER)
+    phone.tell("up wifi", "work")
+    return phone
+
+
+def hang_its_backend(fleet: Fleet, phone: Program) -> None:
+    backend = max(
+        fleet.backends, key=lambda it: it.metric("homing_service_connections")
+    )
+    failed, began = len(phone.said("failed")), time.monotonic()
+    backend.pause()
+    has_failed = until(lambda: len(phone.said("failed")) > failed, BEFORE_THE_VERDICT_S)
+    took = time.monotonic() - began
+    expect(has_failed, "the requests to a hung backend still wait")
+    expect_soon(lambda: "replaced stalled" in phone.lines, "word of the stall", 1)
+    print(f"restarts: a request to a hung backend failed after {took:.2f} s")
+
+
+if __name__ == "__main__":
+    resolve(HOSTS)
+    sh(f"ip address add {PUBLIC_IP} dev lo")
+    fleet = deploys.start(f"{PUBLIC_IP}:443")
+    phone = start_app(fleet, sys.argv[1:])
+    clients = ["okhttp", "grpc-java"] if "PhoneKt" in sys.argv else ["urlsession"]
+    deploys.roll(fleet, clients, lambda: phone.said("failed"), deploys.RESTARTS)
+    for word in "draining", "replaced working":
+        told = phone.lines.count(word)
+        expect(told >= deploys.RESTARTS - 1, f"the app heard {word!r} {told} times")
+    hang_its_backend(fleet, phone)
+    deploys.await_requests(clients)

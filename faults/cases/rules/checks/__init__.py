@@ -1,1 +1,0 @@
-"""A check excuses only what the promise's own words excuse."""
