@@ -119,8 +119,8 @@ class Job(Stage):
     def log_in(self) -> None:
         super().log_in()
         self.dispatcher.expect(f"route {DRIVER} read")
-        first = self.phone.said("connected")[0]
-        expect(first.endswith(" on wifi"), f"the session is {first}")
+        # If an answer is late, the standby's handshake may win.
+        self.await_wifi()
 
     def app_is_killed(self) -> None:
         self.kill_app()

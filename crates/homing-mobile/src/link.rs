@@ -250,11 +250,15 @@ impl Link {
             path.map(|(name, _)| name.clone()).unwrap_or_default()
         };
         Some(match event {
-            ClientEvent::Connected(id) => LinkEvent::Connected {
-                session: format!("{id:?}"),
-                network: (self.client().ok()?.active_path())
-                    .map_or_else(String::new, |it| name(it.0)),
-            },
+            ClientEvent::Connected(id) => {
+                // The standby's handshake may have won. A session that has ended since has no network.
+                let client = self.client().ok()?;
+                let chosen = || client.active_path().map(|it| name(it.0));
+                LinkEvent::Connected {
+                    session: format!("{id:?}"),
+                    network: client.link().network.or_else(chosen).unwrap_or_default(),
+                }
+            }
             ClientEvent::Closed(id, reason) => LinkEvent::Closed {
                 session: format!("{id:?}"),
                 ending: reason.into(),
