@@ -72,10 +72,10 @@ def challenge_first(record: Record, verdict: Verdict) -> None:
     greeted = {(e.outer, source) for e in record["down"] for _, source in e.long}
     real = {event.outer for event in record["path"]}
     for session in record.sessions:
-        proven, first_id = answered(record, session), record.first_id(session)
+        proven = answered(record, session)
         for packet in session.down:
             outer, t = packet.event.outer, packet.event.t
-            home = outer in real and (outer, first_id) in greeted
+            home = outer in real and (outer, session.first_id) in greeted
             if not home and t < proven.get(outer, NEVER):
                 extra = {frame.name for frame in packet.frames} - PROBING
                 verdict.require(

@@ -33,7 +33,7 @@ def certificates_demanded(record: Record, verdict: Verdict) -> None:
     for reload in record["certificates_demanded"]:
         for session in record.sessions:
             if record.unwelcome(session):
-                opened = record.issued[record.first_id(session)]
+                opened = record.issued[session.first_id]
                 admitted = record.streams[session.stream]["accepted"]
                 verdict.in_time(
                     reload.t,

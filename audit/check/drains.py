@@ -74,7 +74,7 @@ def draining(record: Record, verdict: Verdict) -> None:
         for session in record.sessions:
             if fault not in record.faults(session):
                 continue
-            opened = record.issued[record.first_id(session)]
+            opened = record.issued[session.first_id]
             verdict.in_time(fault.since, opened, 0.5, f"refusing {session} in a drain")
             phone, events = record.phones[session.phone], record.streams[session.stream]
             if end_of(record, session) > fault.since and phone.moves not in (

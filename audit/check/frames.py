@@ -1,6 +1,7 @@
 """Splits datagrams into packets, and decrypted packets into frames (RFC 9000 §17 and §19)."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from aioquic.buffer import Buffer
 
@@ -41,21 +42,35 @@ def is_watch(datagram: bytes) -> bool:
     return len(datagram) == WATCH_LENGTH and datagram[0] in (0x40, 0x41)
 
 
-def long_headers(datagram: bytes) -> tuple[list[tuple[int, bytes]], bytes]:
-    """Each long-header packet's type and source ID, and the short-header packet after them."""
-    found = []
+class LongPacket(NamedTuple):
+    kind: int
+    source: bytes
+    data: bytes
+    number_offset: int
+
+
+def split(datagram: bytes) -> tuple[list[LongPacket], bytes]:
+    """The long-header packets, and the short-header packet after them."""
+    found: list[LongPacket] = []
     while datagram and datagram[0] & 0x80:
         buffer = Buffer(data=datagram)
         kind = buffer.pull_bytes(5)[0] >> 4 & 3
         buffer.pull_bytes(buffer.pull_uint8())
-        found.append((kind, buffer.pull_bytes(buffer.pull_uint8())))
+        source = buffer.pull_bytes(buffer.pull_uint8())
         if kind == RETRY:
-            return found, b""
+            return [*found, LongPacket(kind, source, datagram, 0)], b""
         if kind == INITIAL:
             buffer.pull_bytes(buffer.pull_uint_var())
-        length = buffer.pull_uint_var()
-        datagram = datagram[buffer.tell() + length :]
+        end = buffer.pull_uint_var() + buffer.tell()
+        found.append(LongPacket(kind, source, datagram[:end], buffer.tell()))
+        datagram = datagram[end:]
     return found, datagram if any(datagram) else b""
+
+
+def long_headers(datagram: bytes) -> tuple[list[tuple[int, bytes]], bytes]:
+    """Each long-header packet's type and source ID, and the short-header packet after them."""
+    packets, short = split(datagram)
+    return [(it.kind, it.source) for it in packets], short
 
 
 def parse(payload: bytes) -> list[Frame]:

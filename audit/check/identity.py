@@ -16,7 +16,7 @@ def never_issued_twice(record: Record, verdict: Verdict) -> None:
             (f.numbers[0], f.data[:-16])
             for _, f in each(session.down, "NEW_CONNECTION_ID")
         }
-        for sequence, wire in given | {(0, record.first_id(session))}:
+        for sequence, wire in given | {(0, session.first_id)}:
             meaning = record.opener.open(wire)
             named = meaning and meaning[:2] == session.owner[:2]
             verdict.require(named, f"{wire.hex()} does not name the owner of {session}")

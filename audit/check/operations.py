@@ -129,7 +129,7 @@ def closes_are_logged(record: Record, verdict: Verdict) -> None:
             and closed + 3 < record["survivor"][0].t
             and not overlaps(record.outages(session), closed, closed + 3)
         ):
-            line = f'"session closed","session":"{record.first_id(session).hex()}"'
+            line = f'"session closed","session":"{session.first_id.hex()}"'
             count = record.logs[session.owner.host].count(line)
             verdict.require(count == 1, f"{session} has {count} lines in the log")
 

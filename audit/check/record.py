@@ -144,28 +144,6 @@ class Record:
         sightings = ((self.issued[w], m.incarnation) for w, m in self.meanings.items())
         return {incarnation: t for t, incarnation in sorted(sightings, reverse=True)}
 
-    def first_id(self, session: Session) -> bytes:
-        """The ID that a session was given in its handshake."""
-        later = {
-            frame.data[:-16] for _, frame in each(session.down, "NEW_CONNECTION_ID")
-        }
-        if session.up[0].destination not in later:
-            return session.up[0].destination
-        # The phone took another at once, so look for its last handshake, at that address if there was one.
-        first = session.down[0].event
-        handshakes = sorted(
-            (e for e in self["down"] if e.phone == first.phone and e.t <= first.t),
-            key=lambda event: event.outer == first.outer,
-        )
-        sources: list[bytes] = [
-            source for event in handshakes for _, source in event.long
-        ]
-        # A worker that has been out of reach takes another incarnation, and renews its sessions' IDs.
-        ours = (
-            s for s in reversed(sources) if self.meanings[s][:2] == session.owner[:2]
-        )
-        return next(ours, b"")
-
     def faults(self, session: Session) -> list[Event]:
         """What was done to the process that owns a session, up to its death."""
         born, found = self.births[session.owner.incarnation], []

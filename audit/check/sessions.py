@@ -43,16 +43,29 @@ def acknowledgements(packets: Iterable[Packet]) -> dict[int, float]:
     return times
 
 
+def keys_from(secret: bytes) -> CryptoContext:
+    suite = (
+        CipherSuite.AES_128_GCM_SHA256
+        if len(secret) == 32
+        else CipherSuite.AES_256_GCM_SHA384
+    )
+    keys = CryptoContext()
+    keys.setup(cipher_suite=suite, secret=secret, version=1)
+    return keys
+
+
 class Direction:
-    def __init__(self, secret: bytes) -> None:
-        suite = (
-            CipherSuite.AES_128_GCM_SHA256
-            if len(secret) == 32
-            else CipherSuite.AES_256_GCM_SHA384
-        )
-        self.keys = CryptoContext()
-        self.keys.setup(cipher_suite=suite, secret=secret, version=1)
+    def __init__(self, secrets: dict[str, bytes], sender: str) -> None:
+        self.keys = keys_from(secrets[f"{sender}_TRAFFIC_SECRET_0"])
+        self.handshake_keys = keys_from(secrets[f"{sender}_HANDSHAKE_TRAFFIC_SECRET"])
         self.packets: list[Packet] = []
+
+    def has_sealed(self, packet: frames.LongPacket) -> bool:
+        try:
+            self.handshake_keys.decrypt_packet(packet.data, packet.number_offset, 0)
+        except ValueError:
+            return False
+        return True
 
     def take(self, event: Event, id_length: int) -> bool:
         expected = self.packets[-1].number if self.packets else 0
@@ -74,6 +87,7 @@ class Session:
     up: list[Packet]  # all that the phone sent, whether or not it reached a balancer
     down: list[Packet]
     owner: ids.Meaning
+    first_id: bytes  # the source of the packets that its own handshake sealed
     stream: str = field(init=False)
 
     def __post_init__(self) -> None:
@@ -98,7 +112,7 @@ def key_pairs(key_log: str) -> list[tuple[Direction, Direction]]:
         secrets[client_random][label] = bytes.fromhex(secret)
     labels = "CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"
     return [
-        (Direction(found[labels[0]]), Direction(found[labels[1]]))
+        (Direction(found, "CLIENT"), Direction(found, "SERVER"))
         for found in secrets.values()
         if all(label in found for label in labels)
     ]
@@ -129,6 +143,11 @@ def rebuild(
                 event.opened = True
                 (pairs if pair in pairs else unclaimed).remove(pair)
                 pairs.insert(0, pair)
+    greetings: dict[int, list[frames.LongPacket]] = defaultdict(list)
+    for event in datagrams:
+        if event.long and event.kind == "down":
+            packets, _ = frames.split(event.data)
+            greetings[event.phone] += (p for p in packets if p.kind == frames.HANDSHAKE)
     sessions = []
     for phone, pairs in claimed.items():
         for up, down in pairs:
@@ -141,5 +160,6 @@ def rebuild(
                 raise ValueError(
                     f"phone {phone} has an ID that is not as the manual describes"
                 )
-            sessions.append(Session(phone, up.packets, down.packets, owner))
+            first_id = next(filter(down.has_sealed, greetings[phone])).source
+            sessions.append(Session(phone, up.packets, down.packets, owner, first_id))
     return sessions

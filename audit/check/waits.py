@@ -22,7 +22,7 @@ def held(record: Record, session: Session) -> list[ids.Meaning]:
     given = each(session.down, "NEW_CONNECTION_ID")
     wires = {frame.numbers[0]: frame.data[:-16] for _, frame in given}
     if session.up:
-        wires[0] = record.first_id(session)
+        wires[0] = session.first_id
     acknowledged = acknowledgements(session.down)
     for packet, frame in each(session.up, "RETIRE_CONNECTION_ID"):
         if packet.number in acknowledged:
