@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use homing_fleet::{Event, State};
+use homing_fleet::{Action, Event, State};
 use homing_quic::{CloseReason, IdIssuer, Serial};
 
 use crate::rig::{Disk, Life, RTT, Rig, balancer, ms, secs, worker};
@@ -423,6 +423,29 @@ fn old_packets_in_a_woken_balancers_socket_do_not_delay_a_verdict() {
     rig.until(secs(16), "the verdict", |rig| {
         rig.deaths().contains(&worker(1))
     });
+}
+
+#[test]
+fn a_witness_that_stalls_does_not_hold_up_resets() {
+    for stall in [300, 500, 700] {
+        let mut rig = Rig::busy(2, 2, 2);
+        let phones = rig.phones_of(0);
+        rig.workers[0].life = Life::Vanished;
+        rig.until(secs(15), "the verdict", |rig| all_reset(rig, &phones));
+        let phone = &rig.phones[phones[0]];
+        let (from, probe) = (phone.address(0), phone.last_sent.clone());
+        for round in 0..10 {
+            rig.balancers[1].life = Life::Paused;
+            rig.run(ms(stall));
+            rig.wake_to_its_messages(1);
+            rig.run(ms(200));
+            let action = rig.arrive(0, from, &probe);
+            assert!(
+                matches!(action, Action::ToPhone { .. }),
+                "stall {round} of {stall} ms: {action:?}"
+            );
+        }
+    }
 }
 
 #[test]
