@@ -1,5 +1,8 @@
 # XDP by default
 
+**This was undone before any release.** On veth devices, one kernel thread both forwards and delivers each packet. With the slice's 250,000 phones those threads filled in three runs of three, moves took 1.5 to 2.3 s at p99.9 where sockets take 0.15, and promises were broken.
+No real card has shown otherwise, so `balancer.xdp` is `"off"` unless the operator sets it. The unit no longer grants the three capabilities, and the package no longer turns on forwarding. The checks below are those of `"auto"`.
+
 **The problem.** The kernel's path forwards over ten times as many packets a core as sockets, but no package contained it, and it ran only if an operator named an interface and made the machine a router.
 
 **The rule.** The package has the program, and a balancer uses it wherever that changes nothing but the cost.

@@ -15,9 +15,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Where to forward with XDP.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum XdpUse {
-    Off,
-    /// Wherever it loads and changes nothing but the cost, and otherwise on sockets.
+    /// XDP forwards several times as many packets a core, so turn it on once your own cards show that gain.
+    /// It is off because a whole fleet on it has broken promises (`journal/xdp-by-default.md`).
     #[default]
+    Off,
+    /// Wherever it loads and bypasses nothing, and otherwise on sockets.
     Auto,
     /// On this interface, or else the balancer does not start.
     On(String),

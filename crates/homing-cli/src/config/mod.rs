@@ -132,7 +132,7 @@ impl Default for Balancer {
             threads: None,
             pin: None,
             known_as: None,
-            xdp: "auto".into(),
+            xdp: "off".into(),
             shared: false,
             routes_to: Vec::new(),
             drain: None,
