@@ -5,7 +5,6 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
-- [A balancer's brief stall can cost a stock client its reset](stalled-balancer-misses-a-reset.md)
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
