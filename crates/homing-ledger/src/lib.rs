@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Which store this is | [`ReadHead`], [`SetSite`], [`SetState`], [`Remark`], [`ReadHolders`], [`ReadNewestPhoto`], [`ReadClock`], [`CountCommits`] |
 //! | Receipts | [`Claim`], [`IsOverQuota`], [`Get`], [`List`], [`Erase`], [`Checkpoint`], [`ListRemnants`], [`DropRemnant`] |
+//! | Their dates | [`ReadDate`], [`CountBack`] |
 //! | Keys that no photo may take | [`Condemn`], [`Bar`], [`Banish`], [`ReadBar`] |
 //! | Slow uploads | [`AddPiece`], [`ReadDraft`], [`FindDrafts`], [`EndDraft`], [`TakeDueDraft`], [`ForgetDraft`], [`ListDrafts`] |
 //! | Migration and mending | [`Import`], [`Supplant`], [`Unsettle`], [`SetDigest`], [`FillHeaders`], [`ReplaceKey`], [`AcceptLoss`], [`Seal`] |
@@ -52,6 +53,7 @@ pub use error::{DISK_IS_FULL, Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
 pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar};
+pub use rules::dates::{CountBack, ReadDate};
 pub use rules::deposits::{Abandoned, ChangeDeposits, Deposit, ReadAbandoned};
 pub use rules::drafts::{
     AddPiece, Added, Draft, DraftId, EndDraft, FindDrafts, ForgetDraft, ListDrafts, Piece,

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
-use homing_ledger::{Error, Head, Part, ReadClock, ReadHead};
+use homing_ledger::{Error, Head, Part, ReadDate, ReadHead};
 use parking_lot::Mutex;
 
 use crate::health::{Cause, Trouble};
@@ -123,7 +123,7 @@ impl Inner {
                 self.close_if_behind(part).await?;
             }
             let asked = Instant::now();
-            let (head, clock_us) = self.ledger.run_on(part, &(ReadHead, ReadClock)).await?;
+            let (head, clock_us) = self.ledger.run_on(part, &(ReadHead, ReadDate)).await?;
             let (age, answered) = (head.age, Instant::now());
             Ok((
                 head,

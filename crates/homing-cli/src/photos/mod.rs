@@ -4,6 +4,7 @@ mod create;
 mod import;
 mod keeper;
 pub mod migrate;
+mod moment;
 pub mod settings;
 mod verify;
 
@@ -15,17 +16,16 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use homing_courier::Name;
-use homing_store::{Draft, ItemId, Photo, Selection};
+use homing_store::{Draft, ItemId, Photo, PhotoStore, Selection};
 use humantime_serde::re::humantime;
 use serde_json::{Value, json};
-use time::OffsetDateTime;
-use time::format_description::well_known::Rfc3339;
 
-use crate::config::{self, Nested};
+use crate::config::Nested;
 use crate::operator::NotYet;
 use crate::token;
 pub use create::{check, prepare};
 pub use keeper::Keeper;
+use moment::Moment;
 pub use settings::{ID_FILE, LedgerUrl, S3, has_password};
 
 pub type PhotosArgs = Nested<PhotosCommand>;
@@ -79,8 +79,8 @@ pub enum PhotosCommand {
         #[arg(long)]
         name: Option<String>,
         /// Erase the items from before a time, such as 2027-01-06T10:00:00Z, or older than 90d
-        #[arg(long, group = "which", value_name = "TIME", value_parser = parse_time)]
-        before: Option<SystemTime>,
+        #[arg(long, group = "which", value_name = "TIME")]
+        before: Option<Moment>,
         /// Erase the receipts too, so that each delivery can get another
         #[arg(long)]
         forget: bool,
@@ -96,8 +96,8 @@ pub enum PhotosCommand {
     /// After a restore or loss of the ledger or the store, mend what can be, and say what was lost
     Recover {
         /// Verify only the photos since this time
-        #[arg(long, value_name = "TIME", value_parser = parse_time)]
-        since: Option<SystemTime>,
+        #[arg(long, value_name = "TIME")]
+        since: Option<Moment>,
     },
 }
 
@@ -107,17 +107,20 @@ pub struct Recent {
     #[arg(long)]
     driver: Option<Name>,
     /// Only those stored since a time, such as 2027-01-06T10:00:00Z, or in the last 2h
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<SystemTime>,
+    #[arg(long, value_name = "TIME")]
+    since: Option<Moment>,
 }
 
-impl From<Recent> for Selection {
-    fn from(Recent { driver, since }: Recent) -> Self {
-        Self {
-            driver: driver.map(|it| it.as_str().into()),
-            since,
-            ..Self::default()
-        }
+impl Recent {
+    async fn select(self, store: &PhotoStore) -> io::Result<Selection> {
+        Ok(Selection {
+            driver: self.driver.map(|it| it.as_str().into()),
+            since: match self.since {
+                Some(since) => Some(since.earliest(store).await?),
+                None => None,
+            },
+            ..Selection::default()
+        })
     }
 }
 
@@ -137,15 +140,13 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
         }
         PhotosCommand::Migrate { finish } => migrate::run(&config, &store, finish).await,
         PhotosCommand::List { photos, unfinished } => {
+            let photos = photos.select(&store).await.with_context(fault)?;
             let lines = match unfinished {
                 true => store
-                    .unfinished(&photos.into())
+                    .unfinished(&photos)
                     .map_ok(draft_to_json)
                     .left_stream(),
-                false => store
-                    .list(&photos.into())
-                    .map_ok(|it| to_json(&it))
-                    .right_stream(),
+                false => store.list(&photos).map_ok(|it| to_json(&it)).right_stream(),
             };
             print_lines(lines).await.with_context(fault)
         }
@@ -179,15 +180,17 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             before,
             forget,
         } => {
+            let bounds = match before {
+                Some(Moment::Ago(age)) => Some(store.age_bounds(age).await.with_context(fault)?),
+                Some(Moment::At(time)) => Some(time..=time),
+                None => None,
+            };
             let selection = Selection {
+                driver: driver.map(|it| it.as_str().into()),
                 delivery: delivery.map(|it| it.as_str().into()),
                 name,
-                before,
-                ..Recent {
-                    driver,
-                    since: None,
-                }
-                .into()
+                since: None,
+                before: bounds.as_ref().map(|it| *it.start()),
             };
             let erased = store.delete(&selection, forget).await.with_context(fault)?;
             crate::print(format!("{erased} photos erased"))?;
@@ -197,12 +200,24 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             }
             let doubt = "release 0.3 wrote these, so they may have the time of a copying: delete by --delivery those that should go";
             anyhow::ensure!(undated.is_empty(), NotYet(doubt.into()));
+            if let Some(bounds) = bounds.filter(|it| it.start() < it.end())
+                && (store.has_doubtful_age(&selection, &bounds).await).with_context(fault)?
+            {
+                let [sure, latest] =
+                    [*bounds.start(), *bounds.end()].map(humantime::format_rfc3339_seconds);
+                anyhow::bail!(NotYet(format!(
+                    "spared the items from {sure} to {latest}, whose age is in doubt: this machine's clock differs from the ledger's, or a long time with no receipt may be a clock's jump. Check both clocks, and if those items should go, give --before a time"
+                )));
+            }
             Ok(())
         }
         PhotosCommand::Verify {
             photos,
             clear_unclaimed,
-        } => verify::run(&store, &photos.into(), clear_unclaimed).await,
+        } => {
+            let photos = photos.select(&store).await.with_context(fault)?;
+            verify::run(&store, &photos, clear_unclaimed).await
+        }
         PhotosCommand::Recover { since } => {
             migrate::if_needed(store.ledger())
                 .await
@@ -216,7 +231,8 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
                 )?;
             }
             let driver = None;
-            let verified = verify::run(&store, &Recent { driver, since }.into(), false).await;
+            let photos = (Recent { driver, since }.select(&store).await).with_context(fault)?;
+            let verified = verify::run(&store, &photos, false).await;
             // The list may have gone back with the ledger, or this machine's file may be old. Only the operator knows.
             if let Ok(keys) = token::keys(&config) {
                 let keys = token::compare(&config, &keys, store.ledger()).await?;
@@ -268,17 +284,4 @@ fn describe(driver: &str, item: &ItemId, bytes: u64, at_us: u64) -> Value {
         line["name"] = json!(item.name);
     }
     line
-}
-
-/// A time with no offset is in UTC.
-fn parse_time(text: &str) -> Result<SystemTime, String> {
-    let parse = |text: &str| OffsetDateTime::parse(text, &Rfc3339).map(SystemTime::from);
-    (parse(text).or_else(|_| parse(&format!("{text}Z")))).or_else(|_| {
-        let ago = config::parse_duration(text).map_err(|error| {
-            format!("not a time like 2027-01-06T10:00:00Z, nor a duration: {error}")
-        })?;
-        Ok(SystemTime::now()
-            .checked_sub(ago)
-            .unwrap_or(SystemTime::UNIX_EPOCH))
-    })
 }

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 const DATED: u128 = 0b1000;
-const TICK_US: u64 = 62_500;
+pub(super) const TICK_US: u64 = 62_500;
 const TICKS: u64 = 1 << 36;
 const AGES: u64 = 1 << 24;
 

@@ -51,7 +51,7 @@ impl Operation for ReadHolders {
     }
 }
 
-/// The time that a receipt would have now, in microseconds since 1970.
+/// What the ledger's clock shows, in microseconds since 1970.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadClock;
 

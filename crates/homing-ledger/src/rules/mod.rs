@@ -1,6 +1,7 @@
 //! The rules, which do no I/O. `schema.sql` has their tables.
 
 pub(crate) mod bars;
+pub(crate) mod dates;
 pub(crate) mod deposits;
 pub(crate) mod drafts;
 pub(crate) mod epochs;

@@ -4,7 +4,7 @@ use super::bars::barred_at;
 use super::photos::{Digest, Photo};
 use super::queue_of;
 use crate::script::{Operation, Results, Script, fingerprint, sql, wide};
-use crate::{Extras, ItemId, Origin, State};
+use crate::{Extras, ItemId, Origin, State, key_times_us};
 
 /// Asks for a receipt for a photo whose bytes are already stored under `key`. It checks the
 /// revocation and the quota, and records the photo and its event, all in one commit.
@@ -77,6 +77,11 @@ impl Claim {
     /// In place of a key, it says that nothing was written. Only a repeat then gets a receipt.
     pub const UNWRITTEN: &str = "unwritten";
 
+    /// A receipt is never older than its key, which has the time of [`ReadDate`](crate::ReadDate).
+    fn made_us(&self) -> u64 {
+        key_times_us(&self.key).map_or(0, |it| *it.start())
+    }
+
     fn repeats(&self, photo: &Photo) -> bool {
         let mut known = photo.extras.iter();
         photo.digest == Some(self.digest) && known.all(|it| it.headers == self.extras.headers)
@@ -124,10 +129,10 @@ impl Operation for Claim {
                  day_bytes = excluded.day_bytes, day = excluded.day
              RETURNING id, verdict, (SELECT :now FROM head)",
             "INSERT INTO photos (driver, delivery, digest, bytes, object, at_us, extras)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :extras FROM :each
+             SELECT :driver, :delivery, :digest, :bytes, :key, CASE WHEN :made > :now THEN :made ELSE :now END, :extras FROM :each
              WHERE (SELECT verdict FROM drivers WHERE id = :id) = 1",
             "INSERT INTO pending (driver, delivery, digest, bytes, object, at_us, backend, note)
-             SELECT :driver, :delivery, :digest, :bytes, :key, :now, :backend, :note FROM :each
+             SELECT :driver, :delivery, :digest, :bytes, :key, CASE WHEN :made > :now THEN :made ELSE :now END, :backend, :note FROM :each
              WHERE (SELECT verdict FROM drivers WHERE drivers.id = :id) = 1",
             id = &id[..],
             queue = queue_of(id),
@@ -145,6 +150,7 @@ impl Operation for Claim {
             digest = &self.digest[..],
             bytes = self.bytes,
             key = &self.key,
+            made = self.made_us(),
             extras = Extras::column(Some(&self.extras)),
             backend = wide(self.origin.backend),
             note = &self.origin.note[..],
@@ -156,7 +162,7 @@ impl Operation for Claim {
             .optional()
             .map(|it| Photo::from_row(it.without_driver()));
         let mut decision = results.one().without_driver();
-        let (verdict, at_us) = (decision.int(), decision.count());
+        let (verdict, at_us) = (decision.int(), decision.count().max(self.made_us()));
         match (verdict, earlier) {
             (1, _) => Claimed::New(Photo {
                 driver: self.driver.clone(),

@@ -1,5 +1,6 @@
 //! What an operator's commands do. Poll them inside a tokio runtime.
 
+mod ages;
 mod create;
 mod delete;
 mod earlier;
