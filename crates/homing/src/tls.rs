@@ -104,6 +104,7 @@ pub fn server_config(
     key: rustls::pki_types::PrivateKeyDer<'static>,
     alpn: &[u8],
 ) -> Result<crate::ServerConfig, rustls::Error> {
+    let ticket_key = homing_quic::TicketKey::of(&key);
     let mut tls = rustls::ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()
@@ -112,5 +113,8 @@ pub fn server_config(
     tls.ticketer = rustls::crypto::aws_lc_rs::Ticketer::new()?;
     tls.send_tls13_tickets = 1;
     tls.key_log = Arc::new(rustls::KeyLogFile::new());
-    Ok(crate::ServerConfig::new(Arc::new(tls)))
+    Ok(crate::ServerConfig {
+        ticket_key,
+        ..crate::ServerConfig::new(Arc::new(tls))
+    })
 }

@@ -75,6 +75,7 @@ impl Offer {
                 .with_context(|| config.origin.at("log.tls_keys"))?;
         }
         let mut server = ServerConfig::new(Arc::new(tls.server));
+        server.ticket_key = tls.identity.ticket_key.clone();
         if config.forward.is_some() || config.http3.is_some() {
             server.transport = Arc::new(homing_gateway::transport_config());
         }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
+use homing::quic::TicketKey;
 use rustls::sign::CertifiedKey;
 
 use super::{Metrics, Role};
@@ -14,6 +15,7 @@ use crate::{host, pem};
 #[derive(Clone)]
 pub struct Identity {
     pub certified: Arc<CertifiedKey>,
+    pub ticket_key: TicketKey,
     /// When the chain expires, in Unix time.
     expiry_s: i64,
     /// The setting that names the chain.
@@ -48,6 +50,7 @@ impl Identity {
         let chain = pem::certificates(&chain_path).context(setting.clone())?;
         let expiry_s = pem::expiry_s(&chain).context(setting.clone())?;
         let key = pem::key(&key_path).context(key_setting.clone())?;
+        let ticket_key = TicketKey::of(&key);
         let certified = CertifiedKey::from_der(chain, key, &homing::tls::provider())
             .map_err(|error| match error {
                 rustls::Error::InconsistentKeys(_) => anyhow!(
@@ -60,6 +63,7 @@ impl Identity {
             .context(key_setting)?;
         Ok(Self {
             certified: certified.into(),
+            ticket_key,
             expiry_s,
             setting,
         })
