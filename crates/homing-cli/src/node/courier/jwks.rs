@@ -11,6 +11,7 @@ use reqwest::Url;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
+use super::addresses::Addresses;
 use super::key_sets::{KeySet, LedgerLink, in_one_order};
 use super::last_fetch::{self, LastFetch};
 use crate::config::Config;
@@ -35,7 +36,7 @@ pub struct Jwt {
 }
 
 enum Source {
-    Url(reqwest::Client, Url),
+    Url(reqwest::Client, Url, Arc<Addresses>),
     File(PathBuf),
 }
 
@@ -122,8 +123,14 @@ impl Source {
             || host
                 .parse()
                 .is_ok_and(|it: std::net::IpAddr| it.is_loopback());
+        let addresses = Arc::new(Addresses::new());
         let builder = reqwest::Client::builder()
             .user_agent("homing")
+            .dns_resolver(addresses.clone())
+            // The addresses share this time, so a silent one leaves some to the others.
+            .connect_timeout(FETCH_LIMIT)
+            // A connection that is kept may be dead, or lead where the name no longer does.
+            .pool_max_idle_per_host(0)
             .timeout(FETCH_LIMIT);
         let builder = match url.scheme() {
             "https" => builder.https_only(true),
@@ -135,7 +142,7 @@ impl Source {
                 "expected an https:// URL or a file, since anyone on the way could replace keys that come by http://"
             ),
         };
-        Ok(Self::Url(builder.build()?, url))
+        Ok(Self::Url(builder.build()?, url, addresses))
     }
 
     async fn fetch(&self) -> Result<Vec<u8>> {
@@ -143,7 +150,7 @@ impl Source {
             Self::File(path) => tokio::fs::read(path)
                 .await
                 .with_context(|| path.display().to_string())?,
-            Self::Url(client, url) => {
+            Self::Url(client, url, _) => {
                 let response = client.get(url.clone()).send().await?.error_for_status()?;
                 let body = Limited::new(reqwest::Body::from(response), MAX_BYTES);
                 body.collect()
@@ -168,7 +175,7 @@ impl Prepared {
         keys.verifier.begin_fetch();
         let task = tokio::spawn(async move {
             // A file is each backend's own, and one on an old disk must not reach the others.
-            let Source::Url(_, url) = &source else {
+            let Source::Url(_, url, _) = &source else {
                 return follow(&source, &keys, async |_, _| {}, &review).await;
             };
             let last = LastFetch::load(&path).await.unwrap_or_else(|error| {
@@ -230,6 +237,9 @@ async fn follow<F: Future>(
             }
             Err(error) => {
                 keys.fail_fetch();
+                if let Source::Url(.., addresses) = source {
+                    addresses.pass_the_first();
+                }
                 tracing::warn!(
                     error = format!("{error:#}"),
                     has_keys = keys.verifier.has_keys(),

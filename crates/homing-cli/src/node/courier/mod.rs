@@ -1,5 +1,6 @@
 //! A backend's one courier application, with its store, its ledger and its link to dispatch.
 
+mod addresses;
 mod application;
 mod bearers;
 mod check;
