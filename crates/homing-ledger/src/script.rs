@@ -2,8 +2,8 @@
 //! between them. So a whole transaction can be sent at once, and each rule exists only once.
 //!
 //! SQLite runs one transaction at a time. PostgreSQL gives each statement a new snapshot, so a
-//! script starts by writing the row that guards what it will read. Rows are locked in the order
-//! of lease, driver and head, and drivers in the order of their fingerprints.
+//! script starts by writing the row that guards what it will read, or else reads in one statement all that
+//! must agree. Rows are locked in the order of lease, driver and head, and drivers in the order of their fingerprints.
 //!
 //! A statement that selects `FROM :each` may be [shared](crate::database::sharing) with other drivers' requests.
 
@@ -230,8 +230,12 @@ impl Results {
     }
 
     pub(crate) fn one(&mut self) -> Row {
-        self.optional()
-            .unwrap_or_else(|| Row(Vec::new().into_iter(), self.1.clone()))
+        self.optional().unwrap_or_else(|| self.lacking())
+    }
+
+    /// Stands for a row that should have been there.
+    pub(crate) fn lacking(&self) -> Row {
+        Row(Vec::new().into_iter(), self.1.clone())
     }
 }
 
@@ -247,6 +251,16 @@ impl Row {
     /// Passes over the fingerprint with which a row of a statement for `:each` begins.
     pub(crate) fn without_driver(mut self) -> Self {
         self.bytes();
+        self
+    }
+
+    pub(crate) fn starts_with_zero(&self) -> bool {
+        self.0.as_slice().first() == Some(&Value::Int(0))
+    }
+
+    /// Passes over a column.
+    pub(crate) fn skip(&mut self) -> &mut Self {
+        self.0.next();
         self
     }
 

@@ -6,7 +6,7 @@
 
 use super::items::{Extras, ItemId};
 use super::photos::Digest;
-use crate::script::{Operation, Results, Script, Value, sql, wide};
+use crate::script::{Operation, Results, Row, Script, Value, sql, wide};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
@@ -76,16 +76,7 @@ pub struct EventCursor {
     pub note: Vec<u8>,
 }
 
-fn select_cursor(script: &mut Script) {
-    sql!(
-        script,
-        "SELECT epoch, trimmed, published, numbered, coalesce((SELECT max(id) FROM pending), 0), version, note
-         FROM head, relay",
-    );
-}
-
-fn read_cursor(results: &mut Results) -> EventCursor {
-    let mut row = results.one();
+fn read_cursor(row: &mut Row) -> EventCursor {
     EventCursor {
         epoch: row.count(),
         trimmed: row.count(),
@@ -162,13 +153,14 @@ impl Operation for NumberEvents {
              WHERE id <= (SELECT max(pending_id) FROM events WHERE number > (SELECT numbered FROM relay))
                AND (id IN (SELECT pending_id FROM events WHERE number > (SELECT numbered FROM relay) LIMIT 10000)) IS TRUE",
             "UPDATE relay SET numbered = coalesce((SELECT max(number) FROM events), numbered)",
+            "SELECT epoch, trimmed, published, numbered, coalesce((SELECT max(id) FROM pending), 0), version, note
+             FROM head, relay",
             limit = self.limit.min(10_000),
         );
-        select_cursor(script);
     }
 
     fn read(&self, results: &mut Results) -> EventCursor {
-        read_cursor(results)
+        read_cursor(&mut results.one())
     }
 }
 
@@ -179,6 +171,7 @@ pub struct ReadEvents {
     pub limit: u64,
 }
 
+/// Its events and its cursor are from one moment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EventPage {
     pub events: Vec<Event>,
@@ -217,9 +210,15 @@ impl Operation for ReadWithin {
     type Output = EventPage;
 
     fn write(&self, script: &mut Script) {
+        // One statement, so that the cursor and the page are from one moment, though no lock keeps events from being
+        // numbered or trimmed meanwhile. The cursor is the first row.
         sql!(
             script,
-            "SELECT number, epoch, driver, delivery, digest, bytes, object, at_us, backend, note, backend_number, extras
+            "SELECT 0 AS number, epoch, trimmed, published, numbered, coalesce((SELECT max(id) FROM pending), 0), version, note,
+                 :none, :none, :none, :none, :none
+             FROM head, relay
+             UNION ALL
+             SELECT number, epoch, bytes, at_us, backend_number, 0, backend, note, driver, delivery, digest, object, extras
              FROM (SELECT *, sum(length(extras) + 256) OVER (ORDER BY number) - length(extras) - 256 AS earlier
                    FROM (SELECT *,
                             coalesce((SELECT extras FROM photos WHERE photos.driver = events.driver
@@ -232,33 +231,35 @@ impl Operation for ReadWithin {
                          FROM events WHERE number > :after ORDER BY number LIMIT :limit) AS page) AS sized
              WHERE earlier < :room ORDER BY number",
             unknown = Extras::column(None),
+            none = &b""[..],
             after = self.0.after,
             limit = self.0.limit,
             room = self.1,
         );
-        select_cursor(script);
     }
 
     fn read(&self, results: &mut Results) -> EventPage {
-        let events = results.rows().map(|mut row| Event {
+        let mut rows = results.rows().peekable();
+        let cursor = rows.next_if(Row::starts_with_zero);
+        let events = rows.map(|mut row| Event {
             number: row.count(),
             epoch: row.count(),
+            bytes: row.count(),
+            at_us: row.count(),
+            backend_number: row.count(),
+            origin: Origin {
+                backend: row.skip().wide(),
+                note: row.bytes(),
+            },
             driver: row.text(),
             item: ItemId::read(&mut row),
             digest: row.bytes().try_into().ok(),
-            bytes: row.count(),
             key: row.text(),
-            at_us: row.count(),
-            origin: Origin {
-                backend: row.wide(),
-                note: row.bytes(),
-            },
-            backend_number: row.count(),
             extras: Extras::read(&mut row),
         });
         EventPage {
             events: events.collect(),
-            cursor: read_cursor(results),
+            cursor: read_cursor(cursor.unwrap_or_else(|| results.lacking()).skip()),
         }
     }
 }
