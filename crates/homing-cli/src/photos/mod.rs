@@ -227,7 +227,7 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             create::describe(&store, &created).await?;
             if created.restored_to.is_none() {
                 crate::print(
-                    "The ledger, or a part of it, had no receipt to date it by. If it is new or was restored, its small items, headers and events are lost, and you must repeat the revocations, lifts, deletions and kept updates of all time.".into(),
+                    "The ledger, or a part of it, had no receipt to date it by. If it is new or was restored, its small items, headers and events are lost, and you must repeat the revocations, lifts, withdrawals of JWT keys, deletions and kept updates of all time.".into(),
                 )?;
             }
             let driver = None;
