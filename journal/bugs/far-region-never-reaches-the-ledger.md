@@ -13,4 +13,4 @@
 **Test.** The case `far-region-never-reaches-the-ledger`.
 
 **It came back by luck.** A later check waits until it has seen one commit wait for the standby. Its watcher looked for a few milliseconds in each round trip, and the wait lasts under one, so at 180 ms the two seldom met.
-The first receipt took 14 to over 60 s, and two of six starts got none. The server now looks without a pause until it sees a wait, for up to a second, and six of six took 14 s.
+The first receipt took 14 to over 60 s, and two of six starts got none. Having the server look without a pause cured that, and six of six took 14 s. [A proof with no watcher](../proving-that-commits-wait.md) has since replaced it.
