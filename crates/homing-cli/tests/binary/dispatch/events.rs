@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use async_nats::Subscriber;
 use futures_util::future::join_all;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::io::{copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -122,14 +123,8 @@ async fn a_backend_that_cannot_wait_for_nats_says_what_it_drops() {
     rig.is_cut.send_replace(true);
     rig.given_up().await;
     rig.send(1..3).await;
-    until("the exit", async || {
-        let is_running = rig.backend.is_running();
-        if is_running {
-            rig.backend.signal(Signal::SIGTERM);
-        }
-        !is_running
-    })
-    .await;
+    let backend = Pid::from_raw(rig.backend.pid);
+    until("the exit", async || kill(backend, Signal::SIGTERM).is_err()).await;
     assert!(rig.fleet.log().contains("NATS has not taken"));
 }
 

@@ -343,6 +343,8 @@ async fn those_without_nats_stand_aside_for(few: usize) {
     let have_left = async || fleet.log().matches("sending phones to them").count() > few;
     until("all to stand aside", have_left).await;
     for other in &others {
-        assert!(other.is_ready().await);
+        until("the others to be ready", async || other.is_ready().await).await;
     }
+    let left = fleet.log().matches("sending phones to them").count();
+    assert_eq!(left, few + 1);
 }

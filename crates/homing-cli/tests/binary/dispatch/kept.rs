@@ -11,7 +11,7 @@ use crate::support::{Role, until, within};
 
 impl Dispatcher {
     /// Repeats the request while its answer mentions `unknown`.
-    async fn insist(&self, subject: &str, headers: &[(&str, &str)], body: &[u8]) -> Value {
+    pub async fn insist(&self, subject: &str, headers: &[(&str, &str)], body: &[u8]) -> Value {
         let mut map = HeaderMap::new();
         for &(name, value) in headers {
             map.insert(&*format!("Homing-{name}"), value);

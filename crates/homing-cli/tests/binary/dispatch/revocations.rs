@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, numbered_now};
+use super::rig::{Dispatcher, Nats, Phone, fleet, known, numbered_now};
 use crate::support::{Role, until};
 
 async fn is_refused(phone: &Phone) -> bool {
@@ -66,8 +66,8 @@ async fn a_lift_with_a_lower_sequence_is_superseded_however_late_it_comes() {
         dispatcher.ask("homing.revoke.ann".into(), request).await
     };
     until("a revocation", async || ask("", 2).await == "revoked").await;
-    assert_eq!(ask("0", 1).await, "superseded");
-    assert_eq!(ask("0", 1 << 63).await, "invalid");
+    assert_eq!(known(async || ask("0", 1).await).await, "superseded");
+    assert_eq!(known(async || ask("0", 1 << 63).await).await, "invalid");
     assert!(is_refused(&Phone::of(&fleet, "ann").await).await);
     until("a lift", async || ask("0", 3).await == "revoked").await;
     Phone::of(&fleet, "ann").await.upload("1").await.unwrap();

@@ -197,7 +197,7 @@ impl Dispatcher {
 }
 
 /// Repeats a request while its answer is `unknown`, as a dispatcher should.
-async fn known(mut ask: impl AsyncFnMut() -> String) -> String {
+pub async fn known(mut ask: impl AsyncFnMut() -> String) -> String {
     let mut answer = String::new();
     until("an answer", async || {
         answer = ask().await;

@@ -111,10 +111,13 @@ impl Rig {
     }
 
     async fn leader(&self, stream: &str) -> usize {
-        let call = format!("STREAM.INFO.{stream}");
-        let info = api(&self.dispatcher.0, &call, json!({})).await;
-        let name = info["cluster"]["leader"].as_str().unwrap();
-        name[1..].parse().unwrap()
+        let (call, mut name) = (format!("STREAM.INFO.{stream}"), Value::Null);
+        until("the end of an election", async || {
+            name = api(&self.dispatcher.0, &call, json!({})).await["cluster"]["leader"].take();
+            name.is_string()
+        })
+        .await;
+        name.as_str().unwrap()[1..].parse().unwrap()
     }
 
     /// Sends the first events, leaves only one of three servers, and subscribes there.
