@@ -70,7 +70,7 @@ class Work(gateway.Web):
         self.reply(self.path[1:].encode())
 
 
-def start(public: str = PUBLIC) -> Fleet:
+def start(public: str = PUBLIC, work: type[Work] = Work) -> Fleet:
     """Its services are `api`, which HTTP/3 reaches too, and `grpc`."""
     grpc = Process("grpc", python_with("grpc"), "-c", GRPC_SERVICE)
     need(grpc.line(60) == "ready", "there is no gRPC service")
@@ -80,7 +80,7 @@ def start(public: str = PUBLIC) -> Fleet:
             Work.done.append(grpc.lines.get())
 
     threading.Thread(target=follow, daemon=True).start()
-    api = gateway.serve(Work)
+    api = gateway.serve(work)
     settings = [
         f'services.api="http://{api}?identity=plain"',
         'services.grpc="http://127.0.0.1:8090?identity=plain"',

@@ -224,12 +224,12 @@ class Job(Stage):
 def main(app: list[str]) -> None:
     job = Job(app)
     job.log_in()
-    session = job.phone.said("connected")[-1]
     for move in job.wifi_is_lost, job.wifi_returns, job.wifi_goes_silent:
         job.work_through(move)
     sh("tc qdisc del dev to-wifi root")
+    session = job.session()
     job.work_through(job.backend_is_killed)
-    expect(job.phone.said("connected")[-1] != session, "the wrong backend was killed")
+    expect(job.session() != session, "the wrong backend was killed")
     job.work_through(job.app_is_killed)
     job.try_streams_and_mistakes()
     job.visit_depots()

@@ -6,6 +6,7 @@ import json
 import random
 import sys
 import threading
+import time
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
@@ -39,15 +40,18 @@ class Dispatch:
         self.events[event.subject.split(".")[1]].append(json.loads(event.data))
 
     def ask(self, kind: str, body: str = "", **headers: object) -> Json:
-        """Repeats a request for as long as its answer is `unknown`."""
+        """Repeats a request for as long as its answer is `unknown`, which no answer also means."""
         named = {f"Homing-{name.title()}": str(it) for name, it in headers.items()}
         subject, answer = f"homing.{kind}.{DRIVER}", Json()
 
         def is_known() -> bool:
             request = self.client.request(
-                subject, body.encode(), 30, headers=named or None
+                subject, body.encode(), 10, headers=named or None
             )
-            answer.update(json.loads(self.wait(request).data))
+            try:
+                answer.update(json.loads(self.wait(request).data))
+            except nats.errors.TimeoutError:
+                return False
             return bool(answer["result"] != "unknown")
 
         expect_soon(is_known, f"an answer to {kind} {body}")
@@ -127,25 +131,34 @@ class Kills(Stage):
                 lambda: self.phone.said("moved")[-1:] == [network],
                 f"the app to hear of a move to {network}",
             )
-            self.phone.ask("state", f"on {network} by udp")
+            moves = len(self.phone.said("moved"))
+            state = self.phone.answer("state", "on")
+            if state != f"{network} by udp":
+                expect_soon(
+                    lambda: self.phone.said("moved")[moves:],
+                    f"word of the move that has put the session on {state}",
+                )
+                return moves_to(network, command)
             self.await_network(network)
 
+        self.await_wifi()
         moves_to("cellular", "down wifi")
         moves_to("wifi", "up wifi")
 
         def heard_ago() -> int:
-            asked = len(self.phone.said("heard"))
-            self.phone.tell("heard")
-            expect_soon(lambda: self.phone.said("heard")[asked:], "the link's state")
-            return int(self.phone.said("heard")[-1])
+            return int(self.phone.answer("heard", "heard"))
 
         # Beside a cold standby, the phone would ping every 1.85 s.
         self.phone.tell("down cellular")
         expect_soon(lambda: heard_ago() > 2000, "the app to see a pause")
+        began = time.monotonic()
         expect(
             self.dispatch.keep("at once") == "read", "a living app's update was kept"
         )
-        expect(0 <= heard_ago() < 2000, "the app has not heard the fleet")
+        heard_s = heard_ago() / 1000
+        expect(
+            0 <= heard_s <= time.monotonic() - began, "the app has not heard the fleet"
+        )
 
     def await_network(self, name: str) -> None:
         expect_soon(

@@ -6,6 +6,7 @@
 import sys
 import time
 from pathlib import Path
+from typing import ClassVar
 
 from stage import DRIVER, HOSTS, PUBLIC_IP, Program
 
@@ -19,10 +20,21 @@ from rig.process import sh
 BEFORE_THE_VERDICT_S = 8
 
 
+class Work(deploys.Work):
+    phone: ClassVar[Program]
+
+    def do_GET(self) -> None:
+        """An app hears of a replaced session only if that is still open when it looks, so this keeps it open."""
+        since = len(self.phone.lines)
+        until(lambda: self.phone.said("replaced", since), 3)
+        self.reply(b"")
+
+
 def start_app(fleet: Fleet, app: list[str]) -> Program:
     Path("token").write_text(fleet.token(DRIVER))
     launch = *Device("wifi").enter, "env", f"SSL_CERT_FILE={fleet.ca}"
     phone = Program("phone", *launch, *app, "fleet.test:443", "phone", "token", DRIVER)
+    Work.phone = phone
     phone.tell("up wifi", "work")
     return phone
 
@@ -43,7 +55,7 @@ def hang_its_backend(fleet: Fleet, phone: Program) -> None:
 if __name__ == "__main__":
     resolve(HOSTS)
     sh(f"ip address add {PUBLIC_IP} dev lo")
-    fleet = deploys.start(f"{PUBLIC_IP}:443")
+    fleet = deploys.start(f"{PUBLIC_IP}:443", Work)
     phone = start_app(fleet, sys.argv[1:])
     clients = ["okhttp", "grpc-java"] if "PhoneKt" in sys.argv else ["urlsession"]
     deploys.roll(fleet, clients, lambda: phone.said("failed"), deploys.RESTARTS)

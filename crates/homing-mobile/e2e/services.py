@@ -103,17 +103,20 @@ class Services(Stage):
         need(until(all_listen, 60), "a service did not start")
 
     def try_offline(self) -> None:
-        """A connection times out, and another is cancelled. Swift gives the codes of `URLError`."""
+        """A connection times out, and another is cancelled, unless the token is refused. Swift gives the codes of `URLError`."""
         self.phone.expect("token refused")
         refused = "SocketException SocketException" if self.is_kotlin else "-1013 -1013"
-        self.phone.ask("offline", f"offline {refused}")
+        # The refusal comes from the library's thread, and must not race these limits.
+        got = self.phone.answer("offline 20000 20000", "offline")
+        expect(got == refused, f"with a refused token, connections end by {got}")
         self.token.write_text(self.fleet.token(DRIVER))
         self.kill_app()
         self.start_app()
         ended = (
             "SocketTimeoutException SocketException" if self.is_kotlin else "-1001 -999"
         )
-        self.phone.ask("offline", f"offline {ended}")
+        got = self.phone.answer("offline 50 200", "offline")
+        expect(got == ended, f"with no network, connections end by {got}")
 
     def break_a_read(self, fault: Callable[[], None]) -> None:
         UNANSWERED.clear()

@@ -193,7 +193,7 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                     println("cancelled ${words[1]}")
                     readThroughShutdowns { openOn(networks) }
                 }
-                "offline" -> tryConnecting(courier)
+                "offline" -> tryConnecting(courier, words[1].toInt(), words[2].toInt())
                 "hold" -> awaitFailure(courier)
                 "shutdown" -> courier.shutdown()
                 "compare" -> compareSockets(courier, words[1], words[2].toInt()).also { println("compared") }

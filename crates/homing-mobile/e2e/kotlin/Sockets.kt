@@ -20,7 +20,9 @@ private fun Socket.readByte() = getInputStream().read()
 
 private fun Socket.readText() = getInputStream().readBytes().decodeToString()
 
-private fun soon(action: () -> Unit) = thread { Thread.sleep(200).also { action() } }
+private fun after(ms: Int, action: () -> Unit) = thread(isDaemon = true) { Thread.sleep(ms.toLong()).also { action() } }
+
+private fun soon(action: () -> Unit) = after(200, action)
 
 private class Trials(val connect: () -> Socket) {
     fun <T> ask(verb: String, trial: Socket.() -> T) = connect().apply { send("$verb\n".toByteArray()) }.use(trial)
@@ -67,11 +69,11 @@ fun compareSockets(courier: Courier, host: String, port: Int) {
     }
 }
 
-/** While there is no network. */
-fun tryConnecting(courier: Courier) {
+/** While there is no network, one connection has a timeout and another is closed. */
+fun tryConnecting(courier: Courier, timeoutMs: Int, closeMs: Int) {
     val (sockets, address) = ServiceSocketFactory(courier, "raw") to InetSocketAddress("localhost", 1)
-    val late = outcome { sockets.createSocket().connect(address, 50) }
-    println("offline $late ${outcome { sockets.createSocket().apply { soon(::close) }.connect(address) }}")
+    val late = outcome { sockets.createSocket().connect(address, timeoutMs) }
+    println("offline $late ${outcome { sockets.createSocket().apply { after(closeMs, ::close) }.connect(address) }}")
 }
 
 fun awaitFailure(courier: Courier) = thread {

@@ -18,14 +18,13 @@ private let collector = Collector()
 private final class Collector: NSObject, URLSessionDataDelegate {
     private let loads = Mutex<[Int: (body: Data, caller: CheckedContinuation<(Data, URLResponse), Error>)]>([:])
 
-    func load(_ request: URLRequest) async throws -> (Data, URLResponse) {
+    func load(_ request: URLRequest, cancelAfter: TimeInterval? = nil) async throws -> (Data, URLResponse) {
         let task = session.dataTask(with: request)
-        return try await withTaskCancellationHandler {
-            try await withCheckedThrowingContinuation { caller in
-                loads.withLock { $0[task.taskIdentifier] = (Data(), caller) }
-                task.resume()
-            }
-        } onCancel: { task.cancel() }
+        return try await withCheckedThrowingContinuation { caller in
+            loads.withLock { $0[task.taskIdentifier] = (Data(), caller) }
+            task.resume()
+            if let cancelAfter { DispatchQueue.global().asyncAfter(deadline: .now() + cancelAfter) { task.cancel() } }
+        }
     }
 
     func urlSession(_: URLSession, dataTask task: URLSessionDataTask, didReceive piece: Data) {
@@ -38,13 +37,11 @@ private final class Collector: NSObject, URLSessionDataDelegate {
     }
 }
 
-func outcome(_ url: URL, timeout: TimeInterval = 60, cancels: Bool = false) async -> String {
+func outcome(_ url: URL, timeout: TimeInterval = 60, cancelAfter: TimeInterval? = nil) async -> String {
     var request = URLRequest(url: url)
     request.timeoutInterval = timeout
-    let fetching = Task { [request] in try await collector.load(request) }
-    if cancels { DispatchQueue.global().asyncAfter(deadline: .now() + 0.2) { fetching.cancel() } }
     do {
-        let (body, response) = try await fetching.value as! (Data, HTTPURLResponse)
+        let (body, response) = try await collector.load(request, cancelAfter: cancelAfter) as! (Data, HTTPURLResponse)
         return "\(response.statusCode) \(response.value(forHTTPHeaderField: "A") ?? "") \(String(decoding: body, as: UTF8.self))"
     } catch {
         return "\((error as NSError).code)"
@@ -76,15 +73,15 @@ func compareResponses(_ courier: Courier, direct: URL) async throws {
         }
     }
     await say("trial timeout: \(outcome(direct, timeout: 1)): \(outcome(ours, timeout: 1))")
-    await say("trial cancel: \(outcome(direct, cancels: true)): \(outcome(ours, cancels: true))")
+    await say("trial cancel: \(outcome(direct, cancelAfter: 0.2)): \(outcome(ours, cancelAfter: 0.2))")
     for service in ["gone", "unlisted"] {
         try await say("trial \(service): \(outcome(URL(string: "http://\(direct.host!):1")!)): \(outcome(courier.url(service: service)))")
     }
 }
 
-/// While there is no network.
-func tryConnecting(_ url: URL) async {
-    await say("offline \(outcome(url, timeout: 0.05)) \(outcome(url, cancels: true))")
+/// While there is no network, one request has a timeout and another is cancelled.
+func tryConnecting(_ url: URL, timeout: TimeInterval, cancelAfter: TimeInterval) async {
+    await say("offline \(outcome(url, timeout: timeout)) \(outcome(url, cancelAfter: cancelAfter))")
 }
 
 @discardableResult private func fetch(_ url: URL, upload: Data? = nil, streams: Bool = false) async throws -> Data {
@@ -99,7 +96,7 @@ func tryConnecting(_ url: URL) async {
 }
 
 func talkHTTP(_ root: URL) async throws {
-    for number in 0...10_000 {
+    for number in 0... {
         let (body, file) = (Data(repeating: UInt8(number % 256), count: 100_000), root.appending(path: "files/ann"))
         try await fetch(file, upload: body, streams: number % 2 == 0)
         let (back, who) = try await (fetch(file), fetch(root))
@@ -116,7 +113,7 @@ final class Complaint: DescriptorListener {
 func talkMQTT(_ socket: ServiceSocket) throws {
     try socket.connect(timeoutMs: 0)
     let broker = FileHandle(fileDescriptor: try socket.detachDescriptor(listener: Complaint()))
-    for number in 0...10_000 {
+    for number in 0... {
         let (question, answer): ([UInt8], [UInt8]) =
             number == 0 ? ([16, 12, 0, 4, 77, 81, 84, 84, 4, 2, 0, 0, 0, 0], [32, 2, 0, 0]) : ([192, 0], [208, 0])
         try broker.write(contentsOf: question)
@@ -139,9 +136,10 @@ func timeRequests(_ root: URL) async throws {
 
 let isWorking = Atomic(false)
 
-/// Keeps three requests under way, for restarts.py.
+/// Keeps three requests under way, and a long poll, for restarts.py.
 func startWork(_ root: URL) {
     isWorking.store(true, ordering: .relaxed)
+    Task.detached { while true { _ = await outcome(root) } }
     for lane in 1...3 {
         Task.detached {
             for number in 0... {

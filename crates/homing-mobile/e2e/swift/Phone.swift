@@ -91,7 +91,8 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
     case "withdraw": say("withdrawn \(try await courier.cancelItem(id: ItemId(path: words[1])))")
     case "heard": say("heard \(courier.linkState().heardAgo.map { Int($0 * 1000) } ?? -1)")
     case "list": say("waiting \(try courier.queuedItems().map(\.path).joined(separator: ","))")
-    case "offline": try await tryConnecting(courier.url(service: "raw"))
+    case "offline":
+        try await tryConnecting(courier.url(service: "raw"), timeout: Double(words[1])! / 1000, cancelAfter: Double(words[2])! / 1000)
     case "hold": Task.detached { try await say("held \(outcome(courier.url(service: "raw")))") }
     case "shutdown": await courier.shutdown()
     case "compare":
