@@ -31,6 +31,8 @@ def serve(handler: type[socketserver.BaseRequestHandler]) -> str:
     """Gives the service's address."""
     server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), handler)
     server.daemon_threads = True
+    # Past the default of 5, a connection waits a second or more while this process is held up.
+    server.socket.listen(256)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f"127.0.0.1:{server.server_address[1]}"
 

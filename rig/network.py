@@ -13,6 +13,7 @@ from rig.case import need, until
 from rig.process import Process, run, sh
 
 TABLES = itertools.count()
+SPARE_PORTS = 31000
 GIVEN_PORTS: set[int] = set()
 # What these forward is filtered as the sandbox's input is.
 ROUTERS: list["Device"] = []
@@ -28,6 +29,9 @@ def is_private() -> bool:
 def free_port(usual: int) -> int:
     """The `usual` port in a namespace of one's own. Gives no port twice, as the kernel may."""
     port = usual if is_private() else 0
+    if port in GIVEN_PORTS:
+        # The kernel could give one of its own range to a client, before the server has bound it.
+        port = SPARE_PORTS + len(GIVEN_PORTS)
     while not port or port in GIVEN_PORTS:
         with socket.socket() as probe:
             probe.bind(("127.0.0.1", 0))
