@@ -1,9 +1,14 @@
 """A topic's update is for the sessions whose tokens name the topic, and a driver may have several."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 from faults.kit.app import TOKEN, App
-from faults.kit.dispatch import add_backend, start
+from faults.kit.dispatch import Json, add_backend, start
 from rig.case import case, expect, need, until
 from rig.fleet import Fleet, wait_ready
+
+PUSHES = 30
 
 
 def open_app(fleet: Fleet, topic: str, phone: str = "phone") -> App:
@@ -51,3 +56,33 @@ def topic_never_reaches_a_phone_behind_a_newer_session(control: bool) -> None:
         return van.ask("peek", 1) != "timeout"
 
     expect(until(is_shown, 15), "the living phone is never shown the update")
+
+
+# A stall can keep the next run off the second backend, or delay the kill.
+@case(tries=4)
+def topic_says_backed_up_of_an_update_that_is_shown(control: bool) -> None:
+    """A killed run's session is on one backend, and the next run's on another, which dies before the app confirms.
+
+    In the control it lives.
+    """
+    fleet, dispatcher = start()
+    open_app(fleet, "depot").kill()
+    is_full = until(lambda: dispatcher.ask("update.ann")["result"] == "backed-up", 60)
+    need(is_full, "the dead session takes more")
+    wait_ready(second := add_backend(fleet, "backend.weight=1000").start())
+    app = open_app(fleet, "depot")
+
+    def push(number: int) -> Json:
+        return dispatcher.ask("topic.depot", str(number), Sequence=number)
+
+    # NATS gives about half of the requests to the backend that dies.
+    with ThreadPoolExecutor(PUSHES) as pool:
+        pushes = pool.map(push, range(1, PUSHES + 1))
+        app.ask("peek")
+        time.sleep(1)
+        if not control:
+            second.kill()
+    unsent = {it["sequence"] for it in pushes if "backed-up" in it.get("drivers", {})}
+    while (update := app.ask("peek", 3)) != "timeout":
+        expect(int(update[3:]) not in unsent, "an update is `backed-up`, and is shown")
+        app.do("confirm")
