@@ -21,6 +21,8 @@ pub(super) struct Closing {
     /// What to tell the peer; `None` if nothing may be sent.
     farewell: Option<Farewell>,
     pub owed: bool,
+    /// The farewell has had no turn to be sent. That comes first, however late the driver is.
+    pub is_unsaid: bool,
     /// Each is answered only if its count is a power of two.
     packets_heard: u32,
     /// When that count last began.
@@ -185,6 +187,7 @@ impl Connection {
             reason,
             farewell,
             owed,
+            is_unsaid: owed,
             packets_heard: 0,
             counted_since: now,
             until,

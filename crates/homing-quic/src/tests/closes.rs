@@ -1,5 +1,7 @@
 //! A server's close reaches a phone that has missed it, on a path of 40 ms.
 
+use std::time::Duration;
+
 use super::world::fleet::{CELL, Fleet, WIFI, path};
 use crate::dialer::SessionNumber;
 use crate::*;
@@ -58,6 +60,33 @@ fn a_session_that_is_kept_for_its_close_acknowledges_nothing_and_is_not_counted(
     assert!(!fleet.has_raised(finished));
     fleet.run(181_000);
     assert_eq!(fleet.backends[0].next_timeout(), None);
+}
+
+#[test]
+fn a_close_is_sent_though_its_driver_stands_still_for_longer_than_it_would_linger() {
+    for is_servers in [true, false] {
+        let mut fleet = Fleet::connect();
+        let (now, id) = (fleet.now, fleet.backends[0].sessions().next().unwrap().0);
+        let session = match is_servers {
+            true => fleet.backends[0].session_mut(id).unwrap(),
+            false => fleet.first(),
+        };
+        session.close(now, 42, "");
+        let later = now + Duration::from_secs(1);
+        session.handle_timeout(later);
+        fleet.now = later;
+        fleet.run(30);
+
+        let reason = String::new();
+        let expected = CloseReason::Application { code: 42, reason };
+        let [near, far] = [
+            fleet.dialer.session(SessionNumber(0)).unwrap(),
+            fleet.backends[0].session(id).unwrap(),
+        ];
+        let (closer, peer) = if is_servers { (far, near) } else { (near, far) };
+        assert_eq!(peer.close_reason(), Some(&expected), "{is_servers}");
+        assert!(closer.is_drained());
+    }
 }
 
 #[test]
