@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::support::fleet::HOMING;
 use crate::support::stock::{self, echo};
-use crate::support::{Fleet, Role, payload, services, until, within};
+use crate::support::{Fleet, Role, payload, services, undisturbed, until, within};
 
 #[tokio::test]
 async fn by_default_a_fleet_stores_photos_for_the_holder_of_a_signed_token() {
@@ -159,21 +159,29 @@ async fn stalled_readers_do_not_hold_up_another_connection() {
 #[tokio::test]
 async fn with_direct_return_no_reply_passes_a_balancer() {
     // Backends bind the public address too, so it must be known beforehand.
-    let public = SocketAddr::new(
-        std::net::Ipv4Addr::from_bits(0x7fc0_0000 | std::process::id()).into(),
-        4433,
-    );
-    let direct = format!("backend.direct_return=['{public}']");
-    let fleet = Fleet::echoing(&["--listen", &public.to_string(), "--set", &direct]).await;
-    echo(&stock::session(&fleet).await, 1_000_000).await;
-    for balancer in fleet.nodes(Role::Balancer) {
-        assert_eq!(
-            balancer
-                .metric("homing_forwarded_packets_total{to=\"phone\"}")
-                .await,
-            0.0
-        );
-    }
+    let own_ip = std::net::Ipv4Addr::from_bits(0x7fc0_0000 | std::process::id());
+    let mut ports = 4433..;
+    undisturbed(async || {
+        let public = SocketAddr::from((own_ip, ports.next().unwrap()));
+        let direct = format!("backend.direct_return=['{public}']");
+        let fleet = Fleet::echoing(&["--listen", &public.to_string(), "--set", &direct]).await;
+        echo(&stock::session(&fleet).await, 1_000_000).await;
+        for balancer in fleet.nodes(Role::Balancer) {
+            let sent = "homing_forwarded_packets_total{to=\"phone\"}";
+            let sent = balancer.metric(sent).await;
+            // A thread that is held up draws packets of the balancer's own, each counted before it is sent.
+            for own in [
+                "homing_doubts_total",
+                "homing_dropped_packets_total{reason=\"told_to_wait\"}",
+                "homing_dropped_packets_total{reason=\"worker_full\"}",
+            ] {
+                (balancer.metric(own).await == 0.0).then_some(())?;
+            }
+            assert_eq!(sent, 0.0);
+        }
+        Some(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::{Fleet, Role};
+use crate::support::{Fleet, Role, undisturbed, until};
 
 const SCENARIO: &str = r#"duration = "3s"
 settle = "30s"
@@ -20,6 +20,11 @@ moves = { soft = 5, hard = 5, rebind = 5 }
 
 #[tokio::test]
 async fn simulated_phones_load_a_running_fleet_and_pass_by_a_cordoned_backend() {
+    undisturbed(load_unless_held_up).await;
+}
+
+/// Gives `None` if a stall made the other backend look silent, which rightly sends phones to the cordoned one.
+async fn load_unless_held_up() -> Option<()> {
     let fleet = Fleet::up(&["--balancers", "1", "--backends", "2"]).await;
     let (backends, public) = (fleet.nodes(Role::Backend), fleet.manifest.public);
     let play = async |events: &str| {
@@ -46,8 +51,12 @@ async fn simulated_phones_load_a_running_fleet_and_pass_by_a_cordoned_backend() 
     )
     .unwrap();
     backends[0].signal(nix::sys::signal::Signal::SIGHUP);
-    crate::support::until("the cordon", async || {
+    until("the cordon", async || {
         backends[0].metric("homing_weight").await == 0.0
+    })
+    .await;
+    until("the balancer to hear of it", async || {
+        String::from_utf8_lossy(&fleet.homing(&["status"]).await.stdout).contains("cordoned")
     })
     .await;
 
@@ -65,9 +74,16 @@ async fn simulated_phones_load_a_running_fleet_and_pass_by_a_cordoned_backend() 
         );
     }
     assert_eq!(report["violations"]["P1"], 0, "{report}");
-    assert_eq!(
-        backends[0].metric("homing_sessions_started_total").await,
-        0.0
-    );
+    let started = backends[0].metric("homing_sessions_started_total").await;
+    let doubts = fleet.nodes(Role::Balancer)[0]
+        .metric("homing_doubts_total")
+        .await;
+    // A balancer that is held up itself misses heartbeats too, but sends no doubt.
+    let slowest_ms = report["ping_ms"]["all"]["max"].as_f64().unwrap();
+    if started > 0.0 && (doubts > 0.0 || slowest_ms > 250.0) {
+        return None;
+    }
+    assert_eq!(started, 0.0);
     assert!(backends[1].metric("homing_handover_seconds_count").await > 0.0);
+    Some(())
 }

@@ -1,6 +1,7 @@
 //! Stock quinn, as a client of either gateway.
 
 use std::any::Any;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,12 +11,23 @@ use quinn::crypto::rustls::QuicClientConfig;
 use crate::rig::{Rig, soon};
 
 pub async fn connect(rig: &Rig, transport: quinn::TransportConfig) -> quinn::Connection {
+    connect_from(rig, transport).await.0
+}
+
+/// Also gives the client's address.
+pub async fn connect_from(
+    rig: &Rig,
+    transport: quinn::TransportConfig,
+) -> (quinn::Connection, SocketAddr) {
     let tls = QuicClientConfig::try_from(rig.config.tls.clone()).unwrap();
     let mut config = quinn::ClientConfig::new(Arc::new(tls));
     config.transport_config(Arc::new(transport));
     let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
     let connecting = endpoint.connect_with(config, rig.config.server, "localhost");
-    soon(connecting.unwrap()).await.unwrap()
+    (
+        soon(connecting.unwrap()).await.unwrap(),
+        endpoint.local_addr().unwrap(),
+    )
 }
 
 /// For a client that closes in the middle of an upload. quinn never sends its close if its

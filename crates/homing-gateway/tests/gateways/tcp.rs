@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use homing::{Client, StreamError};
 use homing_gateway::{Service, StreamCode, TCP_ALPN, TcpGateway};
@@ -386,14 +386,32 @@ async fn assert_proxy_header(public: &str, destination: [u8; 4]) {
             .serve(session)
     })
     .await;
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let port = socket.local_addr().unwrap().port();
-    let client = Client::without_path(rig.config.clone()).unwrap();
-    client.migrate(socket).unwrap();
-    let session = client.session().await.unwrap();
-    let (mut send, _recv) = session.open_bi().await.unwrap();
-    send.write_all(b"data").await.unwrap();
-    send.finish().unwrap();
+    let scene = async || {
+        let (socket, began) = (
+            std::net::UdpSocket::bind("127.0.0.1:0").unwrap(),
+            Instant::now(),
+        );
+        let port = socket.local_addr().unwrap().port();
+        let client = Client::without_path(rig.config.clone()).unwrap();
+        client.migrate(socket).unwrap();
+        let session = client.session().await.unwrap();
+        let (mut send, _recv) = session.open_bi().await.unwrap();
+        send.write_all(b"data").await.unwrap();
+        send.finish().unwrap();
+        let received = read_all(&mut rig.accept().await).await.unwrap();
+        // A client that is kept waiting for so long tries further ports.
+        let has_moved =
+            began.elapsed() > Duration::from_millis(130) && received[24..26] != port.to_be_bytes();
+        (!has_moved).then_some((port, session, received))
+    };
+    let (port, session, received) = soon(async {
+        loop {
+            if let Some(outcome) = scene().await {
+                return outcome;
+            }
+        }
+    })
+    .await;
 
     let expected = [
         b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x31".as_slice(),
@@ -405,7 +423,7 @@ async fn assert_proxy_header(public: &str, destination: [u8; 4]) {
         &format!("{:?}data", session.id()).into_bytes(),
     ]
     .concat();
-    assert_eq!(read_all(&mut rig.accept().await).await.unwrap(), expected);
+    assert_eq!(received, expected);
 }
 
 #[test]

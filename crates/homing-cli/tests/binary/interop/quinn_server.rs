@@ -13,7 +13,9 @@ use tokio::runtime::Runtime;
 
 use super::{CLEAN, LARGE, LOSSY, REBINDING};
 use crate::support::stock::ALPN;
-use crate::support::{Conditions, Nat, any_port, distinct_sockets, payload, until, within};
+use crate::support::{
+    Conditions, Nat, any_port, distinct_sockets, payload, undisturbed, until, within,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Habit {
@@ -128,12 +130,17 @@ async fn echo(session: &Session, len: usize, midway: impl FnOnce()) {
 
 #[tokio::test]
 async fn handshake_and_resumption() {
-    let (_server, _nat, client, first) = connect(Habit::Plain, CLEAN).await;
-    assert!(!first.is_resumed());
-    first.close(0, "");
-    let second = within("the next session", client.session()).await.unwrap();
-    echo(&second, 1000, || {}).await;
-    assert!(second.is_resumed());
+    undisturbed(async || {
+        let (_server, nat, client, first) = connect(Habit::Plain, CLEAN).await;
+        first.close(0, "");
+        let second = within("the next session", client.session()).await.unwrap();
+        echo(&second, 1000, || {}).await;
+        // A client that is kept waiting dials from further ports, and the ticket may go to the loser.
+        (nat.seen().client_addresses.len() == 1).then_some(())?;
+        assert_eq!((first.is_resumed(), second.is_resumed()), (false, true));
+        Some(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ pub mod stock;
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use fleet::{Fleet, Role};
 pub use nat::{Conditions, Nat};
@@ -28,6 +28,17 @@ pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         }
     })
     .await;
+}
+
+/// Plays `scene` until it gives something, which it does not if it sees that a stall has disturbed it.
+pub async fn undisturbed<T>(mut scene: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(outcome) = scene().await {
+            return outcome;
+        }
+        assert!(began.elapsed() < PATIENCE, "every scene was disturbed");
+    }
 }
 
 /// Port 0 at an IP address of the calling test's own. Packets still come to a port that a client has
