@@ -39,16 +39,32 @@ def start_app(fleet: Fleet, app: list[str]) -> Program:
     return phone
 
 
+def roll(fleet: Fleet, phone: Program, clients: list[str]) -> None:
+    """A backend that stands still for a moment loses the session, which a restart then misses."""
+    for _ in range(3):
+        since = len(phone.lines)
+        deploys.roll(fleet, clients, lambda: phone.said("failed"), deploys.RESTARTS)
+        if "replaced stalled" not in phone.lines[since:]:
+            break
+    for word in "draining", "replaced working":
+        told = phone.lines[since:].count(word)
+        expect(told >= deploys.RESTARTS - 1, f"the app heard {word!r} {told} times")
+
+
 def hang_its_backend(fleet: Fleet, phone: Program) -> None:
+    # Until now the app has let a stalled session be, since only the machine could have stalled it.
+    phone.ask("impatient", "impatient")
     backend = max(
         fleet.backends, key=lambda it: it.metric("homing_service_connections")
     )
-    failed, began = len(phone.said("failed")), time.monotonic()
+    since, began = len(phone.lines), time.monotonic()
     backend.pause()
-    has_failed = until(lambda: len(phone.said("failed")) > failed, BEFORE_THE_VERDICT_S)
+    has_failed = until(lambda: phone.said("failed", since), BEFORE_THE_VERDICT_S)
     took = time.monotonic() - began
     expect(has_failed, "the requests to a hung backend still wait")
-    expect_soon(lambda: "replaced stalled" in phone.lines, "word of the stall", 1)
+    expect_soon(
+        lambda: "replaced stalled" in phone.lines[since:], "word of the stall", 1
+    )
     print(f"restarts: a request to a hung backend failed after {took:.2f} s")
 
 
@@ -58,9 +74,6 @@ if __name__ == "__main__":
     fleet = deploys.start(f"{PUBLIC_IP}:443", Work)
     phone = start_app(fleet, sys.argv[1:])
     clients = ["okhttp", "grpc-java"] if "PhoneKt" in sys.argv else ["urlsession"]
-    deploys.roll(fleet, clients, lambda: phone.said("failed"), deploys.RESTARTS)
-    for word in "draining", "replaced working":
-        told = phone.lines.count(word)
-        expect(told >= deploys.RESTARTS - 1, f"the app heard {word!r} {told} times")
+    roll(fleet, phone, clients)
     hang_its_backend(fleet, phone)
     deploys.await_requests(clients)

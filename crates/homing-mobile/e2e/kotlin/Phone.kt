@@ -150,7 +150,7 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
             is LinkEvent.Draining -> println("draining")
             is LinkEvent.Replaced -> {
                 println("replaced ${if (event.stalled) "stalled" else "working"}")
-                if (isWorking) courier.closeStalledSessions()
+                if (isImpatient || isWorking && !event.stalled) courier.closeStalledSessions()
             }
             else -> System.err.println(event)
         }
@@ -199,6 +199,10 @@ fun main(arguments: Array<String>) = runBlocking(Dispatchers.Default) {
                 "compare" -> compareSockets(courier, words[1], words[2].toInt()).also { println("compared") }
                 "talk" -> startClients(courier, words.drop(1))
                 "work" -> startWork(courier)
+                "impatient" -> {
+                    isImpatient = true
+                    println("impatient")
+                }
                 "time" -> timeRequests(courier, words[1], words[2]).also { println("timed") }
                 "sample" -> launch { workShift(settings, File("sample"), networks, words[1], words[2], ::println) }
                 "echo" -> {

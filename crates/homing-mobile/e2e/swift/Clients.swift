@@ -135,6 +135,7 @@ func timeRequests(_ root: URL) async throws {
 }
 
 let isWorking = Atomic(false)
+let isImpatient = Atomic(false)
 
 /// Keeps three requests under way, and a long poll, for restarts.py.
 func startWork(_ root: URL) {

@@ -103,6 +103,9 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
         Thread.detachNewThread { try! talkMQTT(courier.socket(service: "mqtt")) }
     case "work":
         startWork(try courier.url(service: "api"))
+    case "impatient":
+        isImpatient.store(true, ordering: .relaxed)
+        say("impatient")
     case "time":
         try await timeRequests(words[1] == "homing" ? courier.url(service: "api") : URL(string: words[2])!)
         say("timed")
@@ -153,7 +156,9 @@ func echo(_ client: StreamClient, _ data: Data) async throws -> String {
                 case .draining: say("draining")
                 case .replaced(_, let stalled):
                     say("replaced \(stalled ? "stalled" : "working")")
-                    if isWorking.load(ordering: .relaxed) { courier.closeStalledSessions() }
+                    if isImpatient.load(ordering: .relaxed) || isWorking.load(ordering: .relaxed) && !stalled {
+                        courier.closeStalledSessions()
+                    }
                 default: break
                 }
             },
