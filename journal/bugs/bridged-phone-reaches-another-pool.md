@@ -15,3 +15,4 @@ And an old balancer takes named backends for full ones, so it offers to place an
 **What to try.** No fix has been made. Have a bridged packet carry the address that was dialled, and the worker check it.
 
 **Test.** `bridge-gives-another-pools-phone-its-own-service` and `old-balancer-gives-a-bridged-phone-another-pool`, both expected failures.
+Only about half of the dials beside an old balancer show it. With four dials that case passed in 3 runs of 41, so it makes 16 at a time.

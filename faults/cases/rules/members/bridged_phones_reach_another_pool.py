@@ -1,15 +1,25 @@
 """A client dials one pool by TCP, and must not reach the service of another."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from faults.kit.pools import A, B, PlainFleet, naming
 from rig.case import case, expect, until
 from rig.fleet import setting, wait_ready
 from rig.network import drop
 from rig.process import HOMING, release
 
+DIALS = 16
+
 
 def expect_b_never_leads_to_a(fleet: PlainFleet) -> None:
+    """Each connection to a bridge takes a balancer by lot, so there are many."""
+
+    def greetings() -> list[str]:
+        with ThreadPoolExecutor(DIALS) as pool:
+            return list(pool.map(fleet.greeting, [B] * DIALS))
+
     expect(
-        not until(lambda: fleet.greeting(B) == "first", 40),
+        not until(lambda: "first" in greetings(), 40),
         "a client that dialled B reaches the service of A",
     )
 
