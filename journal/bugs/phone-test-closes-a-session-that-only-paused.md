@@ -7,6 +7,7 @@
 **Cause.** The script's second half checks that an app can drop a hung backend's streams. So the app closed stalled sessions all along, and a backend counts as stalled after a third of a second. A pause during the restarts thus failed requests that would have gone on.
 
 **Fix.** During the restarts the app calls `closeStalledSessions` only for a session that works, which must close nothing. It is told to drop stalled ones just before its backend is hung.
-A pause also moves the session, so that a restart can miss it. If the app has told of a stall, the restarts are played again, up to three times in all. No request may fail in any of them, and the last must give the same counts as before.
+A pause also moves the session, so that a restart can miss it. If the app has told of a stall, the restarts are played again, up to five times in all. No request may fail in any of them, and one must be free of stalls and give the same counts as before.
+The first cure let the last round count even with a stall, which an independent reading found looser.
 
 **Test.** Under the same freezes it failed none of 22 runs.

@@ -16,7 +16,7 @@ from rig import depot, gateway
 from rig.bucket import Garage
 from rig.case import expect
 from rig.network import Mend, resolve
-from rig.process import ROOT, sh
+from rig.process import ROOT
 
 ROUTE = f"route for {DRIVER}"
 # A photo takes half a second to go up, so every fault meets one on its way.
@@ -120,7 +120,7 @@ class Job(Stage):
         super().log_in()
         self.dispatcher.expect(f"route {DRIVER} read")
         # If an answer is late, the standby's handshake may win.
-        self.await_wifi()
+        self.await_place("wifi")
 
     def app_is_killed(self) -> None:
         self.kill_app()
@@ -226,7 +226,7 @@ def main(app: list[str]) -> None:
     job.log_in()
     for move in job.wifi_is_lost, job.wifi_returns, job.wifi_goes_silent:
         job.work_through(move)
-    sh("tc qdisc del dev to-wifi root")
+    job.mend_wifi()
     session = job.session()
     job.work_through(job.backend_is_killed)
     expect(job.session() != session, "the wrong backend was killed")

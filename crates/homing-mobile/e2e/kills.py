@@ -3,7 +3,9 @@
 import asyncio
 import base64
 import json
+import os
 import random
+import signal
 import sys
 import threading
 import time
@@ -27,6 +29,7 @@ class Dispatch:
     def __init__(self) -> None:
         self.loop, self.sequence = asyncio.new_event_loop(), 0
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.has_lost_a_backend = False
         self.client = self.wait(nats.connect(NATS))
         self.events: dict[str, list[Json]] = {"photo": [], "quiet": []}
         for kind in self.events:
@@ -40,18 +43,20 @@ class Dispatch:
         self.events[event.subject.split(".")[1]].append(json.loads(event.data))
 
     def ask(self, kind: str, body: str = "", **headers: object) -> Json:
-        """Repeats a request for as long as its answer is `unknown`, which no answer also means."""
+        """Repeats a request for as long as its answer is `unknown`. Just after a backend's death, it may get none."""
         named = {f"Homing-{name.title()}": str(it) for name, it in headers.items()}
         subject, answer = f"homing.{kind}.{DRIVER}", Json()
 
         def is_known() -> bool:
             request = self.client.request(
-                subject, body.encode(), 10, headers=named or None
+                subject, body.encode(), 30, headers=named or None
             )
             try:
                 answer.update(json.loads(self.wait(request).data))
             except nats.errors.TimeoutError:
+                expect(self.has_lost_a_backend, f"{kind} {body} got no answer")
                 return False
+            self.has_lost_a_backend = False
             return bool(answer["result"] != "unknown")
 
         expect_soon(is_known, f"an answer to {kind} {body}")
@@ -124,26 +129,23 @@ class Kills(Stage):
         )
 
     def both_ends_know_the_network(self) -> None:
-        def moves_to(network: str, command: str) -> None:
-            # After a silence, the phone may have left its Wi-Fi already.
-            self.phone.tell(command)
-            expect_soon(
-                lambda: self.phone.said("moved")[-1:] == [network],
-                f"the app to hear of a move to {network}",
-            )
-            moves = len(self.phone.said("moved"))
-            state = self.phone.answer("state", "on")
-            if state != f"{network} by udp":
+        def moves_to(network: str, command: str, undo: str) -> None:
+            def is_there() -> bool:
+                at = self.await_place(network)
+                state = self.phone.answer("state", "on")
                 expect_soon(
-                    lambda: self.phone.said("moved")[moves:],
-                    f"word of the move that has put the session on {state}",
+                    lambda: state.startswith(network) or self.places()[-1][0] > at,
+                    f"word of what has put the session on {state}",
                 )
-                return moves_to(network, command)
+                return state == f"{network} by udp"
+
+            tell = self.phone.tell
+            self.move(network, lambda: tell(command), lambda: tell(undo))
+            expect_soon(is_there, f"the link's state to be {network} by udp")
             self.await_network(network)
 
-        self.await_wifi()
-        moves_to("cellular", "down wifi")
-        moves_to("wifi", "up wifi")
+        moves_to("cellular", "down wifi", "up wifi")
+        moves_to("wifi", "up wifi", "down wifi")
 
         def heard_ago() -> int:
             return int(self.phone.answer("heard", "heard"))
@@ -172,11 +174,17 @@ class Kills(Stage):
         self.await_progress("slow", PHOTO_BYTES * 0.5)
         self.kill_app()
         self.start_app("up wifi")
+        # After a backend's pause, the photo can be on an older session than the newest.
+        self.await_progress("slow", PHOTO_BYTES * 0.65)
+        name, backends = "homing_received_packets_total", self.fleet.backends
+        packets = {it.pid: it.metric(name) for it in backends}
         self.await_progress("slow", PHOTO_BYTES * 0.7)
-        sessions = len(self.phone.said("connected"))
-        self.backend_is_killed()
+        carrier = max(backends, key=lambda it: it.metric(name) - packets[it.pid])
+        os.kill(carrier.pid, signal.SIGKILL)
+        self.dispatch.has_lost_a_backend = True
         self.phone.expect("receipt slow")
-        need(self.phone.said("connected")[sessions:], "the wrong backend was killed")
+        sessions = self.phone.said("connected", self.phone.first_line)
+        need(len(sessions) > 1, "the wrong backend was killed")
         # Starting over after either kill would cost more than this, even with no headers.
         cost = (self.bytes_sent() - before) / PHOTO_BYTES
         expect(cost < 1.5, f"the phone sent {cost:.2f} times its photo")
@@ -218,6 +226,7 @@ class Kills(Stage):
             "the event names another network",
         )
         self.backend_is_killed()
+        self.dispatch.has_lost_a_backend = True
 
         # While this file exists, the app shows an update and never confirms it.
         hang = self.file(b"").rename("hang")

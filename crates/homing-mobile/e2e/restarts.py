@@ -11,7 +11,7 @@ from typing import ClassVar
 from stage import DRIVER, HOSTS, PUBLIC_IP, Program
 
 from faults.kit import deploys
-from rig.case import expect, expect_soon, until
+from rig.case import Broken, expect, expect_soon, until
 from rig.fleet import Fleet
 from rig.network import Device, resolve
 from rig.process import sh
@@ -41,11 +41,13 @@ def start_app(fleet: Fleet, app: list[str]) -> Program:
 
 def roll(fleet: Fleet, phone: Program, clients: list[str]) -> None:
     """A backend that stands still for a moment loses the session, which a restart then misses."""
-    for _ in range(3):
+    for _ in range(5):
         since = len(phone.lines)
         deploys.roll(fleet, clients, lambda: phone.said("failed"), deploys.RESTARTS)
         if "replaced stalled" not in phone.lines[since:]:
             break
+    else:
+        raise Broken("the app told of a stall in every round of restarts")
     for word in "draining", "replaced working":
         told = phone.lines[since:].count(word)
         expect(told >= deploys.RESTARTS - 1, f"the app heard {word!r} {told} times")

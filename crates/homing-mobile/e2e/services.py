@@ -106,9 +106,11 @@ class Services(Stage):
         """A connection times out, and another is cancelled, unless the token is refused. Swift gives the codes of `URLError`."""
         self.phone.expect("token refused")
         refused = "SocketException SocketException" if self.is_kotlin else "-1013 -1013"
-        # The refusal comes from the library's thread, and must not race these limits.
         got = self.phone.answer("offline 20000 20000", "offline")
         expect(got == refused, f"with a refused token, connections end by {got}")
+        # The refusal comes from the library's thread, which may stand still for longer than these limits.
+        answers = (self.phone.answer("offline 50 200", "offline") for _ in range(5))
+        expect(refused in answers, "a refused token does not end connections at once")
         self.token.write_text(self.fleet.token(DRIVER))
         self.kill_app()
         self.start_app()
