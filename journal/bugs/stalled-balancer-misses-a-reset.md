@@ -13,7 +13,7 @@ To force it, 59 quiet phones of a lost backend spoke in turn to one of two balan
 **Cause.** A balancer reads its messages before it runs its timers. If its last tick was over 240 ms old, it answered an inquiry with a count of nothing, although the tick that followed kept the count through any stall of up to 800 ms.
 That answer took its vote away, and with a bare quorum the verdict lapsed until the next inquiry, a second later. The fleet's tests missed it, since their balancers run their timers first.
 
-**Fix.** A witness and its own tick go by one rule: only a pause of over 800 ms ends a count. The stall itself is not counted as silence, since a sign of life may be waiting unread. It costs nothing.
+**Fix.** A witness and its own tick go by one rule: only a pause of over 800 ms ends a count. The stall itself is not counted as silence, since a sign of life may be waiting unread. It costs nothing. In the forced trial, no phone then waited over 51 ms.
 
 **What stays.** After a longer pause a witness must look for a second before it votes again. With a bare quorum, resets stop for that long.
 
