@@ -158,6 +158,7 @@ async fn answer_to(
     (writer, body): (Writer, Incoming),
     expects_100: bool,
 ) -> Result<Response<Answer>, Cut> {
+    let is_chunked = !client.is_http2 && body.size_hint().exact().is_none();
     let mut upload: Option<Upload> = Some(Box::pin(upload(client.clone(), writer, body)));
     // Hyper sends its own 100 as soon as the body is asked for.
     let is_wanted = std::cell::Cell::new(!expects_100);
@@ -169,7 +170,7 @@ async fn answer_to(
         }
         head
     });
-    let response = response.await?;
+    let mut response = response.await?;
     upload.take_if(|_| !is_wanted.get() && !response.status().is_success());
     if let Some(rest) = upload
         .as_mut()
@@ -180,6 +181,10 @@ async fn answer_to(
     }
     if let Some(upload) = upload {
         spawn_local(upload);
+        // Hyper ends a body whose trailers follow its answer only if no further request may come.
+        if is_chunked {
+            (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
     }
     Ok(response)
 }
@@ -219,6 +224,10 @@ async fn upload(client: Rc<Client>, mut writer: Writer, mut body: Incoming) {
                 let _held = client.pass_upload(data.len(), body.size_hint().exact());
                 if writer.write(DATA, &data).await.is_err() {
                     break;
+                }
+                // Once the answer has ended, hyper goes on to the next request without ending this body.
+                if !client.is_http2 && body.is_end_stream() {
+                    return writer.finish();
                 }
             }
         }
