@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use h3::error::Code;
@@ -52,6 +52,8 @@ pub(super) struct Client {
     /// Two bounds on what hyper holds of uploads: the rest of those that wait, and all that it has read and not passed on as a body.
     blocked: Cell<usize>,
     untaken: Arc<AtomicUsize>,
+    /// Its latest answer has no length and no chunks, so only the connection's end delimits it.
+    is_open_ended: Arc<AtomicBool>,
     last_busy: Cell<Time>,
     pub is_http2: bool,
     is_sent_away: Cell<bool>,
@@ -96,6 +98,7 @@ pub(super) async fn serve(thread: Rc<Thread>, visitor: Visitor) {
         asking: 0.into(),
         blocked: 0.into(),
         untaken: Arc::new(visitor.text.len().into()),
+        is_open_ended: Arc::default(),
         last_busy: shared.now().into(),
         is_http2: visitor.text.starts_with(b"PRI * HTTP/2"),
         is_sent_away: false.into(),
@@ -106,7 +109,12 @@ pub(super) async fn serve(thread: Rc<Thread>, visitor: Visitor) {
     });
     let ending = match (
         &place,
-        Socket::new(visitor.stream, visitor.text, client.untaken.clone()),
+        Socket::new(
+            visitor.stream,
+            visitor.text,
+            client.untaken.clone(),
+            client.is_open_ended.clone(),
+        ),
     ) {
         (Ok(_), Ok(socket)) => {
             let key = thread.clients.borrow_mut().insert(client.clone());
@@ -177,6 +185,8 @@ impl Client {
         let mut response = exchange::run(&self, request).await;
         let status = response.status().as_u16();
         self.thread.uplink.counts().answers[usize::from(status.min(599) / 100 - 1)] += 1;
+        let has_length = response.headers().contains_key(header::CONTENT_LENGTH);
+        (self.is_open_ended).store(version == Version::HTTP_10 && !has_length, Relaxed);
         // A close alone would race the next request.
         if version < Version::HTTP_2 && status != 101 && self.is_sent_away.get() {
             (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));

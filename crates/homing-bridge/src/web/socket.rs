@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, IoSlice, Read};
 use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -37,12 +37,21 @@ pub(super) struct Socket {
     text: Bytes,
     /// It adds what it reads.
     tally: Arc<AtomicUsize>,
+    /// Set before an answer that only the connection's end delimits.
+    ends_an_answer: Arc<AtomicBool>,
+    /// Any end but an orderly one is a reset, even if the process dies, so that such an answer never looks whole.
+    resets: bool,
     has_ended: bool,
     lingering: Option<Pin<Box<Sleep>>>,
 }
 
 impl Socket {
-    pub fn new(stream: Stream, text: Vec<u8>, tally: Arc<AtomicUsize>) -> io::Result<Self> {
+    pub fn new(
+        stream: Stream,
+        text: Vec<u8>,
+        tally: Arc<AtomicUsize>,
+        ends_an_answer: Arc<AtomicBool>,
+    ) -> io::Result<Self> {
         stream.socket().set_tcp_keepalive(&KEEP_ALIVE)?;
         #[expect(unsafe_code)]
         // SAFETY: A stream owns its socket, and never replaces it.
@@ -51,9 +60,18 @@ impl Socket {
             stream,
             text: text.into(),
             tally,
+            ends_an_answer,
+            resets: false,
             has_ended: false,
             lingering: None,
         })
+    }
+
+    fn set_resets(&mut self, resets: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.resets, resets) != resets {
+            (self.stream.get_ref().socket()).set_linger(resets.then_some(Duration::ZERO))?;
+        }
+        Ok(())
     }
 
     fn poll_sent(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -138,6 +156,8 @@ impl hyper::rt::Write for Socket {
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_sent(cx))?;
+        let ends_an_answer = self.ends_an_answer.load(Relaxed);
+        self.set_resets(ends_an_answer)?;
         BUFFERS.with_borrow_mut(|Buffers { text, outgoing, .. }| {
             text.clear();
             for part in parts {
@@ -161,6 +181,7 @@ impl hyper::rt::Write for Socket {
                 .map_err(broken)?;
         }
         ready!(self.poll_sent(cx))?;
+        self.set_resets(false)?;
         _ = self.stream.get_ref().socket().shutdown(Shutdown::Write);
         let Self {
             stream, lingering, ..
