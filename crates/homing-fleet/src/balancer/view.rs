@@ -48,8 +48,8 @@ pub struct View {
     /// The public addresses that this balancer lacks, and another balancer that has each.
     pub(super) elsewhere: FxHashMap<SocketAddr, WayOut>,
     placements: ByPool<Arc<Placement>>,
-    /// Even the best worker that it hears is so impaired that it admits nobody.
-    is_held: ByPool<bool>,
+    /// It hears a worker that admits somebody. One that it has lost is placed too, but only as a last resort.
+    is_served: ByPool<bool>,
     /// Another balancer that places new sessions for it, since that one hears better workers.
     placers: ByPool<Option<SocketAddr>>,
     /// The public address that each bridge's socket stands for.
@@ -87,7 +87,7 @@ impl View {
             dead: FxHashSet::default(),
             aliases: FxHashMap::default(),
             elsewhere: FxHashMap::default(),
-            is_held: ByPool::default(),
+            is_served: ByPool::default(),
             placers: ByPool::default(),
             entrances: FxHashMap::default(),
         }
@@ -107,7 +107,9 @@ impl View {
                 .map(|(named, it)| (*named, it.worker))
                 .collect(),
             placements,
-            is_held: balancer.offers.map(|it| *it == Offer::Holding),
+            is_served: balancer
+                .offers
+                .map(|it| *it > Offer::Unheard && *it != Offer::Holding),
             placers: balancer.placers.clone(),
             entrances: balancer.bridges.entrances(),
             elsewhere: balancer.ways_out.elsewhere.clone(),
@@ -257,10 +259,9 @@ impl View {
         self.placers.named.keys().copied()
     }
 
-    /// Whether it has anywhere to send a new session that comes to this address, but for workers that admit nobody.
+    /// Whether it has anywhere to send a new session that comes to this address, but for workers that are lost or admit nobody.
     pub fn can_place(&self, public: SocketAddr) -> bool {
         let public = Some(public);
-        self.placers.get(public).is_some()
-            || (!self.is_held.get(public) && self.place(public, &[]).is_some())
+        self.placers.get(public).is_some() || *self.is_served.get(public)
     }
 }

@@ -75,6 +75,23 @@ fn a_session_goes_on_at_another_pools_address_and_in_another_family() {
 }
 
 #[test]
+fn a_pool_is_not_called_served_while_its_machine_is_lost() {
+    let mut rig = fleet(3, &[&[A], &[B]]);
+    let all_say = |rig: &Rig, served: [bool; 2]| {
+        (rig.balancers.iter()).all(|node| [A, B].map(|it| node.core.view().can_place(it)) == served)
+    };
+    rig.cut_between(balancer(0), worker(1));
+    rig.run(secs(3));
+    assert!(all_say(&rig, [true, true]));
+    rig.cut_off([worker(1)]);
+    rig.until(secs(2), "unserved", |rig| all_say(rig, [true, false]));
+    rig.run(secs(30));
+    assert!(all_say(&rig, [true, false]));
+    rig.heal();
+    rig.until(secs(2), "served", |rig| all_say(rig, [true, true]));
+}
+
+#[test]
 fn a_pool_with_no_backend_borrows_none_and_harms_no_other() {
     let mut rig = fleet(3, &[&[A], &[B]]);
     assert_eq!(owners(&mut rig, B, 4), [1]);
