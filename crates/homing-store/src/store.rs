@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
-use homing_ledger::{Error, Ledger, LedgerId, Part, Quota, Refusal};
+use homing_ledger::{Error, Ledger, LedgerId, Part, Quota, ReadHead, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -249,6 +249,23 @@ impl PhotoStore {
         let store = self.0.look().await?;
         self.0.health.accepted.send_replace(Some(store));
         self.0.health.trouble.send_replace(None);
+        Ok(())
+    }
+
+    /// Fails if the store's label names another ledger. Unlike [`accept`](Self::accept), it needs no migration.
+    pub async fn expect_its_ledger(&self) -> io::Result<()> {
+        let Ok((label, _)) = label::read(self.0.shelf.label().await?) else {
+            return Ok(());
+        };
+        let ledger = self.ledger();
+        ledger.expect(label.ledger);
+        for part in 0..ledger.parts() {
+            if let Err(Error::Refused(Refusal::OtherLedger { .. })) =
+                ledger.run_on(part, &ReadHead).await
+            {
+                return Err(Mismatch::OtherLedger(label.ledger).into());
+            }
+        }
         Ok(())
     }
 

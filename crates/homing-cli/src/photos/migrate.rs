@@ -11,6 +11,7 @@ use crate::token;
 
 pub async fn run(config: &Config, store: &PhotoStore, finishes: bool) -> Result<()> {
     let (ledger, places) = (store.ledger(), settings::ledger_places(store));
+    store.expect_its_ledger().await?;
     ledger.migrate().await?;
     if ledger.run(&ReadSigners).await?.token_keys.is_none() {
         let remedy = "the ledger must list the token keys, so run this where the backends' file is";

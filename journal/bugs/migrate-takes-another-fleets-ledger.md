@@ -1,0 +1,13 @@
+# `migrate` took another fleet's ledger
+
+Status: fixed
+
+**Found by** a model's test of the upgrade. No release had it.
+
+**How it showed.** One fleet's settings named another's ledger by mistake. `homing photos migrate` succeeded, and recorded the wrong token keys there. After its own upgrade, the other fleet admitted no driver.
+
+**Cause.** Other commands compare the ledger with the store's label, by a check that needs the new tables. `migrate` left it out.
+
+**Fix.** It first compares the ledger's ID with the label's, in every part, which needs no new table. So it now needs to reach the store. A store with no label, as after its loss, has nothing to compare and is let through.
+
+**Test.** `migrate-takes-another-fleets-ledger`.
