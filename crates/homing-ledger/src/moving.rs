@@ -8,8 +8,8 @@ use crate::rules::moves::{
     note_of_loan,
 };
 use crate::rules::tables::{
-    ClearRows, DAILY_USE, KEPT, KEY_MARKS, LASTING_BARS, ReadRows, SKIPPED_EPOCHS, TABLES, Table,
-    WriteRows,
+    ClearRows, DAILY_USE, JWT_KEYS, KEPT, KEY_MARKS, LASTING_BARS, ReadRows, SKIPPED_EPOCHS,
+    TABLES, Table, WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
 use crate::{Error, Event, Ledger, LedgerId, Origin, Part, ReadEvents, ReadHead};
@@ -75,6 +75,11 @@ impl Ledger {
     pub async fn add_bars_and_use(&self, source: &Self) -> Result<(), Error> {
         self.copy(source, &LASTING_BARS).await?;
         self.copy(source, &DAILY_USE).await
+    }
+
+    /// Withdraws the JWT keys that `source` has withdrawn, and takes any set that it has fetched later.
+    pub async fn add_jwt_keys(&self, source: &Self) -> Result<(), Error> {
+        self.copy(source, &JWT_KEYS).await
     }
 
     /// Takes the kept updates of `source`, and says whether it did. Until the move `is_final` they may still be read

@@ -23,7 +23,7 @@ pub async fn describe(store: &PhotoStore, created: &Created) -> Result<()> {
     let mut lines = vec![format!("{place} is ready, with the ledger at {ledger}")];
     if let Some(time) = created.restored_to.map(humantime::format_rfc3339_seconds) {
         lines.push(format!(
-            "The ledger's last receipt was at {time}. If it was restored, repeat the revocations, lifts, deletions and kept updates since then."
+            "The ledger's last receipt was at {time}. If it was restored, repeat the revocations, lifts, withdrawals of JWT keys, deletions and kept updates since then."
         ));
     }
     if created.photos + created.revocations > 0 {

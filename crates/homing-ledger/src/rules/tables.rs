@@ -78,6 +78,13 @@ pub(crate) static KEY_MARKS: LazyLock<Table> = LazyLock::new(|| {
                   WHERE excluded.sequence > key_marks.sequence";
     Table::new(listed("key_marks"), "true", higher)
 });
+/// The withdrawn keys and the fetched sets. The shorter sources are for what only a fleet's own commands may state.
+pub(crate) static JWT_KEYS: LazyLock<Table> = LazyLock::new(|| {
+    let later =
+        "UPDATE SET fingerprints = excluded.fingerprints, at_us = excluded.at_us, body = excluded.body
+                 WHERE excluded.at_us > signers.at_us";
+    Table::new(listed("signers"), "length(source) >= 16", later)
+});
 /// Other bars are by one ledger's own age.
 pub(crate) static LASTING_BARS: LazyLock<Table> = LazyLock::new(|| {
     let lasting = format!("until_age = {}", i64::MAX);
