@@ -1,15 +1,14 @@
-# A DELETE that a bridge has repeated runs again when a hung backend wakes, and undoes a later PUT
+# A bridge's repeated DELETE ran again when a hung backend woke
 
-Status: open
+Status: fixed
 
-**Found by** a model's test of the clients and gateways.
+**Found by** a model's test of web clients. No release had it.
 
-**Promise.** A bridge repeats a request only once the fleet has given its backend up, so that the first try cannot run after later requests.
+**How it showed.** A client sent `DELETE` while its backend was paused. After 12 s the bridge sent it to another backend, and the client got 200. Its next `PUT` succeeded too. Then the first backend woke and ran the `DELETE`, which undid the `PUT`.
 
-**How it showed.** A client sent `DELETE /note` while its backend was paused. After 12 s the bridge repeated it on another, and the client's next `PUT /note` succeeded too. The first backend then woke, and the service ran the DELETE again. The client had seen only successes.
+**Cause.** The bridge repeated any idempotent request once the fleet had reset its session. That was meant to rule this out, but a verdict of silence does not stop a backend that wakes. An idempotent request may run twice, but not after its client's later ones.
 
-**Cause.** `ask` in homing-bridge's `web/exchange.rs` takes the fleet's reset for the end of the first try. But a backend that wakes keeps its sessions, and passes on what waited in its socket.
+**Fix.** A bridge repeats only safe methods, or a request that a backend has said it did not run. A `DELETE` or an empty `PUT` whose session ends now gets 502, as a `POST` does, so its client knows that the outcome is unknown. That is the cost, also when the backend has truly died.
+Having a woken backend drop what it had queued was rejected, since it can pause just before its write to the service.
 
-**What to try.** No fix has been made. After a silence, repeat only safe methods, and give the rest 502. A rule in the backend could not cover a pause just before its write to the service.
-
-**Test.** `hung-backend-runs-a-delete-after-later-requests`, an expected failure.
+**Test.** `hung-backend-runs-a-delete-after-later-requests`.

@@ -69,7 +69,8 @@ async fn ask(
     // They would count twice while the request waits.
     request.headers = HeaderMap::new();
     let has_body = head.upgrade.is_none() && !body.is_end_stream();
-    let may_repeat = !has_body && request.method.is_idempotent();
+    // A backend that was given up may wake and run the first try, after its client's later requests.
+    let may_repeat = !has_body && request.method.is_safe();
     // Until the body is read, hyper holds what comes of it.
     let mut unread = (has_body || head.upgrade.is_some())
         .then(|| client.pass_upload(0, body.size_hint().exact().filter(|_| has_body)));
@@ -78,7 +79,7 @@ async fn ask(
         let (mut writer, mut reader) = client.open(address, may_repeat).await?;
         writer.link.note(|it| {
             it.held_bytes = head.block.len();
-            it.is_impatient = !has_body && request.method.is_safe() && !tries.is_empty();
+            it.is_impatient = may_repeat && !tries.is_empty();
         });
         // The answer says what went wrong.
         _ = writer.write(HEADERS, &head.block).await;
