@@ -27,18 +27,19 @@ def work(delivery: str) -> None:
 
 
 def keeps_its_session(number: int) -> bool:
-    sessions = len(phone.said("connected"))
+    sessions, doubts = len(phone.said("connected")), stage.doubts()
     stage.wifi_is_lost()
     work(f"after-{number}")
     if len(phone.said("connected")) == sessions:
         return True
+    expect(stage.doubts() > doubts, "the move ended the session")
     stage.wifi_returns()
     return False
 
 
 work("before")
 # A phone also takes a new session if its backend stands still for a moment.
-expect(any(map(keeps_its_session, range(3))), "the move ended the session")
+expect(any(map(keeps_its_session, range(3))), "no move has kept the session")
 assert phone.process.stdin
 phone.process.stdin.close()
 phone.expect("the folder is free")

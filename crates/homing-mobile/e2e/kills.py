@@ -133,11 +133,13 @@ class Kills(Stage):
             def is_there() -> bool:
                 at = self.await_place(network)
                 state = self.phone.answer("state", "on")
+                if state == f"{network} by udp":
+                    return True
                 expect_soon(
-                    lambda: state.startswith(network) or self.places()[-1][0] > at,
+                    lambda: self.places()[-1][0] > at,
                     f"word of what has put the session on {state}",
                 )
-                return state == f"{network} by udp"
+                return False
 
             tell = self.phone.tell
             self.move(network, lambda: tell(command), lambda: tell(undo))
