@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
-use homing_ledger::{Error, Head, Part, ReadDate, ReadHead};
+use homing_ledger::{Date, Error, Head, Part, ReadDate, ReadHead};
 use parking_lot::Mutex;
 
 use crate::health::{Cause, Trouble};
@@ -46,7 +46,7 @@ impl Known {
 #[derive(Clone, Copy, Debug)]
 struct Reading {
     age: u64,
-    clock_us: u64,
+    date: Date,
     asked: Instant,
     answered: Instant,
 }
@@ -91,15 +91,17 @@ impl Inner {
                 || self.parts.0.lock()[part].trouble().is_some())
     }
 
-    /// A part's age and time now. This machine's clock serves as far as the ledger's bears it out.
+    /// A part's age, and the time for a key. This machine's clock serves as far as the ledger's bears it out.
     pub async fn age_and_time(&self, part: usize) -> Result<(u64, u64), Error> {
         let reading = match self.parts.reading(part) {
             Some(it) if it.answered.elapsed() < AGE_LASTS => it,
             _ => self.read_part(part).await?.1,
         };
         let [least, most] = [reading.answered, reading.asked]
-            .map(|it| reading.clock_us + it.elapsed().as_micros() as u64);
-        Ok((reading.age, micros(SystemTime::now()).max(least).min(most)))
+            .map(|it| reading.date.clock_us + it.elapsed().as_micros() as u64);
+        let clock_us = micros(SystemTime::now()).max(least).min(most);
+        let elapsed_us = reading.answered.elapsed().as_micros() as u64;
+        Ok((reading.age, clock_us.max(reading.date.least_us(elapsed_us))))
     }
 
     /// The heads of the parts that answer.
@@ -123,13 +125,13 @@ impl Inner {
                 self.close_if_behind(part).await?;
             }
             let asked = Instant::now();
-            let (head, clock_us) = self.ledger.run_on(part, &(ReadHead, ReadDate)).await?;
+            let (head, date) = self.ledger.run_on(part, &(ReadHead, ReadDate)).await?;
             let (age, answered) = (head.age, Instant::now());
             Ok((
                 head,
                 Reading {
                     age,
-                    clock_us,
+                    date,
                     asked,
                     answered,
                 },

@@ -11,35 +11,64 @@ const HOUR_US: u64 = 3_600_000_000;
 const DAY_US: u64 = 24 * HOUR_US;
 /// Receipts that are committed during a reading of the clock can be a little later than it.
 const SLACK_US: u64 = 60_000_000;
-/// If the clock is between two receipts, and the later is this far off, a fast clock dated that one.
-const FAR_AHEAD_US: u64 = 30 * DAY_US;
+/// A long one. A wrong guess about the clock may take this much off an age.
+const WEEKEND_US: u64 = 4 * DAY_US;
+/// A fast clock dated a burst of receipts that is this far ahead of both the clock and those before it, and is no longer than a weekend.
+const FAR_US: u64 = 30 * DAY_US;
 
-/// The time for a key that is made now, and so the least for its receipt. It is the clock's, or just after
-/// the latest receipt's if the clock has gone back.
+/// Gives the clock, and what the receipts say against it.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadDate;
 
+#[derive(Clone, Copy, Debug)]
+pub struct Date {
+    pub clock_us: u64,
+    /// The latest receipt's time, if the clock has gone back from it.
+    latest_us: Option<u64>,
+}
+
+impl Date {
+    /// The least time for a key that is made so long after this reading, and so for its receipt.
+    ///
+    /// It runs at half speed. So receipts still differ in time, and a clock that was rightly set back catches up.
+    pub fn least_us(&self, elapsed_us: u64) -> u64 {
+        // A receipt has the start of its key's tick. To pass that at each reading would outrun the clock.
+        (self.latest_us).map_or(0, |it| it + (elapsed_us / 2).max(TICK_US - 1))
+    }
+}
+
 impl Operation for ReadDate {
-    type Output = u64;
+    type Output = Date;
 
     fn write(&self, script: &mut Script) {
+        // The second column is the latest receipt's time, once any bursts from a fast clock are passed over.
         sql!(
             script,
-            "SELECT :now, coalesce((SELECT max(at_us) FROM photos), 0),
-                 coalesce((SELECT max(at_us) FROM photos WHERE at_us <= (SELECT :now + :slack)), 0),
-                 coalesce((SELECT min(at_us) FROM photos WHERE at_us > (SELECT :now + :slack)), 0)
+            "SELECT :now, coalesce((
+                 WITH RECURSIVE ends (end_us) AS (
+                     SELECT max(at_us) FROM photos
+                     UNION ALL
+                     SELECT (SELECT max(at_us) FROM photos WHERE at_us < end_us - :burst) FROM ends
+                     WHERE end_us > :now + :far
+                       AND (SELECT max(at_us) FROM photos WHERE at_us < end_us - :burst) BETWEEN 1 AND end_us - :far)
+                 SELECT min(end_us) FROM ends), 0),
+                 coalesce((SELECT at_us FROM pending ORDER BY id DESC LIMIT 1),
+                          (SELECT at_us FROM events ORDER BY number DESC LIMIT 1), 0)
              FROM head",
-            slack = SLACK_US,
+            burst = WEEKEND_US,
+            far = FAR_US,
         );
     }
 
-    fn read(&self, results: &mut Results) -> u64 {
+    fn read(&self, results: &mut Results) -> Date {
         let mut row = results.one();
-        let [now_us, latest_us, before_us, after_us] = [(); 4].map(|()| row.count());
-        let were_fast = before_us > 0 && after_us > now_us + FAR_AHEAD_US;
-        match after_us == 0 || were_fast {
-            true => now_us,
-            false => latest_us + TICK_US,
+        let [clock_us, latest_us, announced_us] = [(); 3].map(|()| row.count());
+        let ahead_us = clock_us + SLACK_US;
+        // The last commit bears the clock out, so whatever lies ahead was passed over then.
+        let is_sound = (clock_us.saturating_sub(FAR_US).max(1)..=ahead_us).contains(&announced_us);
+        Date {
+            clock_us,
+            latest_us: (latest_us > ahead_us && !is_sound).then_some(latest_us),
         }
     }
 }
@@ -60,7 +89,7 @@ impl CountBack {
             from_us: now_us,
             left_us: age_us,
             // A long weekend counts, unless it alone would make up the age.
-            longest_stretch_us: age_us.clamp(HOUR_US, 4 * DAY_US).max(age_us / 10),
+            longest_stretch_us: age_us.clamp(HOUR_US, WEEKEND_US).max(age_us / 10),
         }
     }
 }
@@ -107,10 +136,16 @@ mod tests {
 
     /// Gives the receipt's date.
     fn receipt(ledger: &mut Model, clock_us: u64, number: u64) -> u64 {
+        receipt_after(ledger, clock_us, 0, number)
+    }
+
+    /// The same, so long after the backend's reading of the date.
+    fn receipt_after(ledger: &mut Model, read_us: u64, elapsed_us: u64, number: u64) -> u64 {
+        let (date, clock_us) = (ledger.run(read_us, &ReadDate), read_us + elapsed_us);
         let claim = Claim {
             driver: "ann".into(),
             item: number.to_string().as_str().into(),
-            key: key_ending(0, ledger.run(clock_us, &ReadDate), number),
+            key: key_ending(0, clock_us.max(date.least_us(elapsed_us)), number),
             label: "label".into(),
             ..Claim::default()
         };
@@ -165,11 +200,33 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_went_back_dates_each_receipt_after_the_last() {
+    fn a_clock_that_went_back_dates_no_receipt_before_the_last() {
         let mut ledger = ledger();
         let dates =
             Vec::from_iter((0..20).map(|it| receipt(&mut ledger, START_US - it * DAY_US, it)));
-        assert!(dates.is_sorted_by(|a, b| a < b) && dates[19] < START_US + SLACK_US);
+        assert!(dates.is_sorted() && dates[19] < START_US + SLACK_US);
+    }
+
+    #[test]
+    fn dates_return_to_a_clock_that_was_set_back_however_often_it_is_read() {
+        for apart_us in [50_000, 1_000_000] {
+            let mut ledger = ledger();
+            receipt(&mut ledger, START_US + 90_000_000, 0);
+            let steps = 61_000_000 / apart_us;
+            let next =
+                |it| receipt_after(&mut ledger, START_US + (it - 1) * apart_us, apart_us, it);
+            let last_us = (1..=steps + 1).map(next).last();
+            assert_eq!(last_us, Some(START_US + (steps + 1) * apart_us));
+        }
+    }
+
+    #[test]
+    fn a_slow_clock_follows_days_of_receipts_though_it_lands_before_a_quiet_year() {
+        let mut ledger = ledger();
+        for day in [0, 400, 403, 406] {
+            receipt(&mut ledger, START_US + day * DAY_US, day);
+        }
+        assert!(receipt(&mut ledger, START_US + DAY_US, 1) >= START_US + 406 * DAY_US);
     }
 
     #[test]
@@ -178,5 +235,14 @@ mod tests {
         receipt(&mut ledger, START_US, 0);
         receipt(&mut ledger, START_US + 365 * DAY_US, 1);
         assert_eq!(receipt(&mut ledger, START_US + 1, 2), START_US + 1);
+        assert!((START_US..START_US + HOUR_US).contains(&receipt(
+            &mut ledger,
+            START_US - DAY_US,
+            3
+        )));
+        for day in 3..400 {
+            let clock_us = START_US + day * DAY_US;
+            assert_eq!(receipt(&mut ledger, clock_us, day + 1), clock_us);
+        }
     }
 }

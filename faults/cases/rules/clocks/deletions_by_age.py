@@ -35,8 +35,8 @@ def store(site: Site, delivery: str) -> None:
 
 
 def expect_left(site: Site, *deliveries: str) -> None:
-    left = [it["delivery"] for it in site.listed()]
-    expect(left == [*deliveries], f"the photos are {left}, and not {deliveries}")
+    left = sorted(it["delivery"] for it in site.listed())
+    expect(left == sorted(deliveries), f"the photos are {left}, and not {deliveries}")
     for it in deliveries:
         expect(site.read("ann", it) == it.encode(), f"{it} cannot be read")
 
@@ -65,11 +65,10 @@ def delete_by_age_trusts_an_own_ledgers_clock(control: bool) -> None:
     delete_with_a_fast_clock(Site(), control)
 
 
-@case()
-def slow_clock_dates_a_receipt_for_deletion(control: bool) -> None:
-    """After 100 days with a photo every fourth, the backend restarts a year slow. In the control its clock is right."""
-    site, days = Site(), range(100, -1, -4)
-    clock = restart_with_a_clock(site, -100)
+def restart_a_year_slow(days: list[int], control: bool) -> None:
+    """The store has a photo from each of so many days ago."""
+    site = Site()
+    clock = restart_with_a_clock(site, -days[0])
     for ago in days:
         clock.set(-ago * DAY)
         store(site, f"{ago}-days-old")
@@ -81,6 +80,18 @@ def slow_clock_dates_a_receipt_for_deletion(control: bool) -> None:
     store(site, "after")
     site.photos("delete", "--before", "90d")
     expect_left(site, *(f"{it}-days-old" for it in days if it < 90), "during", "after")
+
+
+@case()
+def slow_clock_dates_a_receipt_for_deletion(control: bool) -> None:
+    """After 100 days with a photo every fourth, the backend restarts a year slow. In the control its clock is right."""
+    restart_a_year_slow([*range(100, -1, -4)], control)
+
+
+@case()
+def slow_clock_in_a_quiet_past_loses_a_photo(control: bool) -> None:
+    """The same, but the slow clock lands after a trial photo of 400 days ago."""
+    restart_a_year_slow([400, *range(100, -1, -4)], control)
 
 
 @case()
