@@ -11,4 +11,6 @@ That is not enough for a folder's own ledger, which has the command's clock, so 
 
 **Cost.** After a store has been idle for long, a deletion by age is late by that time, and exits with 1 while it spares an item. It takes about ten more reads of each part.
 
-**Test.** The case of this name, and `delete-by-age-trusts-an-own-ledgers-clock`.
+**What failed.** The first fix asked the ledger before the deletion had freed the ballast and looked at the store. So it failed on a full folder, and gave the wrong remedy for a lost ledger. A model's test of that fix found both.
+
+**Test.** The case of this name, `delete-by-age-trusts-an-own-ledgers-clock`, and the cases of `deletion_by_age_needs_the_ledger.py`.

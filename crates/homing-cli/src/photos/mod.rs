@@ -180,19 +180,20 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             before,
             forget,
         } => {
-            let bounds = match before {
-                Some(Moment::Ago(age)) => Some(store.age_bounds(age).await.with_context(fault)?),
-                Some(Moment::At(time)) => Some(time..=time),
-                None => None,
-            };
-            let selection = Selection {
+            let mut selection = Selection {
                 driver: driver.map(|it| it.as_str().into()),
                 delivery: delivery.map(|it| it.as_str().into()),
                 name,
-                since: None,
-                before: bounds.as_ref().map(|it| *it.start()),
+                ..Selection::default()
             };
-            let erased = store.delete(&selection, forget).await.with_context(fault)?;
+            if let Some(Moment::At(time)) = before {
+                selection.before = Some(time);
+            }
+            let deleted = match before {
+                Some(Moment::Ago(age)) => store.delete_older(age, &mut selection, forget).await,
+                _ => store.delete(&selection, forget).await.map(|it| (it, None)),
+            };
+            let (erased, doubtful) = deleted.with_context(fault)?;
             crate::print(format!("{erased} photos erased"))?;
             let undated = store.undated(&selection).await.with_context(fault)?;
             for photo in &undated {
@@ -200,9 +201,7 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             }
             let doubt = "release 0.3 wrote these, so they may have the time of a copying: delete by --delivery those that should go";
             anyhow::ensure!(undated.is_empty(), NotYet(doubt.into()));
-            if let Some(bounds) = bounds.filter(|it| it.start() < it.end())
-                && (store.has_doubtful_age(&selection, &bounds).await).with_context(fault)?
-            {
+            if let Some(bounds) = doubtful {
                 let [sure, latest] =
                     [*bounds.start(), *bounds.end()].map(humantime::format_rfc3339_seconds);
                 anyhow::bail!(NotYet(format!(

@@ -17,11 +17,34 @@ const TOLERANCE: Duration = Duration::from_secs(60);
 impl PhotoStore {
     /// The time that was so long ago, by the slowest of this machine's clock and the ledger's.
     pub async fn ago(&self, age: Duration) -> io::Result<SystemTime> {
+        self.0.expect_own_ledger().await?;
         Ok(earlier_by(age, *self.clocks_us().await?.start()))
     }
 
+    /// [Erases](Self::delete) what has surely reached this age, and puts the time that it used in `selection`. With
+    /// the count it gives the times of any items that it spared only for doubt.
+    pub async fn delete_older(
+        &self,
+        age: Duration,
+        selection: &mut Selection,
+        forget: bool,
+    ) -> io::Result<(u64, Option<RangeInclusive<SystemTime>>)> {
+        let (_ballast, accepted) = self.begin_deletion().await?;
+        let bounds = self.age_bounds(age).await?;
+        selection.before = Some(*bounds.start());
+        let erased = self.erase_all(&accepted, selection, forget).await?;
+        let doubtful = Selection {
+            since: selection.before,
+            before: Some(earlier_by(TOLERANCE, micros(*bounds.end()))),
+            ..selection.clone()
+        };
+        let has_doubt = doubtful.since < doubtful.before
+            && (pin!(self.0.rows(&doubtful)).try_any(async |it| !it.erased)).await?;
+        Ok((erased, has_doubt.then_some(bounds)))
+    }
+
     /// The time before which items have surely reached this age, and the latest that any clock would give.
-    pub async fn age_bounds(&self, age: Duration) -> io::Result<RangeInclusive<SystemTime>> {
+    async fn age_bounds(&self, age: Duration) -> io::Result<RangeInclusive<SystemTime>> {
         let (now_us, ledger) = (self.clocks_us().await?, &self.0.ledger);
         let age_us = age.as_micros().try_into().unwrap_or(u64::MAX);
         let mut sure_us = u64::MAX;
@@ -35,21 +58,6 @@ impl PhotoStore {
             });
         }
         Ok(earlier_by(Duration::ZERO, sure_us)..=earlier_by(age, *now_us.end()))
-    }
-
-    /// Whether any of these items is dated between the [bounds](Self::age_bounds) of an age.
-    pub async fn has_doubtful_age(
-        &self,
-        selection: &Selection,
-        bounds: &RangeInclusive<SystemTime>,
-    ) -> io::Result<bool> {
-        let doubtful = Selection {
-            since: Some(*bounds.start()),
-            before: Some(earlier_by(TOLERANCE, micros(*bounds.end()))),
-            ..selection.clone()
-        };
-        let rows = self.0.rows(&doubtful);
-        pin!(rows).try_any(async |it| !it.erased).await
     }
 
     /// What the slowest and the fastest show.

@@ -1,5 +1,6 @@
 //! Erases photos. A row is marked first and forgotten last, so that no byte outlives all record of it.
 
+use std::fs::File;
 use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
@@ -10,6 +11,7 @@ use homing_ledger::{
 
 use super::rebuild::is_rebuilt;
 use super::{AT_ONCE, Selection, earlier, micros, places};
+use crate::label::Accepted;
 use crate::layout::{self, NAMED};
 use crate::reconcile::{self, is_undecided, key_by_content};
 use crate::rules::Services;
@@ -21,12 +23,26 @@ impl PhotoStore {
     /// other photo, unless told to `forget`. It finishes what an earlier call began. Erasing all by age
     /// also drops their published events. The pieces of unfinished uploads go too.
     pub async fn delete(&self, selection: &Selection, forget: bool) -> io::Result<u64> {
-        let (store, driver) = (&self.0, selection.driver.as_deref());
-        let _ballast = match store.settings.ledger {
-            None => store.free_ballast().await?,
+        let (_ballast, accepted) = self.begin_deletion().await?;
+        self.erase_all(&accepted, selection, forget).await
+    }
+
+    /// It comes before any use of the ledger, which a full folder may have no room to open.
+    pub(super) async fn begin_deletion(&self) -> io::Result<(Option<File>, Accepted)> {
+        let ballast = match self.0.settings.ledger {
+            None => self.0.free_ballast().await?,
             Some(_) => None,
         };
-        let accepted = store.look().await?;
+        Ok((ballast, self.0.look().await?))
+    }
+
+    pub(super) async fn erase_all(
+        &self,
+        accepted: &Accepted,
+        selection: &Selection,
+        forget: bool,
+    ) -> io::Result<u64> {
+        let (store, driver) = (&self.0, selection.driver.as_deref());
         store.shelf.in_folder(|it| it.expect_owner()).await?;
         store.remove_moved_ledger().await?;
         store.record_hidden(driver).await?;
@@ -51,7 +67,7 @@ impl PhotoStore {
         // Deleting from another store succeeds too.
         let again = "so the photos may be left: run this again on the fleet's store";
         match store.look().await {
-            Ok(found) if found == accepted => {}
+            Ok(found) if found == *accepted => {}
             Ok(_) => return Err(io::Error::other(format!("the store was replaced, {again}"))),
             Err(error) => {
                 return Err(io::Error::other(format!(

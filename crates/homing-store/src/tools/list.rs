@@ -38,7 +38,7 @@ impl Selection {
 
 impl Inner {
     /// A copy can be read, but only with its own ledger.
-    async fn expect_own_ledger(&self) -> io::Result<()> {
+    pub(super) async fn expect_own_ledger(&self) -> io::Result<()> {
         match self.compare(None).await? {
             Ok(_) | Err(Mismatch::Copy | Mismatch::Endpoint) => Ok(()),
             Err(mismatch) => Err(mismatch.into()),
