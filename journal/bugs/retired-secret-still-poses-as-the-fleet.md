@@ -19,4 +19,6 @@ A program that builds its own TLS settings must set `ServerConfig::ticket_key`. 
 
 **What is left.** A thief with both the secret and the TLS key can go on resuming a client's sessions after the certificate has expired, while that client keeps coming to it.
 
-**Test.** The case of this name, and `a_ticket_opens_only_whole_and_with_both_the_secret_and_the_tls_key`.
+**What failed.** The first fix missed a renewal that a backend loads by itself, so its tickets stayed under the old TLS key. A model's test of that fix found it.
+
+**Test.** The case of this name, `ticket-outlives-a-renewed-tls-key`, and `a_ticket_opens_only_whole_and_with_both_the_secret_and_the_tls_key`.

@@ -206,6 +206,7 @@ impl Service for Backend {
         let mut offer = Offer::clone(&self.offer.load());
         Arc::make_mut(&mut offer.server.tls).cert_resolver =
             homing::quic::last_resort::resolver(identity.certified.clone());
+        offer.server.ticket_key = identity.ticket_key.clone();
         offer.identity = identity;
         self.server.set_config(&offer.server);
         self.offer.store(offer.into());

@@ -1,40 +1,24 @@
 """A client shows its ticket in the clear, so one worker's tickets of one day must have nothing in common."""
 
 import asyncio
-import ssl
 
-from aioquic.asyncio.client import connect
-from aioquic.quic.configuration import QuicConfiguration
-from aioquic.tls import SessionTicket
-
+from faults.kit.tickets import handshake
 from rig.case import case, expect, say
-from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING
+from rig.fleet import Fleet
+from rig.stock import public
 
-ALPN, TICKETS = "homing/courier", 40
-
-
-async def get_ticket() -> bytes:
-    host, port = PUBLIC.rsplit(":", 1)
-    tickets: asyncio.Queue[SessionTicket] = asyncio.Queue()
-    settings = QuicConfiguration(alpn_protocols=[ALPN], verify_mode=ssl.CERT_NONE)
-    async with connect(
-        host,
-        int(port),
-        configuration=settings,
-        session_ticket_handler=tickets.put_nowait,
-    ):
-        return (await asyncio.wait_for(tickets.get(), 30)).ticket
+TICKETS = 40
 
 
 async def get_tickets() -> list[bytes]:
-    return await asyncio.gather(*(get_ticket() for _ in range(TICKETS)))
+    outcomes = await asyncio.gather(*(handshake(public(1)) for _ in range(TICKETS)))
+    return [it.ticket for it, _ in outcomes]
 
 
 @case()
 def ticket_names_its_backend(control: bool) -> None:
     """The control looks only at their last bytes, which are an AEAD's tag."""
-    Fleet().start(1, 1, PUBLIC, HOMING)
+    Fleet().start(1, 1)
     tickets = [it[-16:] if control else it for it in asyncio.run(get_tickets())]
     for it in tickets:
         say(it[:24].hex(" ", 4))
