@@ -1,16 +1,18 @@
-"""One of the login service's two machines fails. A key that is then replaced must be refused, and the new one taken."""
+"""One of the login service's two machines fails, or a name server. A key that is then replaced must be refused, and the new one taken."""
 
 import os
+import threading
 from pathlib import Path
 
 from cryptography.hazmat.primitives import serialization
 
+from faults.cases.rules.budgets.silent_name_blocks_other_services import resolve
 from faults.kit.chains import PEM, Certificate
 from faults.kit.issuer import Issuer, Key, refusal, trust
 from rig import network
 from rig.case import case, expect, need, until
 from rig.fleet import PUBLIC, Fleet
-from rig.process import HOMING, Process
+from rig.process import HOMING, Process, sh
 
 ADDRESSES = "127.0.7.1", "127.0.7.2"
 
@@ -31,8 +33,7 @@ class Login:
         Path("login.pem").write_bytes(own.pem + own.key.private_bytes(PEM, *form))
         (roots := Path("root.pem").absolute()).write_bytes(root.pem)
         os.environ |= {"SSL_CERT_FILE": str(roots), "NO_PROXY": "*"}
-        self.machines = {it: self.serve(it, protocol) for it in ADDRESSES}
-        name(*addresses)
+        self.machines = {it: self.serve(it, protocol) for it in addresses}
         self.fleet = Fleet()
         trust(self.fleet.config, "https://login.test/jwks.json")
         self.fleet.start(1, 1, PUBLIC, HOMING)
@@ -64,6 +65,7 @@ class Login:
 @case()
 def silent_login_address_keeps_a_withdrawn_key(control: bool) -> None:
     """The machine is lost in silence, and stays in the name. In the control it refuses connections."""
+    name(*ADDRESSES)
     login = Login(ADDRESSES)
     login.machines[login.used].kill()
     if not control:
@@ -74,7 +76,8 @@ def silent_login_address_keeps_a_withdrawn_key(control: bool) -> None:
 @case()
 def hung_login_node_keeps_a_withdrawn_key(control: bool) -> None:
     """It hangs with an HTTP/2 connection open, and the name is turned to the other. The control has HTTP/1.1."""
-    login = Login(ADDRESSES[:1], "" if control else "http2")
+    name(ADDRESSES[0])
+    login = Login(ADDRESSES, "" if control else "http2")
     login.machines[login.used].pause()
     name(*ADDRESSES[1:])
     login.expect_replacement()
@@ -83,7 +86,22 @@ def hung_login_node_keeps_a_withdrawn_key(control: bool) -> None:
 @case()
 def hung_login_address_keeps_a_withdrawn_key(control: bool) -> None:
     """It hangs, takes connections all the same, and stays in the name. In the control it refuses them."""
+    name(*ADDRESSES)
     login = Login(ADDRESSES)
     machine = login.machines[login.used]
     (machine.kill if control else machine.pause)()
+    login.expect_replacement()
+
+
+@case()
+def dead_nameserver_keeps_a_withdrawn_key(control: bool) -> None:
+    """The first of two refuses every question, and then falls silent. In the control it goes on refusing."""
+    name()
+    Path("nsswitch.conf").write_text("passwd: files\nhosts: files dns\n")
+    Path("resolv.conf").write_text("nameserver 127.0.0.54\nnameserver 127.0.0.53\n")
+    sh("mount --bind resolv.conf /etc/resolv.conf")
+    threading.Thread(target=resolve, args=[set()], daemon=True).start()
+    login = Login(("127.0.0.1",))
+    if not control:
+        network.drop("ip daddr 127.0.0.54 udp dport 53")
     login.expect_replacement()
