@@ -40,6 +40,7 @@ pub struct Conductor<'a> {
 impl Conductor<'_> {
     /// Returns at time 0, with the time at which this machine was ready for it.
     pub fn await_start(&mut self, muster: Option<&Muster>) -> anyhow::Result<Instant> {
+        self.brief_checkers();
         let now = Instant::now();
         let fixed = match self.plan.part {
             Part::Host {
@@ -72,6 +73,15 @@ impl Conductor<'_> {
         }
         self.fleet.snapshot_disks()?;
         Ok(ready)
+    }
+
+    /// A checker must know of a fault before it meets its effects, even if this thread stands still.
+    fn brief_checkers(&mut self) {
+        if self.plan.part == Part::Whole {
+            self.fleet.checkers = self.checkers.clone();
+        } else {
+            (self.foretold().iter()).for_each(|notice| notice.send_to(&self.checkers));
+        }
     }
 
     fn await_ready(&mut self, deadline: Instant, muster: Option<&Muster>) -> anyhow::Result<()> {
@@ -120,7 +130,7 @@ impl Conductor<'_> {
                 let due = foretold.partition_point(|notice| notice.at <= now);
                 notices = foretold.drain(..due).collect();
             }
-            notices.iter().for_each(|notice| self.tell(notice));
+            notices.iter().for_each(progress::show_notice);
             if now >= next_second {
                 next_second = Duration::from_secs(now.as_secs() + 1);
                 self.fleet.look_for_crashes(now);
@@ -151,14 +161,6 @@ impl Conductor<'_> {
         }
         notices.sort_by_key(|notice| notice.at);
         notices.into()
-    }
-
-    fn tell(&self, notice: &Notice) {
-        for checker in &self.checkers {
-            // A shard that is done has nothing left to judge.
-            let _ = checker.send(*notice);
-        }
-        progress::show_notice(notice);
     }
 
     fn show_progress(&self, now: Duration) {

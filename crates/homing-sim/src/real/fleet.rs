@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -26,6 +27,8 @@ pub struct Fleet<'a> {
     cuts: Vec<(Node, CutFrom)>,
     degraded: Vec<(Node, Degradation)>,
     delay_line: Option<DelayLine>,
+    /// They are told of each fault before it is dealt.
+    pub checkers: Vec<Sender<Notice>>,
     /// What has happened since the caller last emptied this.
     pub notices: Vec<Notice>,
     /// Nodes that ended when nobody had asked them to.
@@ -68,6 +71,7 @@ impl<'a> Fleet<'a> {
             degraded: Vec::new(),
             delay_line: (firewall.map(|_| DelayLine::start(&plan.layout, plan.scenario.seed)))
                 .transpose()?,
+            checkers: Vec::new(),
             notices: Vec::new(),
             crashes: Vec::new(),
         };
@@ -258,12 +262,14 @@ impl<'a> Fleet<'a> {
     }
 
     fn tell(&mut self, at: Duration, node: Node, fault: Fault, began: bool) {
-        self.notices.push(Notice {
+        let notice = Notice {
             at,
             node,
             fault,
             began,
-        });
+        };
+        notice.send_to(&self.checkers);
+        self.notices.push(notice);
     }
 }
 

@@ -1,6 +1,7 @@
 //! A scenario's fleet events, spelt out node by node.
 
 use std::num::NonZeroU16;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use crate::check::{Fault, Node};
@@ -22,6 +23,15 @@ pub struct Notice {
     pub node: Node,
     pub fault: Fault,
     pub began: bool,
+}
+
+impl Notice {
+    pub fn send_to(&self, checkers: &[Sender<Self>]) {
+        for checker in checkers {
+            // A shard that is done has nothing left to judge.
+            let _ = checker.send(*self);
+        }
+    }
 }
 
 impl Hit {
