@@ -10,3 +10,5 @@
 
 **Tests.** `busy-ledger-is-said-to-skip-its-standby` and `far-ledger-with-a-slow-disk-is-never-reached` both fail on cf46680e. The watcher's last form, which looked for three seconds without a pause, passed each in the one run that was made.
 `logged-plans-hide-the-wait-for-a-standby` covers `auto_explain`, and `logged-plans-pass-for-a-wait` a server whose commits do not wait.
+
+**A second reading** found that a miss became a refusal if the user might not read `pg_prepared_statements`, which the second form of the cancel needs. That is now a miss too, and `hidden-view-turns-a-miss-into-a-refusal` shows it.

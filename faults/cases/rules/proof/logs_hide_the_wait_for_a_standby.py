@@ -26,6 +26,21 @@ def plain_user(ledger: Ledger, settings: dict[str, str]) -> str:
     return ledger.url().replace("homing@", "plain@")
 
 
+def name_the_standby_in_vain(ledger: Ledger) -> int:
+    """Gives the checkpointer, which stands still."""
+    ledger.primary.set("synchronous_standby_names", "")
+    ledger.standby.kill()
+    # This ends only once the checkpointer has read that setting.
+    ledger.sql("CREATE TABLE public.unconfirmed ()")
+    find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    checkpointer = int(ledger.sql(find))
+    ledger.sql("CHECKPOINT")
+    os.kill(checkpointer, signal.SIGSTOP)
+    ledger.primary.set("synchronous_standby_names", "*")
+    ledger.standby.start()
+    return checkpointer
+
+
 @case()
 def logged_plans_hide_the_wait_for_a_standby(control: bool) -> None:
     """In the control it logs no plan."""
@@ -40,18 +55,24 @@ def logged_plans_pass_for_a_wait(control: bool) -> None:
     """The standby is named while the checkpointer stands still, so no commit waits. In the control it logs no plan."""
     ledger = Ledger(standby=True)
     url = plain_user(ledger, {} if control else EVERY_PLAN_AND_TIME)
-    ledger.primary.set("synchronous_standby_names", "")
-    ledger.standby.kill()
-    # This ends only once the checkpointer has read that setting.
-    ledger.sql("CREATE TABLE public.unconfirmed ()")
-    find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
-    checkpointer = int(ledger.sql(find))
-    ledger.sql("CHECKPOINT")
-    os.kill(checkpointer, signal.SIGSTOP)
-    ledger.primary.set("synchronous_standby_names", "*")
-    ledger.standby.start()
+    checkpointer = name_the_standby_in_vain(ledger)
     backend = Backend(url)
     answers = [backend.ask("claim d 1") for _ in range(2)]
     expect(not any(map(is_receipt, answers)), f"with no wait, it says {answers}")
+    os.kill(checkpointer, signal.SIGCONT)
+    expect(is_receipt(backend.insist("claim d 1")), "there is no receipt afterwards")
+
+
+@case()
+def hidden_view_turns_a_miss_into_a_refusal(control: bool) -> None:
+    """The user may not list its prepared statements, and no commit waits at first. In the control it may."""
+    ledger = Ledger(standby=True)
+    url = plain_user(ledger, {})
+    if not control:
+        ledger.sql("REVOKE SELECT ON pg_prepared_statements FROM PUBLIC")
+    checkpointer = name_the_standby_in_vain(ledger)
+    backend = Backend(url)
+    answer = backend.ask("claim d 1")
+    expect(not is_receipt(answer) and "denied" not in answer, f"it says {answer}")
     os.kill(checkpointer, signal.SIGCONT)
     expect(is_receipt(backend.insist("claim d 1")), "there is no receipt afterwards")
