@@ -11,7 +11,7 @@ use tokio::io::{copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, token};
+use super::rig::{Dispatcher, Nats, Phone, fleet, json, next, pause, token};
 use crate::support::fleet::Node;
 use crate::support::{Fleet, Role, any_port, until};
 
@@ -140,7 +140,7 @@ async fn many_requests_for_who_is_online_are_all_answered_and_push_no_event_out(
     let mut pages = dispatcher.follow("pages").await;
     // The backend finds them all waiting, and their answers add up to over 25 MB.
     let backend = &fleet.nodes(Role::Backend)[0];
-    backend.signal(Signal::SIGSTOP);
+    pause(backend).await;
     for _ in 0..160 {
         let asked = (dispatcher.0).publish_with_reply("homing.online", "pages", "".into());
         asked.await.unwrap();

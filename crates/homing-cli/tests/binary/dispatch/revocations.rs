@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use homing_courier::ClientError;
 use nix::sys::signal::Signal;
 
-use super::rig::{Dispatcher, Nats, Phone, fleet, known, numbered_now};
+use super::rig::{Dispatcher, Nats, Phone, fleet, known, numbered_now, pause};
 use crate::support::{Role, until};
 
 async fn is_refused(phone: &Phone) -> bool {
@@ -26,7 +26,7 @@ async fn a_lift_that_waited_in_a_hung_backend_does_not_undo_a_later_revocation()
     let drivers = Vec::from_iter((0..16).map(|number| format!("d{number}")));
     assert_eq!(dispatcher.revoke("bob", "").await, "revoked");
 
-    hung.signal(Signal::SIGSTOP);
+    pause(hung).await;
     for driver in drivers.iter().cycle().take(160) {
         let subject = format!("homing.revoke.{driver}");
         let bare = dispatcher.0.publish(subject.clone(), "0".into());

@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
+use crate::support::fleet::Node;
 use crate::support::{Fleet, Role, any_port, until, within};
 
 const PROGRAM: &str = concat!(
@@ -130,6 +131,19 @@ pub async fn fleet(nats: &Nats, backends: usize) -> Fleet {
         until("the backends to meet", hears_all).await;
     }
     fleet
+}
+
+/// A process's other threads run on until the one that takes the signal gets a core.
+pub async fn pause(node: &Node) {
+    node.signal(Signal::SIGSTOP);
+    until("every thread to stop", async || {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap();
+        let mut states = threads
+            .flatten()
+            .flat_map(|it| std::fs::read_to_string(it.path().join("status")));
+        states.all(|it| it.contains("T (stopped)"))
+    })
+    .await;
 }
 
 #[derive(Clone)]

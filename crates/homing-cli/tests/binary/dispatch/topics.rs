@@ -6,7 +6,7 @@ use homing_dispatcher::{Reached, Update, Verdict};
 use nix::sys::signal::Signal;
 
 use super::doors::library;
-use super::rig::{Dispatcher, Nats, Phone, fleet, show};
+use super::rig::{Dispatcher, Nats, Phone, fleet, pause, show};
 use crate::support::{Fleet, Role, until, within};
 
 const TOPIC: &str = "depot 7.*";
@@ -96,7 +96,7 @@ async fn a_topic_reaches_its_members_once_and_names_those_who_have_not_read_it()
         plain.ask("homing.topic.all".into(), Request::new()).await,
         "invalid"
     );
-    fleet.nodes(Role::Backend)[0].signal(Signal::SIGSTOP);
+    pause(&fleet.nodes(Role::Backend)[0]).await;
     assert!(
         !dispatcher
             .push_topic("nobody's", "", None)
