@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** Other commands compare the ledger with the store's label, by a check that needs the new tables. `migrate` left it out.
 
-**Fix.** It first compares the ledger's ID with the label's, in every part, which needs no new table. So it now needs to reach the store. A store with no label, as after its loss, has nothing to compare and is let through.
+**Fix.** It first compares the ledger's ID with the label's, in every part, which needs no new table. So it now needs to reach the store.
 
-**Test.** `migrate-takes-another-fleets-ledger`.
+**What failed.** At first a store with no label was let through. A model's test showed that a folder which is not mounted then does the same harm.
+
+**Test.** `migrate-takes-another-fleets-ledger` and `migrate-without-its-store-takes-another-ledger`.

@@ -252,11 +252,9 @@ impl PhotoStore {
         Ok(())
     }
 
-    /// Fails if the store's label names another ledger. Unlike [`accept`](Self::accept), it needs no migration.
+    /// Fails if the store has no label, or that names another ledger. Unlike [`accept`](Self::accept), it needs no migration.
     pub async fn expect_its_ledger(&self) -> io::Result<()> {
-        let Ok((label, _)) = label::read(self.0.shelf.label().await?) else {
-            return Ok(());
-        };
+        let (label, _) = label::read(self.0.shelf.label().await?)?;
         let ledger = self.ledger();
         ledger.expect(label.ledger);
         for part in 0..ledger.parts() {

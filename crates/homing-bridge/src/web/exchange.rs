@@ -66,6 +66,7 @@ async fn ask(
     body: Incoming,
 ) -> Result<Response<Answer>, StatusCode> {
     let address = client.address_of(&request.headers)?;
+    let has_trailers = !client.is_http2 && request.headers.contains_key(header::TRAILER);
     // They would count twice while the request waits.
     request.headers = HeaderMap::new();
     let has_body = head.upgrade.is_none() && !body.is_end_stream();
@@ -124,6 +125,11 @@ async fn ask(
             Err(_) => return Err(StatusCode::BAD_GATEWAY),
         }
     };
+    // Hyper ends a body whose trailers follow its answer only if no further request may come. Other
+    // uploads keep their connection, since some clients stop sending when they are told that it closes.
+    if has_trailers && head.upgrade.is_none() {
+        (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     let is_event_stream = (response.headers().get(header::CONTENT_TYPE))
         .is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
     reader.link.note(|it| {
@@ -159,7 +165,6 @@ async fn answer_to(
     (writer, body): (Writer, Incoming),
     expects_100: bool,
 ) -> Result<Response<Answer>, Cut> {
-    let is_chunked = !client.is_http2 && body.size_hint().exact().is_none();
     let mut upload: Option<Upload> = Some(Box::pin(upload(client.clone(), writer, body)));
     // Hyper sends its own 100 as soon as the body is asked for.
     let is_wanted = std::cell::Cell::new(!expects_100);
@@ -171,7 +176,7 @@ async fn answer_to(
         }
         head
     });
-    let mut response = response.await?;
+    let response = response.await?;
     upload.take_if(|_| !is_wanted.get() && !response.status().is_success());
     if let Some(rest) = upload
         .as_mut()
@@ -182,10 +187,6 @@ async fn answer_to(
     }
     if let Some(upload) = upload {
         spawn_local(upload);
-        // Hyper ends a body whose trailers follow its answer only if no further request may come.
-        if is_chunked {
-            (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
     }
     Ok(response)
 }

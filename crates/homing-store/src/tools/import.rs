@@ -302,7 +302,10 @@ impl Taking<'_> {
         if self.source.is_own || ledger.run(&ReadBar(moved.clone())).await?.is_some() {
             return Ok(());
         }
-        ledger.add_jwt_keys(theirs).await?;
+        // Until then, a withdrawal can still be undone at the source.
+        if is_final {
+            ledger.add_jwt_keys(theirs).await?;
+        }
         ledger.outrank(theirs).await?;
         if ledger.add_kept(theirs, is_final).await? {
             ledger.adopt_events(theirs).await?;
