@@ -155,6 +155,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 
 | Entry | Subject |
 |---|---|
+| [ages-and-wrong-clocks](ages-and-wrong-clocks.md) | Deleting by age when a clock is wrong |
+| [proving-that-commits-wait](proving-that-commits-wait.md) | Proving that a ledger's commits wait for its standby |
 | [whose-trouble](whose-trouble.md) | When a backend sends its phones away, and what a slow store is given |
 | [proving-a-shared-store](proving-a-shared-store.md) | How a backend knows that its store is the fleet's |
 | [one-photo-without-create-if-absent](one-photo-without-create-if-absent.md) | One photo for each delivery, on Garage |
@@ -198,6 +200,9 @@ Each entry records a decision: the problem, the options with their numbers, and 
 
 | Entry | Subject |
 |---|---|
+| [a-ci-in-stages](a-ci-in-stages.md) | Keeping timed checks off a busy machine, and each full run |
+| [reading-the-mended-checks](reading-the-mended-checks.md) | An independent reading of the tests that were mended for rare failures |
+| [narrowed-promises](narrowed-promises.md) | Which promises are narrower than they were, and whether each is a bug |
 | [simulated-world](simulated-world.md) | Phones, NATs and attackers for both engines |
 | [real-engine](real-engine.md) | Millions of addresses, and many machines |
 | [a-starved-simulator](a-starved-simulator.md) | A simulator that is short of CPU |

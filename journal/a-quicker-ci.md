@@ -1,5 +1,7 @@
 # A quicker CI
 
+[A CI in stages](a-ci-in-stages.md) has since replaced this arrangement.
+
 **The problem.** A run took 28 minutes on 32 cores, in seven stages that each waited for the last. The goal was 15, with no check lost. It is missed.
 
 | Change | What it gave |

@@ -5,6 +5,48 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [No key can be withdrawn while a later part of the ledger is away](absent-part-stops-a-keys-withdrawal.md)
+- [A backup that overlaps a deletion restores one driver's erased photos as another's](backup-during-a-deletion-swaps-drivers-photos.md)
+- [A bridge drops a whole request if its client ends its side before the answer](bridge-drops-a-whole-request-whose-sender-has-gone.md)
+- [A bridge answers 400 to a target that the HTTP/3 gateway passes on](bridge-refuses-a-query-that-the-gateway-takes.md)
+- [A phone on a bridge can reach another pool's service](bridged-phone-reaches-another-pool.md)
+- [A closed courier leaves its driver online, if the app holds a stream that has ended](closed-courier-leaves-its-driver-online.md)
+- [Closed descriptors to one hung service block every service](closed-descriptors-block-every-service.md)
+- [`homing connect` keeps the streams of clients that have closed and gone](connect-keeps-the-streams-of-clients-that-have-gone.md)
+- [After the ledger's clock is set back, readers ignore an app's latest values](corrected-clock-freezes-a-latest-value.md)
+- [One cut link sends new sessions out of a region that has a ready backend](cut-link-sends-sessions-out-of-their-region.md)
+- [In a cut-off region, a short stall makes Homing's client fetch a reset from the other region](cut-off-regions-phone-fetches-its-own-reset.md)
+- [While the first nameserver is silent, a backend cannot connect to its ledger](dead-nameserver-stops-all-receipts.md)
+- [A stock client gets no reset if its backend dies as the handshake ends](death-in-a-handshake-strands-a-stock-client.md)
+- [`delete` never warns that a reader has kept an erased body in the ledger's log](delete-hides-that-a-backup-kept-the-erased-body.md)
+- [`delete` and `verify` leave what a dead backend was writing](delete-leaves-a-dead-backends-unfinished-write.md)
+- [A door does not show the certificate that its backend has in force](doors-certificate-is-not-the-backends.md)
+- [A bridge with no phone stops before its load balancer notices](empty-bridge-stops-before-its-load-balancer-notices.md)
+- [Envoy never takes a new fleet secret's key, and serves nobody once the old one is retired](envoy-keeps-minting-under-a-retired-secret.md)
+- [Expired updates are cleared at a fixed pace, so a busy fleet's ledger grows without bound](expired-updates-fill-the-ledger.md)
+- [A backend whose clock is fast calls a sound revocation invalid](fast-clock-calls-a-revocation-invalid.md)
+- [An HTTP/3 request with a body gets its 504 after twice the timeout](http3-post-waits-twice-the-timeout.md)
+- [An HTTP/3 request with no length never reaches a service that speaks first](http3-request-never-reaches-a-service-that-speaks-first.md)
+- [An idle stream is reset after 180 s if its app has shut its input](idle-stream-that-only-writes-is-reset.md)
+- [`import` counts erased items as imported](import-counts-erased-items-as-imported.md)
+- [`import` migrates the backup that it reads](import-migrates-the-backup-that-it-reads.md)
+- [After one fault, a fleet that carried its kept updates with ease stays overloaded](kept-updates-keep-a-fleet-down.md)
+- [`list`, `read` and `import` take the empty store beneath an unmounted volume](list-and-import-take-an-unmounted-folder.md)
+- [A session that only listens gets no other balancer for its replies](listening-session-gets-no-other-balancer.md)
+- [A backend that is lost behind a pooler can keep a row of the ledger locked](lost-backend-behind-a-pooler-locks-the-ledger.md)
+- [With over 16 MiB of revocations, a restarted backend stays unready for minutes](many-revocations-stall-dispatch-after-a-restart.md)
+- [An old backup brings a forgotten photo back from its spare copy](old-backup-revives-a-forgotten-photo-from-its-spare.md)
+- [An old `delete` that runs through `migrate --finish` leaves erased bodies in the events](old-delete-runs-on-through-the-finish.md)
+- [An old kept update stops every plain one with a lower sequence](old-kept-update-stops-all-plain-ones.md)
+- [A phone whose disk is full can keep its confirmed photos, and queue no more](refused-rename-keeps-a-confirmed-photo.md)
+- [A second `import --final` gives receipts to the writes that the first one left](repeated-final-import-gives-an-orphan-a-receipt.md)
+- [IDs of a backend's other incarnations keep the balancers from proving its death](replayed-ids-withhold-a-dead-backends-resets.md)
+- [A running client never follows DNS, and reaches whichever service has its old address](running-client-never-follows-dns.md)
+- [A backend that `migrate --finish` has shut out still serves, and takes a withdrawn token key](shut-out-backend-serves-a-withdrawn-key.md)
+- [A topic's update stops at a newer session on another backend](topic-stops-at-a-newer-session.md)
+- [A topic's update is shown by an app whose token does not name the topic](topics-update-is-shown-outside-its-topic.md)
+- [A truncated listing with no continuation token passes for the whole](truncated-listing-passes-for-the-whole.md)
+- [Without a quorum, a watch misses its backend's crash and restart](watch-misses-a-restart-without-a-quorum.md)
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
 - [One end of a stream has gone, and the other learns of it late](ends-of-a-stream-are-noticed-late.md)
@@ -27,6 +69,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Partly fixed
 
+- [A bridge lost an HTTP/1.1 upload that its service had accepted early](early-answer-loses-an-upload-at-a-bridge.md)
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
 - [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
@@ -108,6 +151,22 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
+- [The audit took another handshake's ID for a session's own](audit-takes-another-handshakes-id.md)
+- [A cut-off answer looked whole to an HTTP/1.0 client of a bridge](cut-answer-looks-whole-by-http-1-0.md)
+- [A server called itself ready after its drain had begun](draining-server-is-still-ready.md)
+- [A bridge's repeated DELETE ran again when a hung backend woke](hung-backend-runs-a-delete-after-later-requests.md)
+- [A pool whose last machine was lost was still called served](lost-pool-is-called-served.md)
+- [`migrate` took another fleet's ledger](migrate-takes-another-fleets-ledger.md)
+- [A move into a bucket revived a withdrawn JWT key](move-into-a-bucket-revives-a-withdrawn-jwt-key.md)
+- [A restore revived a withdrawn JWT key, and nothing said so](restore-revives-a-withdrawn-jwt-key-unseen.md)
+- [A thread that stood still after a close never sent it](stall-loses-a-close.md)
+- [A thread that stood still after a session's last handle never sent its reset](stall-loses-a-reset.md)
+- [A balancer's brief stall cost a stock client its reset](stalled-balancer-misses-a-reset.md)
+- [A simulator whose own thread stood still called P3 broken](stalled-simulator-calls-p3-broken.md)
+- [Tests assumed that a client keeps to one port and one session](tests-assume-one-port-and-one-session.md)
+- [Three tests took a stalled worker's doubts for a fault](tests-count-a-balancers-own-packets.md)
+- [Tests met each other's ports and packets](tests-share-ports-and-a-secret.md)
+- [Tests took a pause for something that had happened](tests-take-a-pause-for-an-event.md)
 - [A firewall that blocks only outbound UDP passes for a false alarm](firewall-passes-for-a-false-alarm.md)
 - [Release 0.2 can take back a bucket that allows no tab in a key](earlier-create-takes-back-a-bucket-without-tabs.md)
 - [The key that keeps release 0.2 out spoils other programs' listings](fence-spoils-other-programs-listings.md)
