@@ -5,6 +5,7 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [A late checkpointer ends the wait for the standby, unseen](late-checkpointer-ends-the-wait-unseen.md)
 - [No key can be withdrawn while a later part of the ledger is away](absent-part-stops-a-keys-withdrawal.md)
 - [A backup that overlaps a deletion restores one driver's erased photos as another's](backup-during-a-deletion-swaps-drivers-photos.md)
 - [A bridge drops a whole request if its client ends its side before the answer](bridge-drops-a-whole-request-whose-sender-has-gone.md)
@@ -151,6 +152,29 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
+- [A case read a node's log before it was written](case-reads-a-log-before-it-is-written.md)
+- [The phones' packages said "connected on wifi" of a session on cellular](connected-names-the-wrong-network.md)
+- [A silent name server kept a withdrawn JWT key valid](dead-nameserver-keeps-a-withdrawn-key.md)
+- [A deletion by age erased today's photos if its machine's clock was ahead](delete-by-age-trusts-the-commands-clock.md)
+- [Some of dispatch's tests assumed that no process stands still](dispatch-tests-assume-that-nothing-stalls.md)
+- [Each wake doubled the pause before a phone asked for a token again](each-wake-doubles-the-tokens-pause.md)
+- [A request to `homing.photos` made the relay pass over an event](follower-makes-the-relay-skip-an-event.md)
+- [A full disk was called a missing permission](full-disk-is-called-a-missing-permission.md)
+- [A hung HTTP/2 connection to the login service kept a withdrawn JWT key valid](hung-login-node-keeps-a-withdrawn-key.md)
+- [The phones' test of restarts closed a session whose backend had only paused](phone-test-closes-a-session-that-only-paused.md)
+- [The phones' tests killed a backend that did not have the session](phone-test-kills-the-wrong-backend.md)
+- [The steps `phone` and `dispatch` failed on a disk that stalled](phone-test-meets-a-stalled-disk.md)
+- [Parts of the phones' tests assumed that no thread stands still](phone-tests-assume-that-nothing-stalls.md)
+- [The phones' tests did not expect a paused backend to cost a session](phone-tests-miss-a-second-session.md)
+- [The phones' test of a WebSocket did not answer NATS's pings](phone-tests-websocket-ignores-pings.md)
+- [A server with only a retired fleet secret passed for the fleet](retired-secret-still-poses-as-the-fleet.md)
+- [One silent address of the login service kept a withdrawn JWT key valid](silent-login-address-keeps-a-withdrawn-key.md)
+- [A photo that came while the ledger's clock was slow was erased by the next deletion](slow-clock-dates-a-receipt-for-deletion.md)
+- [A sound ledger was said to skip its standby](sound-ledger-is-said-to-skip-its-standby.md)
+- [A stalled ledger made a backend with a wrong NATS password ready](stalled-ledger-passes-a-wrong-nats-password.md)
+- [A backend that a test had just stopped still answered](stopped-backend-answers-a-test.md)
+- [A ticket told an onlooker which worker had issued it](ticket-names-its-backend.md)
+- [Two cases assume that no node stands still](two-cases-assume-that-no-node-stands-still.md)
 - [The audit took another handshake's ID for a session's own](audit-takes-another-handshakes-id.md)
 - [A cut-off answer looked whole to an HTTP/1.0 client of a bridge](cut-answer-looks-whole-by-http-1-0.md)
 - [A server called itself ready after its drain had begun](draining-server-is-still-ready.md)

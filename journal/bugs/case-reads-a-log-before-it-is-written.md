@@ -1,5 +1,7 @@
 # A case read a node's log before it was written
 
+Status: fixed
+
 **Found by** a model that froze the nodes' threads one at a time, to trace CI's rare failures.
 
 **How it showed.** With the log's thread frozen for up to 500 ms, `presence-gives-a-dead-session-while-nats-is-cut` broke in 2 runs of 10. It looked for a line whose effect it had just seen.

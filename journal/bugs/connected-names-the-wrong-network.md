@@ -1,5 +1,7 @@
 # The phones' packages said "connected on wifi" of a session on cellular
 
+Status: fixed
+
 **Found by** a model that read the phones' scripts for races, and then forced this one.
 
 **How it showed.** With Wi-Fi silent, the standby's handshake won. The Swift app printed `connected … on wifi`, while `linkState` said cellular. A late answer can have the same effect.

@@ -1,5 +1,7 @@
 # A silent name server kept a withdrawn JWT key valid
 
+Status: fixed
+
 **Found by** a model's test of [the fix for a hung login service](hung-login-node-keeps-a-withdrawn-key.md).
 
 The first of two name servers fell silent, and the login service replaced its key. For a minute every fetch timed out, and the old key's token still got receipts. A kept connection had hidden this for up to 90 s.

@@ -1,5 +1,7 @@
 # A deletion by age erased today's photos if its machine's clock was ahead
 
+Status: fixed
+
 **Found by** a model's test of the operator's tools, on cf46680e.
 
 It breaks P10. `homing photos delete --before 90d` ran with a clock that was a year ahead. It erased three photos that were seconds old, and exited with 0. With such a clock, `--since 2h` selected nothing.

@@ -1,5 +1,7 @@
 # Some of dispatch's tests assumed that no process stands still
 
+Status: fixed
+
 **Found by** models that repeated the step `dispatch` while they paused its processes, and that read its tests. The product did not change.
 
 | Test | The race | The fix |

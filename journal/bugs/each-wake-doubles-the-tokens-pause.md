@@ -1,5 +1,7 @@
 # Each wake doubled the pause before a phone asked for a token again
 
+Status: fixed
+
 **Found by** a model that repeated the phones' `job.py` while it paused its processes.
 
 **How it showed.** The Kotlin app "gave up waiting for the phone's session". It had asked for a token five times within 40 ms, and then waited for 31 s. With an app that was over a second old the wait was 60 s, in 10 runs of 10.

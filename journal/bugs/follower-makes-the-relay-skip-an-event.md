@@ -1,5 +1,7 @@
 # A request to `homing.photos` made the relay pass over an event
 
+Status: fixed
+
 **Found by** a model's test of the connectors, on cf46680e.
 
 It breaks the order of one driver's events, with no fault. While two programs polled `homing.photos` on PostgreSQL, about one event in 700 was held back until traffic stopped, and was then saved out of order.

@@ -1,5 +1,7 @@
 # A full disk was called a missing permission
 
+Status: fixed
+
 **Found by** a model that traced a failure of CI, whose message blamed a permission although root had run it.
 
 **How it showed.** On a disk with no free inode, or under `ulimit -n 20`, a command said that the ledger "denied access", and told root to let the backends' user write it.

@@ -1,5 +1,7 @@
 # A hung HTTP/2 connection to the login service kept a withdrawn JWT key valid
 
+Status: fixed
+
 **Found by** a model's test of the connectors, on cf46680e.
 
 One of the service's machines hung, and its name was turned to another. The service then replaced its key. The old key's token got receipts for 368 s, and the other machine saw no fetch.

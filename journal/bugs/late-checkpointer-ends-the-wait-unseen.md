@@ -1,5 +1,7 @@
 # A late checkpointer ends the wait for the standby, unseen
 
+Status: open
+
 **Open.** cf46680e's proof has the same hole.
 
 **Found by** a model's second reading of [the proof that commits wait](../proving-that-commits-wait.md).

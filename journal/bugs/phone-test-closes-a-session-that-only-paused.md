@@ -1,5 +1,7 @@
 # The phones' test of restarts closed a session whose backend had only paused
 
+Status: fixed
+
 **Found by** a model that repeated `restarts.py` while it froze the backends' workers for up to 800 ms.
 
 **How it showed.** "3 requests failed", in 4 runs of 12. Freezes of any thread had not shown it in 44 runs, since few of them met a worker.

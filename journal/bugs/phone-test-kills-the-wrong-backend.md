@@ -1,5 +1,7 @@
 # The phones' tests killed a backend that did not have the session
 
+Status: fixed
+
 **Found by** a model that repeated `services.py`, after the step `phone` had failed in three runs of CI.
 
 **How it showed.** The Kotlin app never said `held SocketException`, and the script gave up after 60 s. That came in none of 40 plain runs, and in 2 of 15 while processes were held up for as long as 1.2 s.

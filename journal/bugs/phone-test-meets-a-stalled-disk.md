@@ -1,5 +1,7 @@
 # The steps `phone` and `dispatch` failed on a disk that stalled
 
+Status: fixed
+
 **Found by** a model that repeated both steps beside builds on one disk.
 
 **How it showed.** `kills.py` said "the phone sent 1.83 times its photo", in 2 runs of 9. Two of dispatch's tests got "ledger.sqlite gave no answer in 5s" from `homing check`.

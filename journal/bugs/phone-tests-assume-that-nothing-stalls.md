@@ -1,5 +1,7 @@
 # Parts of the phones' tests assumed that no thread stands still
 
+Status: fixed
+
 **Found by** a model that read the scripts of the step `phone` for races. The product did not change.
 
 | Script | The race | The fix |

@@ -1,5 +1,7 @@
 # The phones' tests did not expect a paused backend to cost a session
 
+Status: fixed
+
 **Found by** a model that repeated the scripts while it froze the backends' workers for up to 800 ms.
 
 **How it showed.** `android.py` failed 8 runs of 19. It said "the move ended the session", or waited in vain for `moved cellular`. `kills.py` said "the wrong backend was killed" in 2 runs of 7.

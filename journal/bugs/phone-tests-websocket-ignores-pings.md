@@ -1,5 +1,7 @@
 # The phones' test of a WebSocket did not answer NATS's pings
 
+Status: fixed
+
 **Found by** a model that repeated `services.py` on overloaded cores.
 
 **How it showed.** The Kotlin script said "these clients have stopped: ['websocket']".

@@ -1,5 +1,7 @@
 # A server with only a retired fleet secret passed for the fleet
 
+Status: fixed
+
 **Found by** a model's test of the operator's tools, on cf46680e.
 
 The secret was replaced by the runbook, which says that the old one is then worthless. Another fleet, with that secret and a certificate that the phone did not trust, took the phone's packets. It got the token and a photo, and the phone took its receipt.

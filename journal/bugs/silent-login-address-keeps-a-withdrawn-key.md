@@ -1,5 +1,7 @@
 # One silent address of the login service kept a withdrawn JWT key valid
 
+Status: fixed
+
 **Found by** a model's test of the connectors, on cf46680e.
 
 The service's name had two addresses, and the first machine was lost in silence. The service then replaced its key. After 380 s the old key's token still got a receipt, and the new key's got no session.

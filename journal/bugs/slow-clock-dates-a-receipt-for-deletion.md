@@ -1,5 +1,7 @@
 # A photo that came while the ledger's clock was slow was erased by the next deletion
 
+Status: fixed
+
 **Found by** a model's test of the operator's tools, on cf46680e.
 
 It breaks P10. A backend with a folder's own ledger restarted a year slow, and gave a receipt. The clock was set, and `delete --before 90d` erased that photo seconds later.

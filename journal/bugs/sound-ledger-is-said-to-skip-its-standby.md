@@ -1,5 +1,7 @@
 # A sound ledger was said to skip its standby
 
+Status: fixed
+
 **Found by** a model that traced CI's rare failures.
 
 **How it showed.** A command said that the primary "names a standby, but its commits do not wait for one yet", when they did. Any case with a standby could fail so, most often with its files in memory and its cores shared.

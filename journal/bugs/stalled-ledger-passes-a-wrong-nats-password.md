@@ -1,5 +1,7 @@
 # A stalled ledger made a backend with a wrong NATS password ready
 
+Status: fixed
+
 **Found by** a model that ran the step `dispatch` on a disk that stalled.
 
 **How it showed.** `a_wrong_password_passes_neither_check_nor_the_gate_of_a_rolling_restart` failed in 4 runs of 4 on a disk that stood still for 12 s in every 32, and in 10 of 40 with syncs held for 2.5 s in every 7.

@@ -1,5 +1,7 @@
 # A backend that a test had just stopped still answered
 
+Status: fixed
+
 **Found by** a model that repeated the step `dispatch` on busy cores.
 
 **How it showed.** `a_topic_reaches_its_members_once_and_names_those_who_have_not_read_it` got a whole answer with one backend stopped, in 8 runs of 60 with no other provocation.

@@ -1,5 +1,7 @@
 # A ticket told an onlooker which worker had issued it
 
+Status: fixed
+
 **Found by** a model's test of the core, on cf46680e.
 
 It breaks the threat model, by which an onlooker cannot learn a phone's backend. A client shows its ticket in the clear. Bytes 9 to 19 of the tickets sorted all of 30 phones by their last backend, and byte 8 counted that worker's handshakes.

@@ -1,5 +1,7 @@
 # Two cases assume that no node stands still
 
+Status: fixed
+
 **Not cured.** Neither is known to have failed so without provocation.
 
 **Found by** a model that played the cases which are new or changed since cf46680e, while it froze one thread at a time for up to 300 to 500 ms. These two failed once each, in about 780 runs.
