@@ -79,3 +79,15 @@ It failed with its words twice in two runs, with the same count of 176, and its 
 
 The cure of the cut link's count was read too. Its limit is the same, it still needs a true loss in each try, and it drops only packets that were acknowledged or that no later acknowledgement has passed.
 Afterwards that case, `cut-off-balancer-lingers`, `a-flood-through-a-bridge-is-shed` and `far-phone-dials-a-bridge-at-each-start` each passed 40 tries of 40.
+
+## Shaking the Rust tests
+
+`rig/shake` has since taken the place of `stall.c`. About 570 Rust tests, among them all on real sockets or processes that `cargo test` runs, were each played alone under it, 20 times or as often as a minute allowed. The slowest got 5 runs.
+Freezing any thread showed little, since most threads sleep: `direct_return_bypasses_the_balancer` failed 0 runs of 20. With `--busy` it failed 8, and two bugs of the product showed. After the cures, eight whole test programs passed 122 runs of 122 with 32 threads under stalls.
+
+These were left as they are:
+
+- Ten tests that move much data reach their 30 s while threads are frozen nearly all the time, and pass 20 of 20 at `--gap 300`.
+- `no_reply_holds_a_live_token_…` was stopped at 200 s in 4 runs of 22, with no failed assertion. It makes thousands of round trips in step, so that is probably slowness. It was not traced.
+- The test of a cordoned backend has [two gaps](bugs/tests-count-a-balancers-own-packets.md).
+- A move in the phones' scripts can still fail by a pause that draws no doubt, or that meets all three of its scenes.
