@@ -5,6 +5,8 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
+- [`import` can drop a withdrawal of a JWT key, or bring back an undone one](given-up-move-brings-back-a-withdrawal.md)
+- [Just after an import, a slow clock still dates a new photo for deletion](slow-clock-after-an-import-loses-a-photo.md)
 - [A late checkpointer ends the wait for the standby, unseen](late-checkpointer-ends-the-wait-unseen.md)
 - [No key can be withdrawn while a later part of the ledger is away](absent-part-stops-a-keys-withdrawal.md)
 - [A backup that overlaps a deletion restores one driver's erased photos as another's](backup-during-a-deletion-swaps-drivers-photos.md)

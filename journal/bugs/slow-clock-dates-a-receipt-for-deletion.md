@@ -1,6 +1,6 @@
 # A photo that came while the ledger's clock was slow was erased by the next deletion
 
-Status: fixed
+Status: fixed, but for [a slow clock just after an import](slow-clock-after-an-import-loses-a-photo.md)
 
 **Found by** a model's test of the operator's tools, on cf46680e.
 
