@@ -29,6 +29,11 @@ A test may set its scene again when it sees a stall, if its old assertion stays 
 | `job.py` no longer demands that the first session begins on Wi-Fi | Weaker alone, but the old line tested an event that named the wrong network | Read | Nothing. `a_stream_follows_the_most_preferred_network` demands it where there is no standby. |
 | The phones' choice of the backend to kill, the time since the fleet was heard, the long poll and the WebSocket's pings | As strict | Read | Nothing |
 | The case of a repeated `DELETE` demands a 502, and that of a bridge's wrong pool dials more often | As strict | Read | Nothing |
+| Three tests of dispatch wait until a paused backend has stopped | As strict | Read | Nothing |
+| The simulator's checkers hear of a fault before it is dealt | As strict. Each fault's time is the same. | Read | Nothing |
+| New cases of tickets, login machines, the standby's proof and a wrong migration share helpers | As strict | Read | Nothing |
+| The new tests of a slow clock no longer demand the order of a listing, or dates that always rise | Looser, since the fix now lets two receipts have one date. Which photos remain is demanded as before. | Read | Nothing |
+| The new case of an early answer announces its trailers | Trailers that are not announced passed with the first fix, and fail with the second. | Read | They have a case of their own, which is expected to fail. |
 
 A scene that is set again still hides a fault that is rare and brings a doubt with it.
 
