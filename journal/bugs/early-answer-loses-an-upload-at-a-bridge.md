@@ -1,6 +1,6 @@
 # A bridge lost an HTTP/1.1 upload that its service had accepted early
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model's test of web clients. No release had it.
 
@@ -8,11 +8,13 @@ Status: partly fixed
 
 **Cause.** The bridge finished its stream only when hyper ended the body. Once the answer is complete, hyper goes from a body's last bytes straight to the next request, and later ends the body with an error. The same holds for a chunked body with trailers.
 
-**Fix.** A body with a length is whole when that many bytes have come. A chunked body's trailers cannot be seen until hyper ends it, so the answer to a request that announces them says `Connection: close`, which makes hyper do that. It costs such a client a new connection.
+Some clients also give up an upload once they have a whole answer, as curl does by HTTP/1.0 or with `Expect: 100-continue`.
 
-**What failed.** The first fix closed after any early answer to a chunked upload. A model's test of it showed that curl then stops sending, and still succeeds, so that lost uploads which had arrived before.
+**Fix.** The end of a successful HTTP/1 answer waits for the end of its upload (`web/early.rs`). Its head and body leave at once, without their length, so that only the last chunk waits. A 204 has no body, so its head waits.
+A client that sends nothing for 5 s may be waiting for the whole answer, and gets it. If an answer does end first, a chunked upload is its connection's last, which makes hyper end it. A body with a length is whole when that many bytes have come.
 
-**What stays.** Trailers that were not announced still cost the service the body's end. Some clients also give up an upload once they have a whole answer: curl by HTTP/1.0 or with `Expect: 100-continue`, and Node's `pipe`. The service then sees a cut.
-Holding back the end of a successful answer until the upload has ended should cure all of these. It was not tried, and it would stall a client that waits for the whole answer before it sends more.
+**Cost.** A client that waits for the whole answer before it sends the rest waits 5 s longer. An early answer loses its `Content-Length`. A client that pauses for 5 s and then gives up at the answer still cuts its upload, as it would with no bridge.
 
-**Test.** `early-answer-loses-an-upload-at-a-bridge`, and the expected failure `early-answer-loses-an-upload-with-surprise-trailers`.
+**What failed.** The first fix closed after any early answer to a chunked upload. A model's test of it showed that curl then stops sending, and still succeeds, so that lost uploads which had arrived before. The second closed only if trailers were announced, and lost the end of any others.
+
+**Tests.** `early-answer-loses-an-upload-at-a-bridge`, and the three cases beside it.

@@ -281,6 +281,11 @@ impl Client {
         sockets.spawn_local(socket);
     }
 
+    /// Makes the request that is under way the connection's last.
+    pub fn take_no_more(&self) {
+        self.leave.notify_one();
+    }
+
     pub fn end(&self, ending: Ending) {
         _ = self.ending.set(ending);
     }
@@ -333,7 +338,7 @@ impl Client {
             || leaving == Leaving::All
             || (leaving == Leaving::Told && self.is_http2)
         {
-            self.leave.notify_one();
+            self.take_no_more();
         }
         if idle >= patience + FAREWELL {
             self.end(Ending::Silent);

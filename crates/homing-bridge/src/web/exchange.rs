@@ -13,12 +13,13 @@ use homing_fleet::Time;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::upgrade::OnUpgrade;
-use hyper::{Request, Response, StatusCode};
+use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::task::spawn_local;
 
 use super::client::Client;
+use super::early::{Hold, Overtaken};
 use super::heads::{self, Head, Upgrade};
 use super::link::{Cut, DATA, HEADERS, Part, Reader, Writer};
 use super::socket::LINGER;
@@ -32,7 +33,12 @@ const MESSAGE_BYTES: usize = 16 << 10;
 
 /// A response's body.
 #[derive(Default)]
-pub(super) struct Answer(Option<(Reader, Rc<Client>)>);
+pub(super) struct Answer {
+    source: Option<(Reader, Rc<Client>)>,
+    hold: Option<Hold>,
+    /// Its trailers, while they wait for the hold.
+    trailers: Option<Part>,
+}
 
 type Upload = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -66,7 +72,6 @@ async fn ask(
     body: Incoming,
 ) -> Result<Response<Answer>, StatusCode> {
     let address = client.address_of(&request.headers)?;
-    let has_trailers = !client.is_http2 && request.headers.contains_key(header::TRAILER);
     // They would count twice while the request waits.
     request.headers = HeaderMap::new();
     let has_body = head.upgrade.is_none() && !body.is_end_stream();
@@ -76,7 +81,7 @@ async fn ask(
     let mut unread = (has_body || head.upgrade.is_some())
         .then(|| client.pass_upload(0, body.size_hint().exact().filter(|_| has_body)));
     let (mut body, mut tries) = (has_body.then_some(body), 1..TRIES);
-    let (mut response, reader, writer) = loop {
+    let ((mut response, overtaken), reader, writer) = loop {
         let (mut writer, mut reader) = client.open(address, may_repeat).await?;
         writer.link.note(|it| {
             it.held_bytes = head.block.len();
@@ -95,7 +100,7 @@ async fn ask(
                     Some(_) => kept = Some(writer),
                     None => writer.finish(),
                 }
-                final_head(&mut reader, || {}).await
+                final_head(&mut reader, || {}).await.map(|it| (it, None))
             }
         };
         let is_rejected = answer
@@ -125,11 +130,10 @@ async fn ask(
             Err(_) => return Err(StatusCode::BAD_GATEWAY),
         }
     };
-    // Hyper ends a body whose trailers follow its answer only if no further request may come. Other
-    // uploads keep their connection, since some clients stop sending when they are told that it closes.
-    if has_trailers && head.upgrade.is_none() {
-        (response.headers_mut()).insert(header::CONNECTION, HeaderValue::from_static("close"));
-    }
+    let hold = match overtaken {
+        Some(upload) => (upload.hold(&mut response, request.method == Method::HEAD)).await,
+        None => None,
+    };
     let is_event_stream = (response.headers().get(header::CONTENT_TYPE))
         .is_some_and(|it| it.as_bytes().starts_with(b"text/event-stream"));
     reader.link.note(|it| {
@@ -153,7 +157,7 @@ async fn ask(
             }
             client.adopt(carry(client.clone(), upgraded, writer, reader));
         }
-        _ => *response.body_mut() = Answer(Some((reader, client.clone()))),
+        _ => *response.body_mut() = Answer::new(reader, client, hold),
     }
     Ok(response)
 }
@@ -164,7 +168,8 @@ async fn answer_to(
     reader: &mut Reader,
     (writer, body): (Writer, Incoming),
     expects_100: bool,
-) -> Result<Response<Answer>, Cut> {
+) -> Result<(Response<Answer>, Option<Overtaken>), Cut> {
+    let (link, is_chunked) = (writer.link.clone(), body.size_hint().exact().is_none());
     let mut upload: Option<Upload> = Some(Box::pin(upload(client.clone(), writer, body)));
     // Hyper sends its own 100 as soon as the body is asked for.
     let is_wanted = std::cell::Cell::new(!expects_100);
@@ -185,10 +190,15 @@ async fn answer_to(
     {
         upload = None;
     }
-    if let Some(upload) = upload {
-        spawn_local(upload);
-    }
-    Ok(response)
+    let task = upload.map(spawn_local).filter(|_| !client.is_http2);
+    let overtaken = task.map(|task| Overtaken {
+        client: client.clone(),
+        link,
+        task,
+        is_chunked,
+        is_wanted: is_wanted.get(),
+    });
+    Ok((response, overtaken))
 }
 
 async fn final_head(reader: &mut Reader, on_100: impl Fn()) -> Result<Response<Answer>, Cut> {
@@ -269,7 +279,7 @@ async fn carry(client: Rc<Client>, upgraded: OnUpgrade, mut writer: Writer, read
             }
         }
     };
-    let mut answer = Answer(Some((reader, client.clone())));
+    let mut answer = Answer::new(reader, &client, None);
     let mut down = pin!(async {
         while let Some(frame) = poll_fn(|cx| Pin::new(&mut answer).poll_frame(cx)).await {
             to.write_all(&frame?.into_data().unwrap_or_default())
@@ -288,6 +298,16 @@ async fn carry(client: Rc<Client>, upgraded: OnUpgrade, mut writer: Writer, read
     }
 }
 
+impl Answer {
+    fn new(reader: Reader, client: &Rc<Client>, hold: Option<Hold>) -> Self {
+        Self {
+            source: Some((reader, client.clone())),
+            hold,
+            trailers: None,
+        }
+    }
+}
+
 impl Body for Answer {
     type Data = Bytes;
     type Error = io::Error;
@@ -296,10 +316,21 @@ impl Body for Answer {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let Some((reader, client)) = &mut self.0 else {
+        let this = &mut *self;
+        let Some((reader, client)) = &mut this.source else {
             return Poll::Ready(None);
         };
-        let part = reader.poll(cx);
+        let mut part = match this.trailers.take() {
+            None => reader.poll(cx),
+            trailers => Poll::Ready(Ok(trailers)),
+        };
+        if let Poll::Ready(Ok(last @ (None | Some(Part::Fields(_))))) = &mut part {
+            this.hold.take_if(|it| it.as_mut().poll(cx).is_ready());
+            if this.hold.is_some() {
+                this.trailers = last.take();
+                part = Poll::Pending;
+            }
+        }
         let since = part.is_ready().then(|| client.now());
         reader
             .link
@@ -314,6 +345,6 @@ impl Body for Answer {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.as_ref().is_none_or(|(reader, _)| reader.has_ended())
+        self.hold.is_none() && (self.source.as_ref()).is_none_or(|(it, _)| it.has_ended())
     }
 }

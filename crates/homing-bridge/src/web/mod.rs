@@ -5,6 +5,7 @@
 //! for nothing new. See `journal/web-clients-on-tcp.md`.
 
 mod client;
+mod early;
 mod exchange;
 mod heads;
 mod link;

@@ -1,6 +1,8 @@
 """A service that answers first and reads on gets the whole upload, by HTTP/1.1 too."""
 
 from functools import partial
+from http.client import HTTPResponse
+from pathlib import Path
 
 from faults.cases.rules.web.requests import has_seen
 from faults.kit import web
@@ -12,8 +14,15 @@ TRAILERS = CHUNK + b"0\r\nSum: 0\r\n\r\n"
 
 
 class Accepting(Service):
+    def handle_expect_100(self) -> bool:
+        return True
+
     def do_POST(self) -> None:
-        self.wfile.write(b"HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+        """Its 100 and its answer leave together."""
+        go_on = b"HTTP/1.1 100 Continue\r\n\r\n" * ("expect" in self.headers)
+        status = 204 if self.path == "/no-content" else 202
+        answer = b"HTTP/1.1 %d Yes\r\nContent-Length: 0\r\n\r\n" % status
+        self.wfile.write(go_on + answer)
         self.seen.append(f"{len(self.body())} at {self.path}")
 
 
@@ -47,3 +56,37 @@ def early_answer_loses_an_upload_with_surprise_trailers(control: bool) -> None:
     """Trailers that were not announced follow the answer. In the control they were announced."""
     site = web.Site({"http3.identity": "none"}, Accepting)
     upload(site, "/trailers", [CHUNKED, *["Trailer: Sum"] * control], CHUNK, TRAILERS)
+
+
+@case()
+def early_answer_stops_curls_upload_at_a_bridge(control: bool) -> None:
+    """curl gives up an upload once it has a whole answer. In the control a short upload leaves with its head."""
+    site = web.Site({"http3.identity": "none"}, Accepting)
+    size = 8 if control else 1_000_000
+    Path("upload").write_bytes(bytes(size))
+    slowly = "--limit-rate", "500K", "--data-binary", "@upload"
+    for path, *options in [
+        ("/old", "--http1.0"),
+        ("/no-content", "--http1.0"),
+        ("/asked", "--http1.1", "-H", "Expect:" if control else "Expect: 100-continue"),
+    ]:
+        answer = site.curl(*slowly, *options, web.ORIGIN + path)
+        expect(answer.status in (202, 204), f"curl gets {answer} for {path}")
+        expect_soon(partial(has_seen, f"{size} at {path}"), f"the body of {path}", 30)
+
+
+@case()
+def upload_goes_on_after_its_whole_answer_at_a_bridge(control: bool) -> None:
+    """A client sends the rest only once it has all of the answer. In the control it asks for no 100, and has no trailers."""
+    site = web.Site({"http3.identity": "none"}, Accepting)
+    asking = ["Expect: 100-continue"] * (not control)
+    for path in "/accepted", "/no-content":
+        with site.tls() as link:
+            link.sendall(head(f"POST {path}", [CHUNKED, *asking]))
+            expect(control or " 100 " in read_head(link), "the answer passes its 100")
+            link.sendall(CHUNK)
+            with HTTPResponse(link) as answer:
+                answer.begin()
+                expect(answer.status in (202, 204) and not answer.read(), "no answer")
+            link.sendall(CHUNK + b"0\r\n\r\n" if control else TRAILERS)
+            expect_soon(partial(has_seen, f"8 at {path}"), f"the body of {path}", 30)
