@@ -30,6 +30,8 @@ TIMES = [
     "Idle",
     "Queued",
 ]
+PERCENTILES = ["p50", "p99", "p999"]
+NO_PART = {"mean_ms": 0, "largest_in": 0}
 STEP = 0.1
 # A machine has finished a ramp or a recovery when this share of its phones have.
 NEARLY_ALL = 0.999
@@ -202,10 +204,70 @@ def request_rows(report: Json) -> Iterable[list[object]]:
         ("Reconnection", report["reconnect_ms"]),
         ("The simulator's own lateness", report["offered"]["lateness_ms"]),
     ]:
-        times = (
-            "never" if it[p] >= 1e9 else f"{it[p]:,.0f}" for p in ["p50", "p99", "p999"]
-        )
+        times = ("never" if it[p] >= 1e9 else f"{it[p]:,.0f}" for p in PERCENTILES)
         yield [name, f"{it['count']:,}", *times]
+
+
+def update_rows(bands: list[Json]) -> Iterable[list[object]]:
+    """Each cause's mean in each band, and the share of its updates whose largest part that was."""
+    slowest = bands[2]["causes"]
+    causes = {cause for it in bands for cause in it["causes"]}
+    for cause in sorted(causes, key=lambda it: -slowest.get(it, NO_PART)["mean_ms"]):
+        parts = (it["causes"].get(cause, NO_PART) for it in bands)
+        yield [
+            cause,
+            *(f"{it['mean_ms']:,.0f} ({it['largest_in']:.0%})" for it in parts),
+        ]
+    for name, key in [
+        ("**The whole wait**", "mean_ms"),
+        ("How many", "count"),
+        ("The least of them", "least_ms"),
+        ("A bare probe on the same hops, one way", "bare_one_way_mean_ms"),
+        ("The same, there and back", "bare_round_trip_mean_ms"),
+    ]:
+        yield [name, *(f"{it[key]:,.0f}" for it in bands)]
+    yield ["Never read on their session", *(f"{it['unread']:.1%}" for it in bands)]
+    worst = (sum(share for _, share in it["worst_machines"]) for it in bands)
+    yield ["From the five worst backends' machines", *(f"{it:.0%}" for it in worst)]
+
+
+def breach_rows(breaches: Json) -> Iterable[list[object]]:
+    for promise, its in breaches.items():
+        yield [promise, "**All**", *(f"{its[it]:,}" for it in ["raw", "excused"])]
+        for cause, it in sorted(its["causes"].items(), key=lambda it: -it[1]["count"]):
+            yield ["", cause, f"{it['count']:,}", "Yes" if it["is_excused"] else "No"]
+
+
+def print_inquest(report: Json) -> None:
+    inquest = report["inquest"]
+    updates = inquest["updates"]
+    table(
+        ["Updates' mean ms (largest in)", "All", "Slowest 1%", "0.1%", "Session ended"],
+        update_rows([*updates["bands"], updates["stranded"]]),
+    )
+    waits = [
+        ("Update", report["update_delay_ms"]),
+        ("A bare probe on its hops, one way", updates["bare_one_way_ms"]),
+        ("The same, there and back", updates["bare_round_trip_ms"]),
+    ]
+    table(
+        ["Wait", "p50, ms", "p99", "p99.9"],
+        ([name, *(f"{it[p]:,.0f}" for p in PERCENTILES)] for name, it in waits),
+    )
+    table(["Promise", "Cause", "Breaches", "Excused"], breach_rows(inquest["breaches"]))
+    dropped = Counter(inquest["dropped"]).most_common()
+    table(["Dropped by", "Packets"], ([name, f"{it:,}"] for name, it in dropped))
+    table(
+        ["Nodes", "Mean", "Most"],
+        (
+            [name, f"{sum(its) / len(its):.1f}", max(its)]
+            for name, its in [
+                ("Backends that were full", inquest["full_backends"]),
+                ("Balancers that slowed watches", inquest["slowing_balancers"]),
+            ]
+            if its
+        ),
+    )
 
 
 def main(report_file: str, scenario_file: str | None = None) -> None:
@@ -215,7 +277,11 @@ def main(report_file: str, scenario_file: str | None = None) -> None:
         report = json.load(file)
     usual = Path(__file__).resolve().parents[2] / "scenarios/pelican.toml"
     scenario = tomllib.loads(Path(scenario_file or usual).read_text())
+    if report.get("inquest"):
+        print_inquest(report)
     machines = report["machines"]
+    if not machines:
+        return
     every = phases(scenario, machines)
     table(
         [

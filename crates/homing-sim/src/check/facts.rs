@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::evidence::{Exit, millis};
+
 /// One connection of one phone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SessionId {
@@ -134,12 +136,24 @@ pub struct Note {
     pub(super) has_probe: bool,
     /// From a phone: it is the first, or among the first, to carry a ping.
     pub(super) has_ping: bool,
+    /// From the fleet: its way, and the bytes that it carries of the updates' stream.
+    pub(super) way: u16,
+    pub(super) updates: Option<(u32, u32)>,
     /// From the fleet: where it was sent.
     pub(super) to: Option<SocketAddrV4>,
     /// From the fleet: it may hold challenges or IDs, so it is read again if it arrives.
     pub(super) read_on_arrival: bool,
     /// From the fleet: no session's key opens it. Such a doubt or reset brings no IDs, so it is no answer.
     pub(crate) is_stateless: bool,
+}
+
+impl Note {
+    pub(super) fn exit(&self) -> Exit {
+        Exit {
+            at: millis(self.sent),
+            by: self.way,
+        }
+    }
 }
 
 impl fmt::Display for Node {

@@ -21,6 +21,7 @@
 
 mod addresses;
 mod distribution;
+pub mod evidence;
 mod facts;
 mod faults;
 mod flow;
@@ -38,10 +39,12 @@ pub mod results;
 mod session;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod twins;
 mod updates;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -61,6 +64,7 @@ pub use wire::{Decrypt, Keys};
 
 use crate::scenario::{GroupId, MoveKind};
 use addresses::Addresses;
+use evidence::{Hindrance, Journey, millis};
 use faults::FaultLog;
 use handover::{Handover, Outcome};
 use ids::Ids;
@@ -102,6 +106,14 @@ pub struct Judge {
     pings_awaited: usize,
     last_told_full: Option<Duration>,
     crossings: Option<Vec<Crossing>>,
+    /// The way by which datagrams are leaving the fleet.
+    way: u16,
+    /// When a phone was last given a packet with updates, and its note.
+    last_delivery: (Duration, Note),
+    /// By phone, the updates that wait for it to have a session.
+    stranded: BTreeMap<u32, Vec<Journey>>,
+    /// That of the simulator's latest action.
+    lateness: Duration,
     /// Where datagrams are decrypted.
     scratch: Vec<u8>,
 }
@@ -223,6 +235,7 @@ impl Judge {
 
     /// A phone finished a handshake with the backend of this number.
     pub fn session_started(&mut self, at: Duration, id: SessionId, owner: u32) {
+        self.end_stranding(at, id.phone);
         let phone = &mut self.phones[id.phone as usize];
         phone.open(at, id.serial, self.shallow_pool);
         if let Some(since) = phone.dialling_since.take() {
@@ -335,6 +348,7 @@ impl Judge {
         let Some((session, Some(handover))) = phone.watch(id.serial) else {
             return;
         };
+        session.trail.now_awaits(millis(at), Hindrance::Moving);
         handover.may_lack_ids |= session.may_lack_ids();
         if let Some(flow) = &mut session.flow {
             flow.on_move(at, path);
@@ -392,6 +406,8 @@ impl Judge {
                 true => Outcome::Echoed,
                 false => Outcome::EchoedOnLater,
             };
+            (phone.sessions.iter_mut())
+                .for_each(|it| it.trail.now_awaits(millis(at), Hindrance::Moved));
             phone.end_handover(at, outcome, &self.faults, &mut self.results);
         }
     }
@@ -534,7 +550,8 @@ impl Judge {
 
     /// The simulator did something else that fell `due`, such as delivering a datagram.
     pub fn ran(&mut self, at: Duration, due: Duration) {
-        self.results.lateness.record(at.saturating_sub(due));
+        self.lateness = at.saturating_sub(due);
+        self.results.lateness.record(self.lateness);
     }
 
     /// What has been found so far, for showing progress. It leaves out the IDs.
@@ -544,6 +561,9 @@ impl Judge {
 
     /// Ends the run.
     pub fn finish(mut self, at: Duration) -> Results {
+        while let Some(&phone) = self.stranded.keys().next() {
+            self.end_stranding(at, phone);
+        }
         for phone in &mut self.phones {
             phone.end_handover(at, Outcome::RunEnded, &self.faults, &mut self.results);
             self.results.untimed_moves += u64::from(phone.moving.is_some());

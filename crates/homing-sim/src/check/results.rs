@@ -7,6 +7,7 @@ use std::time::Duration;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
+use super::evidence::Evidence;
 use super::{Distribution, GroupResults, Load, Timed};
 use crate::scenario::GroupId;
 
@@ -93,6 +94,8 @@ pub struct Results {
     /// For an engine that has asked for them, until it takes them.
     #[serde(skip)]
     pub(super) timed: Option<Vec<Timed>>,
+    #[serde(skip)]
+    pub(super) evidence: Option<Vec<Evidence>>,
     pub groups: Vec<GroupResults>,
     pub ping_met_fault: Distribution,
     /// From a handover's start until the phone reads an update that was written after it.

@@ -5,10 +5,12 @@ use std::net::SocketAddrV4;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::evidence::{Evidence, Journey, LateClose, Question, millis};
 use super::faults::FaultLog;
 use super::flow::Flow;
 use super::gaps::{ALLOWANCE, Gap, Reach};
 use super::ids::SessionIds;
+use super::trail::Trail;
 use super::updates::Backlog;
 use super::{Ending, Fault, Loss, Millis, Node, Promise, Results, SILENT_PATHS_SURVIVED};
 
@@ -48,6 +50,7 @@ pub(super) struct Session {
     pub validated: bool,
     pub next_update: u64,
     pub backlog: Backlog,
+    pub trail: Trail,
     pub flow: Option<Box<Flow>>,
     /// One more than the highest number of the owner's packets that left the fleet.
     pub next_packet: u64,
@@ -135,6 +138,7 @@ impl Session {
             validated: false,
             next_update: 0,
             backlog: Backlog::default(),
+            trail: Trail::default(),
             flow: None,
             next_packet: 0,
             newest_arrived: None,
@@ -209,7 +213,13 @@ impl Session {
     }
 
     /// A packet that asks for an answer was given to a balancer.
-    pub fn question_arrived(&mut self, at: Duration, faults: &FaultLog, results: &mut Results) {
+    pub fn question_arrived(
+        &mut self,
+        at: Duration,
+        question: Question,
+        faults: &FaultLog,
+        results: &mut Results,
+    ) {
         let (Some(owner), Some(balancer)) = (self.owner, self.balancer) else {
             self.ignored = None;
             return;
@@ -223,11 +233,29 @@ impl Session {
             || replies_met_a_fault(balancer, faults, since, at);
         let black_hole = count >= IGNORED.0;
         self.ignored = (!excused && !black_hole).then_some((count + 1, at));
+        if !excused && black_hole {
+            results.submit(self.trail.fell_silent(millis(at), self.phone, owner));
+        } else if !excused {
+            self.trail.asked(count as usize, question);
+        }
         if !excused {
             results.check(Promise::P4, at, !black_hole, || {
                 format!("{self}: {count} packets in a row drew no answer, the last at {since:.3?}; this one went through {}", Node::Balancer(balancer))
             });
         }
+    }
+
+    /// What an update has met so far.
+    pub fn journey(&mut self, written: Duration, at: Duration) -> Journey {
+        let mut journey = Journey {
+            phone: self.phone,
+            owner: self.owner.unwrap_or_default(),
+            written: millis(written.min(at)),
+            read: millis(at),
+            ..Journey::default()
+        };
+        self.trail.tell(&mut journey);
+        journey
     }
 
     pub fn on_loss(&mut self, at: Duration, why: Loss) {
@@ -347,6 +375,7 @@ impl Session {
             return;
         };
         results.step(at).sessions_change -= 1;
+        results.submit(self.trail.end(millis(at)));
         let describe = || {
             format!(
                 "{self} ended with {ending:?}, {} after it last heard anything",
@@ -380,6 +409,7 @@ impl Session {
     pub fn judge_survival(&self, at: Duration, faults: &FaultLog, results: &mut Results) {
         if self.owner.is_some() {
             results.verdicts[Promise::P3 as usize].checked += 1;
+            results.submit(self.trail.end(millis(at)));
             self.judge_close(at, false, faults, results);
         }
     }
@@ -420,6 +450,17 @@ impl Session {
         if let Some((since, limit)) = binding
             && (closed || at > since + limit)
         {
+            let late = self.owner.filter(|_| at > since + limit);
+            results.submit(late.map(|owner| {
+                Evidence::LateClose(LateClose {
+                    phone: self.phone,
+                    owner,
+                    balancer: asked.and_then(|it| it.takers.first()?.1),
+                    since: millis(since),
+                    limit: millis(limit),
+                    closed: millis(at),
+                })
+            }));
             results.check(Promise::P2, at, at <= since + limit, || {
                 format!("{}; the limit is {}", describe(since), Millis(limit))
             });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::evidence::{Evidence, Journey, millis};
 use super::handover::ALLOWANCE;
 use super::{Judge, Millis, Node, Promise, SessionId};
 
@@ -49,6 +50,14 @@ impl Judge {
         let Some((session, _)) = phone.watch(id.serial) else {
             return;
         };
+        let (delivered, note) = self.last_delivery;
+        let journey = Journey {
+            last: (delivered == at && note.session == Some(id)).then(|| note.exit()),
+            lateness: millis(self.lateness),
+            ..session.journey(wait.written, at)
+        };
+        self.results.submit([Evidence::Update(journey.clone())]);
+
         let backlog = &mut session.backlog;
         if wait.written >= backlog.last_read {
             (backlog.since, backlog.bytes) = (wait.written, 0);
@@ -77,6 +86,7 @@ impl Judge {
         let cold = (COLD_ALLOWANCE + 2 * rtt) * u32::from(wait.standby_is_cold);
         let limit = 3 * rtt + ALLOWANCE + wake + cold;
         let took = at.saturating_sub(wait.written);
+        (self.results).submit((took > limit).then(|| Evidence::LateUpdate(journey, millis(limit))));
         (self.results).check(Promise::P12, wait.written, took <= limit, || {
             let (took, limit) = (Millis(took), Millis(limit));
             format!(

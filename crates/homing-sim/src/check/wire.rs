@@ -6,11 +6,13 @@ use std::time::Duration;
 use homing_courier::protocol::{CONTROL_STREAM, PROBE_STREAM};
 use homing_quic::frame::{Frame, Frames};
 use homing_quic::{Connection, ConnectionId, Direction, Load};
-use homing_route::watch::is_watch;
+use homing_route::watch::{Pace, Watch, is_watch};
 
+use super::evidence::{Hindrance, Question, millis};
 use super::ids::is_long_header;
 use super::session::Asks;
 use super::{Judge, Loss, Node, Note, Origin, Promise, SessionId};
+use crate::scenario::MoveKind;
 
 /// A datagram at least this long holds more than acknowledgements.
 const LONGER_THAN_AN_ACK: usize = 256;
@@ -88,6 +90,9 @@ impl Judge {
             self.results.violate(Promise::P9, at, || {
                 format!("{session} sent ID {reused:?} on paths {first} and {path}")
             });
+        }
+        if let Some(watch) = Watch::read(datagram) {
+            (session.trail).watched(millis(at), watch.pace > Pace::default());
         }
         // A long datagram asks for an answer, whatever can be read of it.
         note.elicits = datagram.len() >= LONGER_THAN_AN_ACK
@@ -237,7 +242,14 @@ impl Judge {
             session.last_failed_balancer = Some(at);
         }
         if note.elicits && !is_overtaken {
-            session.question_arrived(at, &self.faults, &mut self.results);
+            let question = Question {
+                at: millis(at),
+                balancer: balancer.unwrap_or_default(),
+                number: note.number,
+                is_from_new_address: !self.addresses.is_validated(from),
+                ..Question::default()
+            };
+            session.question_arrived(at, question, &self.faults, &mut self.results);
         }
     }
 
@@ -258,6 +270,7 @@ impl Judge {
         let mut note = Note {
             session,
             sent: at,
+            way: self.way,
             to: Some(to),
             read_on_arrival: true,
             is_stateless: !is_long_header(datagram),
@@ -278,6 +291,7 @@ impl Judge {
                 continue;
             };
             session.answered(at, &mut self.faults);
+            (session.trail).answered(note.exit(), number as i64 - session.next_packet as i64);
             if let Some(handover) = &mut handover {
                 handover.left_fleet(at, to);
                 handover.holes.left_fleet(session.next_packet..number);
@@ -289,6 +303,22 @@ impl Judge {
             for frame in frames {
                 if let Frame::Load(Load::Full, _) = frame {
                     self.last_told_full = Some(at);
+                }
+                match frame {
+                    Frame::Ack(ack) => {
+                        (self.results).submit(session.trail.acknowledged(note.exit(), &ack))
+                    }
+                    Frame::Stream {
+                        id: CONTROL_STREAM,
+                        offset,
+                        data,
+                        ..
+                    } => {
+                        let (from, until) = (offset as u32, (offset + data.len() as u64) as u32);
+                        let others = note.updates.unwrap_or((from, until));
+                        note.updates = Some((from.min(others.0), until.max(others.1)));
+                    }
+                    _ => {}
                 }
                 match (frame, &mut session.flow) {
                     (Frame::Load(Load::Busy | Load::Full, _), Some(flow)) => flow.on_hindered(at),
@@ -341,6 +371,7 @@ impl Judge {
             && let Some((session, _)) = self.phones[id.phone as usize].watch(id.serial)
         {
             session.put_off();
+            session.trail.answered(note.exit(), 0);
         }
         self.results.attack.unread_replies +=
             u64::from(account.forged && !is_long_header(datagram));
@@ -378,6 +409,10 @@ impl Judge {
         };
         session.transit.1 = at.saturating_sub(note.sent);
         session.heard(at, note.sent);
+        if let Some((from, until)) = note.updates {
+            session.trail.delivered(note.exit(), from..until);
+            self.last_delivery = (at, note);
+        }
         // An older or a standby path that answers does not make the paths that the phone moves to
         // less silent. Until a move's probe its address is not in use, so a packet came by another.
         let is_on_new_path = handover.map_or(!is_in_gap, |it| it.reached_phone(at, &note));
@@ -433,6 +468,15 @@ impl Judge {
         {
             handover.lost(why, &note);
         }
+        let hindrance = match (why, phone.moving) {
+            (Loss::Held, _) => None,
+            (Loss::Blackout, _) | (Loss::PathGone, Some(MoveKind::Hard)) => {
+                Some(Hindrance::NoCoverage)
+            }
+            (Loss::PathGone, None) if phone.handover.is_some() => Some(Hindrance::Moving),
+            (Loss::PathGone, _) => Some(Hindrance::Unnoticed),
+            _ => Some(Hindrance::Radio),
+        };
         let Some((session, _)) = phone.watch(id.serial) else {
             // A reset does not show which session it is for.
             let Some(to) = note.to.filter(|_| why == Loss::PathGone) else {
@@ -446,6 +490,9 @@ impl Judge {
             }
             return;
         };
+        if let (Some((from, until)), Some(hindrance)) = (note.updates, hindrance) {
+            session.trail.lost(note.exit(), from..until, hindrance);
+        }
         if why != Loss::TooBig {
             session.on_loss(at, why);
         }

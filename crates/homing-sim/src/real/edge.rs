@@ -17,7 +17,8 @@ use super::clock::{Clock, TICK};
 use super::layout::{EDGE_THREADS, Layout};
 use super::link::{self, BATCH, Traffic};
 use super::twins::TWIN_IP;
-use super::weather::{Trouble, Watch};
+use super::ways::STRAIGHT;
+use super::weather::{Watch, Weather, waiting_since};
 use crate::check::Node;
 use crate::world::FIRST_VIRTUAL_IP;
 
@@ -31,6 +32,8 @@ pub struct Edge {
     trunks: Vec<(SocketAddr, Bundle)>,
     /// The public address of each balancer that is on this machine.
     publics: Vec<Option<SocketAddrV4>>,
+    /// The first of them, by which a shard knows the way that a reply came.
+    balancer: u16,
     relay: SocketAddrV4,
     poll: Poll,
     incoming: RecvBatch,
@@ -74,6 +77,8 @@ impl Edge {
                 .map(|trunk| (trunk.into(), Bundle::new(trunk, mtu)))
                 .collect(),
             publics: (0..layout.balancers).map(local).collect(),
+            balancer: ((0..layout.balancers).find(|it| is_here(*it)))
+                .map_or(STRAIGHT, |it| it as u16),
             relay: Layout::relay(host),
             poll,
             incoming: RecvBatch::new(BATCH),
@@ -85,14 +90,16 @@ impl Edge {
     }
 
     /// Carries datagrams until the run stops.
-    pub fn run(mut self, clock: &Clock) -> (Traffic, Vec<Trouble>) {
+    pub fn run(mut self, clock: &Clock) -> (Traffic, Weather) {
         let mut events = Events::with_capacity(self.lanes.len().max(1));
+        let mut polled = Duration::ZERO;
         while !clock.is_stopped() {
             let more = self.unwrap_batch(clock);
+            let before = std::mem::replace(&mut polled, clock.now());
             // An interrupted poll reports nothing, and the next reports it all.
             let _ = self.poll.poll(&mut events, Some(Duration::ZERO));
             for event in &events {
-                while self.wrap_batch(clock.now(), event.token().0 as u16) {}
+                while self.wrap_batch(waiting_since(before, clock.now()), event.token().0 as u16) {}
             }
             let now = clock.now();
             for (_, replies) in &mut self.trunks {
@@ -149,7 +156,7 @@ impl Edge {
         self.incoming.is_full()
     }
 
-    fn wrap_batch(&mut self, now: Duration, shard: u16) -> bool {
+    fn wrap_batch(&mut self, since: Duration, shard: u16) -> bool {
         let lane = &self.lanes[&shard];
         if lane.socket.recv(&mut self.incoming).is_err() {
             return false;
@@ -165,12 +172,12 @@ impl Edge {
                 let entry = Entry {
                     ip,
                     shard,
-                    balancer: 0,
+                    balancer: self.balancer,
                     datagram: reply.bytes,
                 };
                 self.trunks[lane.trunk]
                     .1
-                    .push(now, entry, &mut self.to_shards);
+                    .push(since, entry, &mut self.to_shards);
             }
         }
         self.incoming.is_full()

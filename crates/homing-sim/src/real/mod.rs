@@ -6,13 +6,16 @@
 mod against;
 mod alias;
 mod blame;
+mod breaches;
 mod bridges;
 mod bundle;
+mod casebook;
 mod clock;
 mod conductor;
 mod control;
 mod cost;
 mod delay_line;
+mod delays;
 mod edge;
 mod firewall;
 mod fleet;
@@ -40,6 +43,9 @@ mod tests;
 mod trunk;
 mod trust;
 mod twins;
+mod vitals;
+mod waits;
+mod ways;
 mod weather;
 
 use std::net::Ipv4Addr;
@@ -62,6 +68,7 @@ pub use share::{Share, Verdict, merge};
 
 use self::alias::Aliases;
 use self::bridges::Bridges;
+use self::casebook::Casebook;
 use self::clock::Clock;
 use self::conductor::Conductor;
 use self::edge::Edge;
@@ -197,6 +204,7 @@ impl Plan {
         if self.lossy_fleet {
             shard.judge().expect_loss_in_fleet();
         }
+        shard.judge().keep_evidence();
         let twins = (self.part != Part::Whole).then(|| {
             shard.judge().keep_crossings();
             Twins::new(index)
@@ -211,6 +219,7 @@ impl Plan {
                 aliases,
                 notices,
                 twins,
+                casebook: Casebook::new(index, shards),
             },
             checker,
         ))
@@ -362,6 +371,7 @@ pub fn play(
             .then(|| scope.spawn(|| rotate::rotate(scenario, &install, &group, clock)));
 
         let ended = spawn(scope, "intake", || intake::of_ended(plan, clock));
+        let vitals = spawn(scope, "vitals", || vitals::run(plan, clock));
 
         let mut conductor = Conductor {
             plan,
@@ -388,18 +398,20 @@ pub fn play(
             share.results.merge(played.results);
             share.at_phones += played.traffic;
             share.control.merge(&played.control);
+            share.casebooks.push(played.casebook);
             receipts.extend(played.receipts);
         }
         share.machine.samples = sampler.map(join).transpose()?.unwrap_or_default();
-        share.troubles = sounder.map(join).transpose()?.unwrap_or_default();
-        if let Some((dropped, troubles)) = trunk.map(join).transpose()? {
+        share.vitals = join(vitals)?;
+        share.weather = sounder.map(join).transpose()?.unwrap_or_default();
+        if let Some((dropped, weather)) = trunk.map(join).transpose()? {
             share.at_phones.dropped += dropped;
-            share.troubles.extend(troubles);
+            share.weather.merge(weather);
         }
         for edge in edges {
-            let (traffic, troubles) = join(edge)?;
+            let (traffic, weather) = join(edge)?;
             share.at_edge += traffic;
-            share.troubles.extend(troubles);
+            share.weather.merge(weather);
         }
         share.rotations = operator.map(join).transpose()?.unwrap_or_default();
         anyhow::Ok(())

@@ -1,6 +1,6 @@
 //! What one machine found, and how the shares of many add up to a report.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -9,16 +9,20 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::blame::Blame;
+use super::casebook::Casebook;
 use super::control::Control;
 use super::cost::{RoleUsage, Usage};
 use super::layout::Layout;
 use super::link::Traffic;
-use super::weather::Trouble;
-use crate::check::Results;
-use crate::report::{Cost, FleetResults, LateHandovers, Machine, Report, Rotation};
+use super::vitals::Vitals;
+use super::ways::Ways;
+use super::weather::Weather;
+use super::{breaches, waits};
+use crate::check::{Node, Results};
+use crate::report::{Cost, FleetResults, Inquest, LateHandovers, Machine, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 6\n";
+const FORMAT: &[u8] = b"homing results 7\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {
@@ -27,8 +31,10 @@ pub struct Share {
     pub host: String,
     /// In a run on many machines, this one and all the others.
     pub place: Option<(Ipv4Addr, Layout)>,
-    /// What went wrong on the links that end here.
-    pub troubles: Vec<Trouble>,
+    pub weather: Weather,
+    pub vitals: Vitals,
+    /// One for each shard.
+    pub casebooks: Vec<Casebook>,
     /// The shards that this machine played, and how many the run has.
     pub shards: Vec<u32>,
     pub all_shards: u32,
@@ -119,6 +125,7 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
         notes: notes(&shares),
         late_handovers: late_handovers(scenario, &shares),
         control: is_on_many.then(|| control.figures()),
+        inquest: Some(inquest(&shares)),
         machines: Vec::new(),
     };
     let mut failed = false;
@@ -142,9 +149,57 @@ pub fn merge(title: &str, scenario: &Scenario, mut shares: Vec<Share>) -> anyhow
     })
 }
 
+fn inquest(shares: &[Share]) -> Inquest {
+    let (ways, books) = (
+        Ways::new(shares),
+        shares.iter().flat_map(|it| &it.casebooks),
+    );
+    let books = Vec::from_iter(books);
+    let raw = |promise| {
+        (shares
+            .iter()
+            .map(|it| it.results.verdict(promise).violations))
+        .sum()
+    };
+    let mut inquest = Inquest {
+        updates: waits::figures(&ways, &books),
+        breaches: breaches::figures(&ways, &books, raw),
+        dropped: BTreeMap::new(),
+        full_backends: Vec::new(),
+        slowing_balancers: Vec::new(),
+    };
+    for (node, readings) in &ways.vitals {
+        let role = match node {
+            Node::Balancer(_) => "balancers",
+            Node::Backend(_) => "backends",
+            Node::Bridge(_) => "bridges",
+        };
+        for it in readings {
+            for (reason, count) in &it.dropped {
+                *inquest
+                    .dropped
+                    .entry(format!("{role}: {reason}"))
+                    .or_default() += count;
+            }
+            for (counts, counts_it) in [
+                (&mut inquest.full_backends, it.is_full),
+                (&mut inquest.slowing_balancers, it.slows_watches),
+            ] {
+                let second = it.at as usize / 1000;
+                counts.resize(counts.len().max(second + 1), 0);
+                counts[second] += u32::from(counts_it);
+            }
+        }
+    }
+    inquest
+}
+
 fn late_handovers(scenario: &Scenario, shares: &[Share]) -> Option<LateHandovers> {
     let (_, layout) = shares.first()?.place.as_ref()?;
-    let mut blame = Blame::new(layout, shares.iter().flat_map(|share| &share.troubles));
+    let mut blame = Blame::new(
+        layout,
+        shares.iter().flat_map(|share| &share.weather.troubles),
+    );
     for share in shares {
         let (host, _) = share.place.as_ref()?;
         (share.results.late.iter()).for_each(|late| blame.add(*host, late));

@@ -12,7 +12,7 @@ use procfs::CurrentSI;
 use super::clock::Clock;
 use super::layout::Layout;
 use super::link::{self, BATCH};
-use super::weather::{SLOW, Stamp, Trouble, Watch};
+use super::weather::{SLOW, Stamp, Trouble, Watch, Weather};
 
 const SOUND_EVERY: Duration = Duration::from_millis(20);
 /// A machine with many peers sounds each less often, or soundings would be a fifth of its packets.
@@ -39,7 +39,7 @@ impl Sounder {
         })
     }
 
-    pub fn run(self, clock: &Clock) -> Vec<Trouble> {
+    pub fn run(self, clock: &Clock) -> Weather {
         let (mut incoming, mut outgoing) = (RecvBatch::new(BATCH), SendBatch::new());
         let (mut watch, mut machine) = (Watch::new(self.host), Machine::default());
         clock.sleep_until(Duration::ZERO);
@@ -66,7 +66,9 @@ impl Sounder {
             }
             thread::sleep(READ_EVERY);
         }
-        [watch.finish(), machine.troubles].concat()
+        let mut weather = watch.finish();
+        weather.troubles.extend(machine.troubles);
+        weather
     }
 }
 

@@ -13,7 +13,7 @@ use super::bundle::{self, Bundle};
 use super::clock::{Clock, TICK};
 use super::layout::Layout;
 use super::link::{self, BATCH};
-use super::weather::{Trouble, Watch};
+use super::weather::{Watch, Weather, waiting_since};
 
 /// A shard that is this far behind, or is done, is sent no more.
 const MAILBOX_BYTES: usize = 64 << 20;
@@ -75,15 +75,18 @@ impl Trunk {
 
     /// Carries datagrams until the run stops. Returns how many bundles the kernel dropped, and
     /// the trouble that the others met.
-    pub fn run(mut self, clock: &Clock) -> (u64, Vec<Trouble>) {
+    pub fn run(mut self, clock: &Clock) -> (u64, Weather) {
         let (mut incoming, mut outgoing) = (RecvBatch::new(BATCH), SendBatch::new());
         let (mut entries, mut refused) = (Vec::new(), 0);
+        let mut collected = Duration::ZERO;
         while !clock.is_stopped() {
+            let before = std::mem::replace(&mut collected, clock.now());
             self.up.collect(&mut entries);
             let now = clock.now();
+            let since = waiting_since(before, now);
             for entry in bundle::entries(&entries) {
                 let host = usize::from(entry.balancer) % self.bundles.len();
-                self.bundles[host].push(now, entry, &mut outgoing);
+                self.bundles[host].push(since, entry, &mut outgoing);
             }
             for bundle in &mut self.bundles {
                 bundle.close_if_due(now, &mut outgoing);

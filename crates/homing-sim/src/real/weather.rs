@@ -9,6 +9,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::delays::Delays;
+use crate::check::evidence::millis;
+
 /// A packet that takes this much longer than its link's best has met trouble.
 pub const SLOW: Duration = Duration::from_millis(40);
 /// A link's best is that of the last one or two such periods, since clocks drift.
@@ -53,6 +56,30 @@ pub struct Trouble {
     pub ended: Duration,
 }
 
+/// What the links that end at one machine did.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Weather {
+    pub troubles: Vec<Trouble>,
+    /// By the machines at their start and at their end.
+    pub links: Vec<((Ipv4Addr, Ipv4Addr), Delays)>,
+}
+
+impl Weather {
+    pub fn merge(&mut self, other: Self) {
+        self.troubles.extend(other.troubles);
+        self.links.extend(other.links);
+    }
+}
+
+/// When what a thread finds now may have begun to wait for it, given when it last looked.
+/// Only a stall counts, so that a bundle still waits its time for company.
+pub fn waiting_since(last_looked: Duration, now: Duration) -> Duration {
+    match now - last_looked >= SLOW && !last_looked.is_zero() {
+        true => last_looked,
+        false => now,
+    }
+}
+
 /// Watches the links that end at one socket.
 pub struct Watch {
     host: Ipv4Addr,
@@ -67,6 +94,9 @@ struct Link {
     best: [i64; 2],
     period_ends: Duration,
     troubles: Vec<(Duration, Duration)>,
+    /// The highest number that has come, and when it was sent, by our clock.
+    newest: (u32, u32),
+    delays: Delays,
 }
 
 impl Watch {
@@ -98,12 +128,15 @@ impl Watch {
             best: [transit; 2],
             period_ends: now + PERIOD,
             troubles: Vec::new(),
+            newest: (stamp.number, millis(now)),
+            delays: Delays::default(),
         });
         if now >= link.period_ends {
             (link.best, link.period_ends) = ([link.best[1], transit], now + PERIOD);
         }
         link.best[1] = link.best[1].min(transit);
         let delay = Duration::from_micros((transit - link.best[0].min(link.best[1])) as u64);
+        link.record(stamp.number, millis(now.saturating_sub(delay)), millis(now));
         if stamp.number > link.next_number {
             link.note(link.last_arrival, now);
         }
@@ -113,21 +146,35 @@ impl Watch {
         (link.next_number, link.last_arrival) = (stamp.number.wrapping_add(1), now);
     }
 
-    pub fn finish(self) -> Vec<Trouble> {
-        let to = self.host;
-        let of_link = |(from, link): (Ipv4Addr, Link)| {
-            (link.troubles.into_iter()).map(move |(began, ended)| Trouble {
+    pub fn finish(self) -> Weather {
+        let (to, mut weather) = (self.host, Weather::default());
+        for (from, link) in self.links {
+            let troubles = link.troubles.into_iter().map(|(began, ended)| Trouble {
                 from,
                 to,
                 began,
                 ended,
-            })
-        };
-        self.links.into_iter().flat_map(of_link).collect()
+            });
+            weather.troubles.extend(troubles);
+            weather.links.push(((from, to), link.delays));
+        }
+        weather
     }
 }
 
 impl Link {
+    fn record(&mut self, number: u32, sent: u32, arrived: u32) {
+        self.delays.record(sent, arrived);
+        let (newest, then) = self.newest;
+        if number <= newest {
+            return self.delays.record_straggler(number);
+        }
+        if number - newest > 1 {
+            self.delays.record_gap(newest + 1..number, (then, sent));
+        }
+        self.newest = (number, sent);
+    }
+
     fn note(&mut self, began: Duration, ended: Duration) {
         match self.troubles.last_mut() {
             Some(last) if began <= last.1 => *last = (last.0.min(began), ended),
@@ -153,7 +200,7 @@ mod tests {
             }
         }
         let millis = |it: &Trouble| (it.began.as_millis(), it.ended.as_millis());
-        watch.finish().iter().map(millis).collect()
+        watch.finish().troubles.iter().map(millis).collect()
     }
 
     #[test]

@@ -174,6 +174,7 @@ impl Report {
             ("Excess over 200 ms", fact)
         }));
         facts.extend(self.control.iter().flat_map(|it| it.facts()));
+        facts.extend(self.inquest.iter().flat_map(|it| it.facts()));
         if attack.sent > 0 {
             let ratio = attack.bytes_out as f64 / attack.bytes_in.max(1) as f64;
             facts.push((
