@@ -5,8 +5,6 @@ from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from layout import PERIODS
-
 from rig.usage import threads_us
 
 # By the start of a program's command line, and then by its thread.
@@ -30,6 +28,8 @@ PARTS = {
 }
 REST = "other programs"
 STOLEN = "withheld by the host"
+ALL = [*(part for parts in PARTS.values() for part in parts.values()), REST]
+FLEET = [it for it in ALL if "load" not in it and it != REST]
 
 
 def parts_of(pid: str) -> dict[str, str]:
@@ -64,17 +64,3 @@ class Meter:
             parts_us[part] += used
         self.before = now
         return {part: used / 1e6 for part, used in parts_us.items()}
-
-
-def table(used: dict[tuple[str, str], float], seconds: int) -> str:
-    """`used` has CPU seconds by period and part."""
-
-    def row(name: str, parts: list[str]) -> str:
-        sums = (sum(used.get((period, it), 0) for it in parts) for period in PERIODS)
-        return f"{name:<42}" + "".join(f"{it / seconds:>16.2f}" for it in sums)
-
-    names = [part for parts in PARTS.values() for part in parts.values()]
-    lines = [f"{'cores':<42}" + "".join(f"{it:>16}" for it in PERIODS)]
-    lines += [row(it, [it]) for it in (*names, REST, STOLEN)]
-    lines += [row("all but the load", [it for it in names if "load" not in it])]
-    return "\n".join([*lines, row("all", [*names, REST])])

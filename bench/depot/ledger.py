@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from layout import Layout
 from servers import start
@@ -23,6 +23,7 @@ wal_keep_size = {log}MB
 wal_compression = lz4
 wal_init_zero = off
 wal_retrieve_retry_interval = 100ms
+shared_preload_libraries = pg_stat_statements
 dynamic_shared_memory_type = mmap
 synchronous_standby_names = 'ANY 1 (server0, server1, server2)'
 """
@@ -62,6 +63,10 @@ def serve(layout: Layout, host: str) -> None:
         run(*AS_USER, program("pg_basebackup"), *source, "-Rcfast", "-D", data)
     name = f"--cluster_name=server{hosts.index(host)}"
     start("ledger", *AS_USER, program("postgres"), "-D", data, name)
+    if is_first:
+        need(until(lambda: is_primary(host), 60), "the ledger did not start")
+        counter = "CREATE EXTENSION pg_stat_statements"
+        sql(host, "SET synchronous_commit = local", counter)
 
 
 def follow(host: str, source: str | None) -> None:
@@ -92,13 +97,12 @@ def fail_over(successor: str, other: str) -> None:
     follow(other, successor)
 
 
-def manage_failovers(hosts: list[str]) -> None:
+def manage_failovers(layout: Layout, on_promotion: Callable[[], object]) -> None:
     """A failover needs both standbys. To begin one without them would only stop a primary that may come back."""
+    hosts, silence = layout.ledger, max(SILENCE_S, layout.away)
     while True:
         heard = time.monotonic()
-        while time.monotonic() < heard + SILENCE_S or not all(
-            map(is_standby, hosts[1:])
-        ):
+        while time.monotonic() < heard + silence or not all(map(is_standby, hosts[1:])):
             if is_primary(hosts[0]):
                 heard = time.monotonic()
             time.sleep(0.5)
@@ -106,3 +110,4 @@ def manage_failovers(hosts: list[str]) -> None:
         hosts = [*hosts[1:], hosts[0]]
         fail_over(*hosts[:2])
         say(f"at {time.time():.1f}, {hosts[0]} is the primary")
+        on_promotion()

@@ -1,14 +1,15 @@
 """One machine's parts in a depot. The judge's gives the others the fleet's files and the time of the start."""
 
 import ipaddress
+import json
 import os
 import resource
 import socket
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from socketserver import ThreadingMixIn
 from typing import Any
@@ -18,14 +19,15 @@ from xmlrpc.server import SimpleXMLRPCServer
 import cores
 import ledger
 import servers
-from layout import PERIODS, Layout
+import verdict
+import work
+from layout import STEP, Layout
 
 from rig import bucket, config, network, sandbox
 from rig.case import need, say, until
 from rig.process import HOMING, Process, run
 
 PORT, FLEET = 8100, Path("fleet")
-READINGS_A_PERIOD = 10
 # The streams hold no more, or ten minutes of the target would take 35 GB on each server.
 MAX_AGE = "2m"
 
@@ -37,24 +39,26 @@ class Board(ThreadingMixIn, SimpleXMLRPCServer):
 
     def __init__(self, host: str) -> None:
         super().__init__((host, PORT), logRequests=False, use_builtin_types=True)
-        self.start, self.is_over = 0, False
-        self.readings: dict[tuple[str, int], dict[str, float]] = {}
+        self.start, self.end, self.is_over = 0, 0, False
+        self.readings: dict[tuple[str, int], work.Counts] = {}
+        # When each machine's part of the fault ended.
+        self.mended: dict[str, float] = {}
         files = {it.name: it.read_bytes() for it in FLEET.iterdir() if it.is_file()}
         self.register_function(lambda: files, "files")
         self.register_function(lambda: self.start, "start")
+        self.register_function(lambda: self.is_over, "is_over")
         self.register_function(self.note, "note")
+        self.register_function(self.mend, "mend")
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
-    def note(self, host: Any, readings: Any) -> bool:
-        self.readings |= {(host, number): used for number, used in readings}
-        return self.is_over
+    def note(self, host: Any, readings: Any) -> int:
+        """Gives the second in which the load ends, or 0."""
+        self.readings |= {(host, number): it for number, it in json.loads(readings)}
+        return self.end
 
-    def used(self) -> dict[tuple[str, str], float]:
-        used = defaultdict[tuple[str, str], float](float)
-        for (_, number), parts in [*self.readings.items()]:
-            for part, seconds in parts.items():
-                used[PERIODS[number // READINGS_A_PERIOD], part] += seconds
-        return used
+    def mend(self, host: Any) -> bool:
+        self.mended[host] = time.time()
+        return True
 
 
 def ask(layout: Layout, call: str, *arguments: object) -> Any:
@@ -104,8 +108,11 @@ def is_ready(host: str, number: int) -> bool:
 
 
 def load(layout: Layout, start: int, *part: str) -> Process:
-    sizes = (f"--{it}={getattr(layout, it)}" for it in ("phones", "ramp", "seconds"))
-    shared = f"--fleet={FLEET}", "--nats=" + ",".join(layout.nats_urls()), *sizes
+    names = "phones", "ramp", "seconds", "kept", "keyed"
+    shared = [f"--{it}={getattr(layout, it)}" for it in names]
+    shared += [f"--fleet={FLEET}", "--nats=" + ",".join(layout.nats_urls())]
+    shared += ["--periods=" + ",".join(layout.periods()), f"--surge={layout.surge()}"]
+    shared += ["--heedless"] * layout.is_heedless
     sleep_until(start)
     whole = f"--shares={len(layout.fleet)}", f"--start={start}"
     bench = HOMING.with_name("dispatch-bench")
@@ -132,19 +139,96 @@ def crash(
         again()
 
 
-def count_cores(layout: Layout, host: str, start: int) -> None:
+def lose(
+    layout: Layout, host: str, server: Process, again: Callable[[], Process], at: int
+) -> None:
+    crash(server, again, at, layout.away)
+    ask(layout, "mend", host)
+
+
+def lose_backends(layout: Layout, host: str, backends: list[Process], at: int) -> None:
+    sleep_until(at)
+    lost = backends[: max(1, len(backends) // 5)]
+    for it in lost:
+        it.kill()
+    time.sleep(layout.away)
+    for number in range(len(lost)):
+        servers.backend(host, number)
+    ask(layout, "mend", host)
+
+
+def restart_backends(
+    layout: Layout, host: str, backends: list[Process], at: int
+) -> None:
+    sleep_until(at)
+    for number, it in enumerate(backends):
+        it.child.terminate()
+        it.child.wait()
+        servers.backend(host, number)
+        until(partial(is_ready, host, number + 1), 60, 0.2)
+    ask(layout, "mend", host)
+
+
+def count(layout: Layout, host: str, start: int) -> None:
     """Returns once the judge has its verdict, or has long been silent."""
-    meter, step = cores.Meter(os.getpid() != 1), layout.seconds / READINGS_A_PERIOD
-    readings: list[tuple[int, dict[str, float]]] = []
-    sleep_until(start + layout.ramp)
-    first = int((time.time() - start - layout.ramp) / step)
-    meter.read()
-    for number in range(first, len(PERIODS) * READINGS_A_PERIOD):
-        sleep_until(start + layout.ramp + (number + 1) * step)
-        readings.append((number, meter.read()))
-        in_background(ask, layout, "note", host, readings[:])
-    while until(lambda: ask(layout, "note", host, []) is False, 15, 1):
+    used, done = cores.Meter(os.getpid() != 1), work.Meter(layout, host)
+    unsent: list[tuple[int, work.Counts]] = []
+
+    def send() -> None:
+        while True:
+            batch = unsent[:]
+            end = ask(layout, "note", host, json.dumps(batch)) if batch else None
+            if end is not None:
+                del unsent[: len(batch)]
+            if end:
+                Path("end").write_text(str(end))
+            time.sleep(0.3)
+
+    in_background(send)
+    first = max(0, int((time.time() - start - layout.ramp) / STEP))
+    for number in range(first, len(layout.periods()) * layout.seconds // STEP + 1):
+        sleep_until(start + layout.ramp + number * STEP)
+        if Path("end").exists():
+            break
+        unsent.append((number, used.read() | done.read()))
+    while until(lambda: ask(layout, "is_over") is False, 15, 1):
         time.sleep(1)
+
+
+def end_of_fault(layout: Layout, board: Board) -> float | None:
+    """In seconds since the ramp's end."""
+    if layout.fault in ("surge", "none"):
+        return layout.seconds + layout.surge()
+    parts = {"nats": layout.nats, "ledger": ["ledger"]}.get(
+        layout.fault or "", layout.fleet
+    )
+    if not all(it in board.mended for it in parts):
+        return None
+    return max(board.mended[it] for it in parts) - board.start - layout.ramp
+
+
+def watch(
+    layout: Layout, board: Board, judging: Process
+) -> tuple[verdict.History, float | None]:
+    """Prints the timeline, and ends the load once the depot is back or has had its time."""
+    last, shown = len(layout.periods()) * layout.seconds, 1
+    print(verdict.HEAD)
+    while True:
+        time.sleep(STEP)
+        history = verdict.History(layout, board.readings.copy())
+        fault_end = end_of_fault(layout, board)
+        for number in range(shown, len(history.readings)):
+            print(history.line(number), flush=True)
+            shown = number + 1
+        if fault_end:
+            last = min(last, int(fault_end) + layout.watch)
+        is_late = time.time() > board.start + layout.ramp + last + STEP
+        is_back = fault_end and history.is_back(fault_end)
+        if is_late or is_back or not judging.is_running():
+            board.end = int(time.time()) + 2 * STEP
+            if fault_end:
+                print(f"The fault ended at {fault_end:.0f} s.")
+            return history, fault_end
 
 
 def judge(layout: Layout) -> int:
@@ -162,12 +246,16 @@ def judge(layout: Layout) -> int:
     board.start = start = int(time.time()) + 3
     cut, zone = layout.time_of("power cut", 0.1), layout.time_of("zone cut", 0.1)
     say(f"the start is at {start}")
-    say(
-        f"{cut:.0f} s after it, cut the power of {layout.ledger[0]}, and run this there again"
-    )
-    say(f"{zone:.0f} s after it, cut off {' '.join(layout.zone())} for 30 s")
-    in_background(ledger.manage_failovers, layout.ledger)
-    in_background(count_cores, layout, layout.judge, start)
+    if not layout.fault:
+        say(
+            f"{cut:.0f} s after it, cut the power of {layout.ledger[0]}, and run this there again"
+        )
+        say(f"{zone:.0f} s after it, cut off {' '.join(layout.zone())} for 30 s")
+    elif layout.fault == "ledger":
+        cut = layout.ramp + layout.seconds
+        say(f"{cut} s after it, cut the power of {layout.ledger[0]}")
+    in_background(ledger.manage_failovers, layout, lambda: board.mend("ledger"))
+    in_background(count, layout, layout.judge, start)
     judging = load(
         layout,
         start,
@@ -177,13 +265,19 @@ def judge(layout: Layout) -> int:
         "PHOTOS",
         *layout.packs(),
     )
-    end = start + layout.time_of("healed", 1) + 5
-    until(lambda: not judging.is_running(), end - time.time(), 1)
-    print(cores.table(board.used(), layout.seconds), flush=True)
-    status = judging.child.wait()
-    print(judging.log(), flush=True)
+    history, fault_end = watch(layout, board, judging)
+    Path("readings.json").write_text(json.dumps(history.readings))
+    print(history.table(), flush=True)
+    findings = history.findings(fault_end) if fault_end else []
+    findings += [(False, "the fault did not end")] * bool(
+        layout.fault and not fault_end
+    )
+    findings += [(not judging.child.wait(), "every check of answers and data")]
+    print(judging.log())
+    for has_passed, finding in findings:
+        print("passed" if has_passed else "FAILED", finding, flush=True)
     board.is_over = True
-    return status
+    return int(not all(it[0] for it in findings))
 
 
 def serve(layout: Layout, host: str) -> int:
@@ -197,11 +291,22 @@ def serve(layout: Layout, host: str) -> int:
             (FLEET / name).touch(0o600)
             (FLEET / name).write_bytes(data)
         servers.minio(layout)
-        servers.proxy(layout)
+        proxy = servers.proxy(layout)
         servers.balancer(host)
         backends = [servers.backend(host, it) for it in range(layout.backends_each)]
     start = await_answer(layout, "start")
-    if host in layout.nats:
+    fault_at = start + layout.ramp + layout.seconds
+    if host in layout.nats and layout.fault == "nats":
+        again = partial(servers.nats, layout, host)
+        in_background(lose, layout, host, nats, again, fault_at)
+    if host in layout.fleet and layout.fault == "store":
+        again = partial(servers.proxy, layout)
+        in_background(lose, layout, host, proxy, again, fault_at)
+    if host in layout.fleet and layout.fault == "backends":
+        in_background(lose_backends, layout, host, backends, fault_at)
+    if host in layout.fleet and layout.fault == "restart":
+        in_background(restart_backends, layout, host, backends, fault_at)
+    if host in layout.nats and not layout.fault:
         turn = 0.9 / len(layout.nats)
         at = layout.time_of("NATS killed", 0.05 + turn * layout.nats.index(host))
         away = layout.seconds * turn / 3
@@ -209,12 +314,12 @@ def serve(layout: Layout, host: str) -> int:
     if host in layout.fleet:
         share = layout.fleet.index(host)
         at = layout.time_of("backends killed", 0.05 + 0.6 * share / len(layout.fleet))
-        in_background(
-            crash, backends[0], lambda: servers.backend(host, 0), start + at, 5
-        )
+        if not layout.fault:
+            again = partial(servers.backend, host, 0)
+            in_background(crash, backends[0], again, start + at, layout.away)
         own = f"http://127.0.0.1:{servers.MINIO_PORT}"
         load(layout, start, "share", str(share), servers.PUBLIC, own)
-    count_cores(layout, host, start)
+    count(layout, host, start)
     return 0
 
 

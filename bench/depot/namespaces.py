@@ -10,9 +10,13 @@ import control
 from layout import Layout
 from machine import in_background, sleep_until
 
+from rig import sandbox
 from rig.case import expect, given, say, until
 from rig.network import Switch
 from rig.process import Process, sh
+
+# The bucket has room for four minutes of photos.
+KB_A_PHONE = 250
 
 
 def play(layout: Layout, logs: Path | None, is_control: bool) -> None:
@@ -42,6 +46,11 @@ def play(layout: Layout, logs: Path | None, is_control: bool) -> None:
         sh("; ".join(f"ip link set {it} master {switch}" for it in layout.zone()))
 
     def cut(start: int) -> None:
+        if layout.fault == "ledger":
+            sleep_until(start + layout.ramp + layout.seconds)
+            commands[layout.ledger[0]].kill()
+        if layout.fault:
+            return
         sleep_until(start + layout.time_of("power cut", 0.1))
         commands[layout.ledger[0]].kill()
         sleep_until(start + layout.time_of("power cut", 0.2))
@@ -53,7 +62,8 @@ def play(layout: Layout, logs: Path | None, is_control: bool) -> None:
 
     Path.cwd().chmod(0o711)
     photos = Path("photos").absolute()
-    sh(f"mkdir {photos}; mount -t tmpfs -o size=35% none {photos}")
+    room = max(2_000_000, layout.phones * KB_A_PHONE)
+    sh(f"mkdir {photos}; mount -t tmpfs -o size={room}k none {photos}")
     network = Switch("10.0.255.254", 16)
     sh(
         "ip link add apart up type bridge; sysctl -qew net.bridge.bridge-nf-call-iptables=0"
@@ -71,12 +81,13 @@ def play(layout: Layout, logs: Path | None, is_control: bool) -> None:
             control.lose_photos_and_a_receipt(layout, photos, machines[layout.judge])
         else:
             cut(start)
-        status = judge.child.wait(900)
+        status = judge.child.wait(1500)
     finally:
-        for log in Path().glob("*/*.log") if logs else []:
+        for log in [*Path().glob("*/*.log"), *Path().glob("*/*.json")] if logs else []:
             given(logs).mkdir(parents=True, exist_ok=True)
             shutil.copy(log, given(logs) / "-".join(log.parts))
     print(judge.log())
     for finding in control.FINDINGS if is_control else []:
         expect(f'"{finding}"' in judge.log(), f"the judge did not find {finding}")
-    expect(is_control or status == 0, "the judge found faults")
+    if status and not is_control:
+        sandbox.leave(1)

@@ -2,7 +2,10 @@
 
 It needs root, $HOMING with `dispatch-bench` beside it, nginx, and what `rig/install` fetches. On one machine:
 
-    rig/run bench/depot/run.py [--phones N] [--seconds S]
+    rig/run bench/depot/run.py --phones N [--fault FAULT] [--heedless]
+
+With `--fault` it makes that one fault, ends once the depot is back, and says how long that took. Choose the phones so
+that the steady period takes four fifths of the cores. Without it, four faults follow each other.
 
 On several, whose clocks agree, run this on each, in an empty folder and with the repository in $PYTHONPATH:
 

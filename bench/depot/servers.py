@@ -11,7 +11,7 @@ from rig import bucket
 from rig.nats import PROGRAM
 from rig.process import HOMING, ROOT, Process, Word, tool
 
-MINIO_PORT, ADMIN_PORT = 9000, 9100
+MINIO_PORT, ADMIN_PORT, MONITOR_PORT = 9000, 9100, 8222
 # NATS holds each subject and recent ID of its streams in memory.
 PHONES_A_GIB = 125_000
 PUBLIC = "127.0.0.1:4433"
@@ -51,7 +51,7 @@ def cores(share: int) -> list[str]:
 def nats(layout: Layout, host: str) -> Process:
     routes = ", ".join(f'"{it}"' for it in layout.nats_urls(6222))
     Path("nats.conf").write_text(f"""{(ROOT / "deploy/nats.conf").read_text()}
-        server_name: "{host.replace(".", "-")}", http_port: 8222
+        server_name: "{host.replace(".", "-")}", http_port: {MONITOR_PORT}
         jetstream {{ store_dir: "{layout.data}/streams", sync_interval: always }}
         cluster {{ name: depot, listen: "{host}:6222", no_advertise: true, routes: [{routes}] }}
     """)
@@ -66,19 +66,21 @@ def minio(layout: Layout) -> None:
     Path(folder.name, "photos").mkdir()
     login = f"MINIO_ROOT_USER={bucket.KEY_ID}", f"MINIO_ROOT_PASSWORD={bucket.SECRET}"
     quiet = "MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CI_CD=1"
-    size = "GOGC=1000", *cores(3), "MINIO_API_REQUESTS_MAX=4000"
-    tidy = "MINIO_API_DELETE_CLEANUP_INTERVAL=2s", "MINIO_SCANNER_SPEED=slowest"
+    size = "GOGC=1000", "GOMEMLIMIT=1500MiB", *cores(3), "MINIO_API_REQUESTS_MAX=4000"
     server = tool("minio"), "server", folder.name, "--config-dir=minio"
-    start("minio", "env", *login, *quiet, *size, *tidy, *server)
+    start("minio", "env", *login, *quiet, *size, "MINIO_SCANNER_SPEED=slowest", *server)
+    # MinIO keeps what is deleted for five minutes, whatever it is told.
+    empty = 'while sleep 1; do find "$0" -mindepth 1 -delete 2>/dev/null; done'
+    start("trash", "sh", "-c", empty, f"{folder.name}/.minio.sys/tmp/.trash")
 
 
-def proxy(layout: Layout) -> None:
+def proxy(layout: Layout) -> Process:
     shares = "".join(
         f"upstream share{n} {{ server {it}:{MINIO_PORT} max_fails=0; keepalive 256; keepalive_requests 1000000; }}"
         for n, it in enumerate([layout.judge, *layout.fleet])
     )
     Path("proxy.conf").write_text(PROXY % (shares, bucket.PORT))
-    start("proxy", "nginx", "-e", "stderr", "-p", Path.cwd(), "-c", "proxy.conf")
+    return start("proxy", "nginx", "-e", "stderr", "-p", Path.cwd(), "-c", "proxy.conf")
 
 
 def node(role: str, host: str, number: int, *more: str) -> Process:

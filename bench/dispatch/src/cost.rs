@@ -24,6 +24,7 @@ use crate::dispatcher::{by_door, connect, settings, take_pack, take_ping};
 use crate::phones::Crowd;
 use crate::processes::Cluster;
 use crate::record::{Label, Plan, Record, TOPIC, TOPIC_UPDATE, Times, UPDATE_BYTES, cells};
+use crate::updates::Kind;
 
 /// A dispatcher drops new updates while so many are unanswered, which is more than its library's window.
 const MOST_UNANSWERED: usize = 50_000;
@@ -117,7 +118,7 @@ pub fn run(homing: &Path, args: Args) -> Result<()> {
         phones: args.phones,
         own: 0..args.phones,
         dial_gap_us: 600,
-        is_depot: false,
+        depot: None,
         delay_us: 20_000,
         spread_us: 60_000,
         ping_every_us: (args.phones as u64 * 1_000_000)
@@ -126,7 +127,7 @@ pub fn run(homing: &Path, args: Args) -> Result<()> {
         is_open_loop: true,
         members: has_doors.into(),
         patience: Duration::from_secs(6),
-        periods: &[],
+        periods: Vec::new(),
     });
     let run: &Run = Box::leak(Box::new(Run {
         record,
@@ -357,7 +358,7 @@ impl Run {
 }
 
 async fn push(library: &Dispatcher, label: Label) -> String {
-    match by_door(library, label, label.message(UPDATE_BYTES)).await {
+    match by_door(library, label, Kind::Plain, label.message(UPDATE_BYTES)).await {
         (result, true) if result != "read" => "unknown".into(),
         (result, _) => result,
     }

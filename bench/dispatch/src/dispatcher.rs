@@ -1,6 +1,7 @@
 //! One connection's share of a dispatch system: it pushes updates, revokes drivers, and outside a depot takes events in a queue group.
 
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -12,10 +13,17 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::record::{Label, PING_BYTES, Record, UPDATE_BYTES, UPDATE_EVERY_US};
+use crate::updates::Kind;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A phone's updates begin this long after its first dial.
 const GRACE_US: u64 = 2_000_000;
+/// A dispatcher that never slows down makes this many tries, and none sooner than this after the last began.
+const HEEDLESS: (u64, u64) = (3, 1_000_000);
+const KEEP: Duration = Duration::from_secs(3600);
+const KEY: &str = "route";
+/// The manual allows this long for the answer to a kept update.
+const KEPT_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn connect(servers: Vec<String>) -> Client {
     let options = ConnectOptions::new()
@@ -66,7 +74,7 @@ pub async fn run(
         record,
         uses_via,
     }));
-    if !record.plan.is_depot {
+    if !record.plan.is_depot() {
         dispatcher.follow("homing.ping.*", take_ping).await;
     }
     for phone in record.plan.own.clone().skip(first).step_by(step) {
@@ -75,7 +83,7 @@ pub async fn run(
             false => tokio::spawn(dispatcher.serve(phone)),
         };
     }
-    if record.plan.is_depot {
+    if record.plan.is_depot() {
         dispatcher.ask_for_nobody().await;
     }
     std::future::pending().await
@@ -93,54 +101,55 @@ impl Dispatcher {
     }
 
     /// The answer is null if none comes in time.
-    async fn ask(&self, subject: String, sequence: u64, body: Vec<u8>) -> Value {
+    async fn ask(&self, subject: String, sequence: u64, kind: Kind, body: Vec<u8>) -> Value {
         let mut headers = HeaderMap::new();
         headers.insert("Homing-Sequence", sequence.to_string());
+        let mut patience = self.record.plan.patience;
+        if kind != Kind::Plain {
+            headers.insert("Homing-Keep", KEEP.as_secs().to_string());
+            patience = KEPT_PATIENCE;
+        }
+        if kind == Kind::Keyed {
+            headers.insert("Homing-Key", KEY);
+        }
         let request = Request::new().headers(headers).payload(body.into());
         let answer = self.client.send_request(subject, request);
-        match timeout(self.record.plan.patience, answer).await {
+        match timeout(patience, answer).await {
             Ok(Ok(answer)) => serde_json::from_slice(&answer.payload).unwrap_or_default(),
             _ => Value::Null,
         }
     }
 
-    /// Takes an answer that is not the last, and waits before the next try.
-    async fn back_off(&self, result: &str, tries: u64) {
-        match result {
-            result @ ("none" | "unknown" | "backed-up" | "offline") => {
-                let mut retries = self.record.retries.lock().unwrap();
-                *retries.entry(result.into()).or_default() += 1;
-            }
-            wrong => self.record.fault(format!("wrong answers of {wrong}")),
-        }
-        sleep(RETRY_PAUSE * (1 << tries.min(5))).await;
+    fn note_retry(&self, result: &str) {
+        let mut retries = self.record.retries.lock().unwrap();
+        *retries.entry(result.into()).or_default() += 1;
     }
 
     async fn insist(&self, subject: String, result: &str) -> Value {
         let mut tries = 0;
         loop {
-            let answer = self.ask(subject.clone(), 1, Vec::new()).await;
+            let answer = self.ask(subject.clone(), 1, Kind::Plain, Vec::new()).await;
             if answer["result"] == result {
                 return answer;
             }
-            self.back_off(answer["result"].as_str().unwrap_or("none"), tries)
-                .await;
+            match answer["result"].as_str().unwrap_or("none") {
+                result @ ("none" | "unknown" | "backed-up" | "offline") => self.note_retry(result),
+                wrong => self.record.fault(format!("wrong answers of {wrong}")),
+            }
+            back_off(tries).await;
             tries += 1;
         }
     }
 
-    /// An update waits for the answer to the one before, and that wait counts as its own.
-    async fn serve(&self, phone: usize) {
-        let (record, mut via) = (self.record, None);
+    /// An update waits for the answer to the one before, and that wait counts as its own. A heedless dispatcher's does not wait.
+    async fn serve(&'static self, phone: usize) {
+        let (record, via): (_, &_) = (self.record, Box::leak(Box::default()));
         sleep(record.until(record.dials_at_us(phone) + GRACE_US)).await;
         while record.welcomed_us[phone].load(Relaxed) == 0 {
             sleep(Duration::from_micros(GRACE_US)).await;
         }
-        let (from_us, every_us) = (
-            record.now_us(),
-            record.plan.every_us(phone, UPDATE_EVERY_US),
-        );
-        let mut due_us = from_us + fastrand::u64(..every_us);
+        let every_us = record.plan.every_us(phone, UPDATE_EVERY_US);
+        let mut due_us = record.after(record.now_us(), fastrand::u64(..every_us));
         for number in 1.. {
             let mut sent_us = due_us;
             if record.now_us() < due_us {
@@ -157,58 +166,72 @@ impl Dispatcher {
                 sent_us,
                 tries: 0,
             };
-            via = Box::pin(self.push(label, via)).await;
-            due_us += every_us;
+            record.driver(phone).send(label);
+            let push = Box::pin(self.push(label, via));
+            due_us = record.after(due_us, every_us);
+            if record.plan.is_heedless() {
+                tokio::spawn(push);
+                continue;
+            }
+            push.await;
+            // What a surge had no time for is not made up afterwards.
+            while record.surge_us().contains(&due_us) && due_us < record.now_us() {
+                due_us = record.after(due_us, every_us);
+            }
         }
     }
 
-    /// Gives the backend to send the next one by.
-    async fn push(&self, mut label: Label, mut via: Option<String>) -> Option<String> {
-        let (record, phone, mut unsent) = (self.record, label.phone, Vec::new());
-        let tally = &record.tallies[label.phase];
-        tally.update_answered.owed.fetch_add(1, Relaxed);
-        tally.update_read.owed.fetch_add(1, Relaxed);
+    /// `via` is the backend that the driver's last answer named.
+    async fn push(&self, mut label: Label, via: &Mutex<Option<String>>) {
+        let (record, phone) = (self.record, label.phone);
+        let (times, kind) = (
+            &record.tallies[label.phase].update_answered,
+            record.plan.kind(phone),
+        );
+        times.owed.fetch_add(1, Relaxed);
         loop {
             let (asked_us, body) = (record.now_us(), label.message(UPDATE_BYTES));
             let (result, is_in_doubt) = match &self.library {
-                Some(library) => by_door(library, label, body).await,
-                None => (Box::pin(self.by_nats(label, body, &mut via)).await, false),
+                Some(library) => by_door(library, label, kind, body).await,
+                None => (Box::pin(self.by_nats(label, body, via)).await, false),
             };
-            match &*result {
-                "read" if record.read[phone].load(Relaxed) >= label.number => {
-                    if unsent.contains(&record.read_try[phone].load(Relaxed)) {
-                        record.fault("tries that were read though they were said to send nothing");
-                    }
-                    tally.update_answered.add(label.sent_us, record.now_us());
-                    return via;
-                }
-                "offline" => {
-                    record.offline_us[phone].store(asked_us, Relaxed);
-                    unsent.extend((!is_in_doubt).then_some(label.tries));
-                }
-                "backed-up" => unsent.push(label.tries),
-                _ => {}
+            *(record.counts.answers.lock().unwrap().entry(result.clone())).or_default() += 1;
+            if result == "offline" {
+                record.offline_us[phone].fetch_max(asked_us, Relaxed);
             }
-            self.back_off(&result, label.tries).await;
+            let is_last = (record.driver(phone)).answer(record, label, &result, is_in_doubt);
+            if is_last || record.plan.is_heedless() && label.tries + 1 == HEEDLESS.0 {
+                return times.add(label.sent_us, record.now_us());
+            }
+            self.note_retry(&result);
+            match record.plan.is_heedless() {
+                true => sleep(record.until(asked_us + HEEDLESS.1)).await,
+                false => back_off(label.tries).await,
+            }
             label.tries += 1;
         }
     }
 
-    async fn by_nats(&self, label: Label, body: Vec<u8>, via: &mut Option<String>) -> String {
-        let subject = match via.take() {
+    async fn by_nats(&self, label: Label, body: Vec<u8>, via: &Mutex<Option<String>>) -> String {
+        let subject = match &*via.lock().unwrap() {
             None => format!("homing.update.{}", label.phone),
             Some(backend) => format!("homing.via.{backend}.{}", label.phone),
         };
-        let answer = self.ask(subject, label.number, body).await;
-        *via = (answer["via"].as_str().filter(|_| self.uses_via)).map(Into::into);
+        let kind = self.record.plan.kind(label.phone);
+        let answer = self.ask(subject, label.number, kind, body).await;
+        *via.lock().unwrap() = (answer["via"].as_str().filter(|_| self.uses_via)).map(Into::into);
         answer["result"].as_str().unwrap_or("none").into()
     }
 
     async fn revoke(&self, phone: usize) {
-        let (record, due_us) = (self.record, fastrand::u64(self.record.measured_us()));
-        let times = &record.tallies[record.phase(due_us).expect("it is measured")].revoked;
+        let (record, measured) = (self.record, self.record.measured_us());
+        // A run may end early, so the earlier of two times is taken.
+        let due_us = fastrand::u64(measured.clone()).min(fastrand::u64(measured));
+        let Some(phase) = record.wait_for(due_us).await else {
+            return;
+        };
+        let times = &record.tallies[phase].revoked;
         times.owed.fetch_add(1, Relaxed);
-        sleep(record.until(due_us)).await;
         let subject = format!("homing.revoke.{phone}");
         let (answer, now_us) = (self.insist(subject, "revoked").await, record.now_us());
         record.revoked_us[phone].store(now_us, Relaxed);
@@ -236,17 +259,23 @@ impl Dispatcher {
     }
 }
 
+async fn back_off(tries: u64) {
+    sleep(RETRY_PAUSE * (1 << tries.min(5))).await;
+}
+
 /// Gives the result as NATS would name it, and whether an earlier try is in doubt.
 pub async fn by_door(
     library: &homing_dispatcher::Dispatcher,
     label: Label,
+    kind: Kind,
     body: Vec<u8>,
 ) -> (String, bool) {
     let outcome = library.push_update(Update {
         driver: label.phone.to_string(),
         body: body.into(),
         sequence: Some(label.number),
-        ..Update::default()
+        keep: (kind != Kind::Plain).then_some(KEEP),
+        key: (kind == Kind::Keyed).then(|| KEY.into()),
     });
     let outcome = outcome.await;
     let result = match outcome.verdict {

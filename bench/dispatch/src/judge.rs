@@ -17,14 +17,12 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
 use crate::photos::{self, Stored};
-use crate::record::{Label, PING_BYTES, Record, TOPIC, TOPIC_UPDATE, Tally, Times};
+use crate::record::{Label, PING_BYTES, Record, TOPIC, TOPIC_UPDATE};
 use crate::{dispatcher, report, shares};
 
 /// How far apart the machines' clocks may be.
 const SKEW_US: u64 = 100_000;
-const TOPICS_A_PERIOD: u64 = 3;
-/// The seconds in each line of the timeline.
-const STEP: u64 = 5;
+const TOPIC_EVERY_US: u64 = 33_000_000;
 /// The pause between two readings of the ledger, and how long it may go on growing.
 const REST: Duration = Duration::from_secs(5);
 const MOST_UNREST: Duration = Duration::from_secs(600);
@@ -100,14 +98,15 @@ impl Listener {
 /// Gives how many it has pushed, and for each phone how many were said to be read.
 async fn push_topics(record: &Record, library: Dispatcher) -> Result<(u64, Vec<u64>)> {
     let (measured, mut told) = (record.measured_us(), vec![0; record.plan.phones]);
-    let count = TOPICS_A_PERIOD * record.plan.periods.len() as u64;
-    let every_us = (measured.end - measured.start) / count;
-    for due_us in (measured.start + every_us / 2..measured.end).step_by(every_us as usize) {
-        sleep(record.until(due_us)).await;
+    let mut count = 0;
+    for due_us in (measured.start + TOPIC_EVERY_US / 4..).step_by(TOPIC_EVERY_US as usize) {
+        let Some(phase) = record.wait_for(due_us).await else {
+            break;
+        };
+        count += 1;
         let sent_us = record.now_us();
         let reached = library.push_topic(TOPIC, &TOPIC_UPDATE[..], None).await?;
-        let tally = &record.tallies[record.phase(due_us).expect("it is measured")];
-        tally.topic_answered.add(sent_us, record.now_us());
+        (record.tallies[phase].topic_answered).add(sent_us, record.now_us());
         let mut read = 0;
         for (driver, _) in reached.drivers.iter().filter(|it| *it.1 == Verdict::Read) {
             told[driver.parse::<usize>()?] += 1;
@@ -162,7 +161,6 @@ pub async fn run(homing: &Path, Args { run, streams }: Args) -> Result<()> {
             record.fault("phones whose topics were answered wrongly");
         }
     }
-    timeline(record);
     report::traffic(record);
     for (denied, arrived) in record.offline_us.iter().zip(&record.arrived_us) {
         if denied.load(Relaxed) > arrived.load(Relaxed) + SKEW_US {
@@ -203,26 +201,6 @@ pub async fn run(homing: &Path, Args { run, streams }: Args) -> Result<()> {
         heard.len()
     );
     report::verdict(record)
-}
-
-/// Prints how much ended in a second.
-fn timeline(record: &Record) {
-    println!("second  updates    pings receipts");
-    let first = record.started_us / 1_000_000;
-    for second in (first..record.now_us() / 1_000_000).step_by(STEP as usize) {
-        let ended = |times: fn(&Tally) -> &Times| -> u64 {
-            let tallies = record.tallies.iter().map(times);
-            let counts = tallies.flat_map(|it| (second..second + STEP).map(|at| it.in_second(at)));
-            counts.map(|it| it.load(Relaxed)).sum::<u64>() / STEP
-        };
-        println!(
-            "{:>6}{:>9}{:>9}{:>9}",
-            second - first,
-            ended(|it| &it.update_answered),
-            ended(|it| &it.ping_heard),
-            ended(|it| &it.photo_stored)
-        );
-    }
 }
 
 fn list(homing: &Path, fleet: &Path) -> Result<Vec<Photo>> {

@@ -4,9 +4,10 @@
 //! one again would mend it. So would the copy of a slow photo that is on its way on a second session, so that waits longer.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,6 +20,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::record::{Label, Record};
 
+const PHOTO_BYTES: Range<usize> = 100_000..400_000;
+/// Each photo is a part of these bytes, so that waiting photos take no memory.
+static FILM: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut film = vec![0; 64 << 20];
+    fastrand::fill(&mut film);
+    film
+});
 const AT_ONCE: usize = 16;
 /// One photo in this many is kept, and read again at the end.
 const KEPT: usize = 64;
@@ -43,9 +51,23 @@ struct State {
     kept: Vec<Stored>,
     /// The keys of those that have been read, and when each may be deleted.
     spent: Vec<(u64, String)>,
+    /// Those that were taken after their drivers had been answered `revoked`.
+    forbidden: HashSet<(usize, u64)>,
+}
+
+fn photo(phone: usize, number: u64) -> &'static [u8] {
+    let mut luck = fastrand::Rng::with_seed((phone as u64) << 20 | number);
+    &FILM[luck.usize(..FILM.len() - PHOTO_BYTES.end)..][..luck.usize(PHOTO_BYTES)]
 }
 
 impl Photos {
+    pub fn take(&self, record: &Record, phone: usize, number: u64) -> &'static [u8] {
+        if record.revoked_us[phone].load(Relaxed) > 0 {
+            self.0.lock().unwrap().forbidden.insert((phone, number));
+        }
+        photo(phone, number)
+    }
+
     pub fn add_receipt(&self, record: &Record, label: Label) {
         (record.tallies[label.phase].photo_read_back.owed).fetch_add(1, Relaxed);
         let (state, id) = (&mut *self.0.lock().unwrap(), (label.phone, label.number));
@@ -151,13 +173,11 @@ async fn check(record: &Record, bucket: &AmazonS3, (phone, number, key): &Stored
         Err(object_store::Error::NotFound { .. }) => Default::default(),
         found => found?.bytes().await?,
     };
-    let label = Label::check(&bytes, *phone, Label::photo_bytes(*phone, *number));
-    match label.filter(|it| it.number == *number) {
-        None => record.fault("photos that are missing or damaged"),
-        Some(it) if (1..it.sent_us).contains(&record.revoked_us[*phone].load(Relaxed)) => {
-            record.fault("receipts for revoked drivers");
-        }
-        Some(_) => {}
+    if bytes != photo(*phone, *number) {
+        record.fault("photos that are missing or damaged");
+    }
+    if (record.photos.0.lock().unwrap().forbidden).contains(&(*phone, *number)) {
+        record.fault("receipts for revoked drivers");
     }
     Ok(())
 }

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use crate::counts::Counts;
 use crate::photos::Photos;
+use crate::updates::{Driver, Kind};
 
 pub const UPDATE_BYTES: usize = 1000;
 pub const TOPIC_UPDATE: [u8; UPDATE_BYTES] = [0xff; UPDATE_BYTES];
@@ -15,11 +17,12 @@ pub const TOPIC: &str = "members";
 pub const UPDATE_EVERY_US: u64 = 6_000_000;
 pub const PING_BYTES: usize = 200;
 pub const PING_EVERY_US: u64 = 10_000_000;
-const PHOTO_BYTES: Range<usize> = 100_000..400_000;
 pub const PHOTO_EVERY_US: u64 = 240_000_000;
 /// In a depot, one driver in the first number is revoked, and one in the second has a fifth of all traffic.
 const REVOKED: usize = 1000;
 const BUSY: usize = 100;
+/// Four times the capacity, of which the usual load is four fifths.
+const SURGE: u64 = 5;
 
 /// Phase 0 warms up, and after the last measured one nothing new is sent.
 pub const STEADY: usize = 1;
@@ -37,8 +40,7 @@ pub struct Plan {
     /// Those that this process plays.
     pub own: Range<usize>,
     pub dial_gap_us: u64,
-    /// There are photos and revocations too, the traffic is uneven, and a judge reads the pings from their streams.
-    pub is_depot: bool,
+    pub depot: Option<Depot>,
     /// What the phones add to each round trip.
     pub delay_us: u64,
     /// Each phone adds up to this much more.
@@ -51,13 +53,48 @@ pub struct Plan {
     /// How long a dispatcher waits for an answer before it tries again.
     pub patience: Duration,
     /// The names of the measured phases.
-    pub periods: &'static [&'static str],
+    pub periods: Vec<String>,
+}
+
+/// There are photos and revocations too, the traffic is uneven, and a judge reads the pings from their streams.
+#[derive(Clone, clap::Args)]
+pub struct Depot {
+    /// The drivers in 100 whose updates are kept
+    #[arg(long)]
+    pub kept: usize,
+    /// Those whose updates are kept under a key
+    #[arg(long)]
+    pub keyed: usize,
+    /// Send each update through NATS when it is due, and try again at once, whatever the answers are
+    #[arg(long)]
+    pub heedless: bool,
+    /// For how many seconds of the second period there is five times the traffic
+    #[arg(long, default_value_t = 0)]
+    pub surge: u64,
 }
 
 impl Plan {
+    pub fn is_depot(&self) -> bool {
+        self.depot.is_some()
+    }
+
+    pub fn is_heedless(&self) -> bool {
+        self.depot.as_ref().is_some_and(|it| it.heedless)
+    }
+
+    /// Each kind has its part of the busy phones, and of every thread's.
+    pub fn kind(&self, phone: usize) -> Kind {
+        let place = (phone + phone / BUSY * 37) % 100;
+        match &self.depot {
+            Some(it) if place < it.keyed => Kind::Keyed,
+            Some(it) if place < it.keyed + it.kept => Kind::Kept,
+            _ => Kind::Plain,
+        }
+    }
+
     /// The time between this phone's messages, where the mean rate is one in `mean_us`.
     pub fn every_us(&self, phone: usize, mean_us: u64) -> u64 {
-        match (self.is_depot, phone % BUSY == 1) {
+        match (self.is_depot(), phone % BUSY == 1) {
             (false, _) => mean_us,
             (true, true) => mean_us * 5 / BUSY as u64,
             (true, false) => mean_us * 5 / 4 * (BUSY as u64 - 1) / BUSY as u64,
@@ -78,12 +115,15 @@ pub struct Record {
     pub started_us: u64,
     /// When the first period begins, and the length of each.
     pub periods_us: OnceLock<(u64, u64)>,
+    /// When the load ends, if that is before the last period does.
+    pub ends_us: AtomicU64,
+    pub counts: Counts,
     pub welcomed: AtomicUsize,
     /// How often a topic's update has been read, and when last.
     pub topic_read: [AtomicU64; 2],
-    /// For each phone, how many updates it has read, and which try brought the last.
+    drivers: Vec<Driver>,
+    /// In an open loop, the last update that each phone has read.
     pub read: Cells,
-    pub read_try: Cells,
     /// A bit for each of the last 64 numbers that it has read, at that number's remainder.
     read_lately: Cells,
     /// A bit for each of its pings that has come, or in a depot their count.
@@ -112,6 +152,7 @@ pub struct Tally {
     pub pings: Cells,
     pub update_read: Times,
     pub update_answered: Times,
+    pub kept_shown: Times,
     pub ping_heard: Times,
     pub ping_repeated: Times,
     pub ping_out_of_turn: Times,
@@ -124,11 +165,12 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn rows(&self) -> [(&'static str, &Times); 11] {
+    pub fn rows(&self) -> [(&'static str, &Times); 12] {
         [
             ("echo, with no NATS", &self.probe_echoed),
             ("update, until its answer", &self.update_answered),
             ("update, until it is read", &self.update_read),
+            ("kept, until it is read", &self.kept_shown),
             ("ping, until it is heard", &self.ping_heard),
             ("ping, heard again", &self.ping_repeated),
             ("ping, after a later one", &self.ping_out_of_turn),
@@ -146,8 +188,6 @@ pub struct Times {
     /// How many must end before the run does.
     pub owed: AtomicU64,
     by_length: Cells,
-    /// How many ended in each second of Unix time, modulo the length.
-    by_second: Cells,
 }
 
 impl Default for Times {
@@ -155,7 +195,6 @@ impl Default for Times {
         Self {
             owed: 0.into(),
             by_length: cells(2400),
-            by_second: cells(1024),
         }
     }
 }
@@ -164,11 +203,6 @@ impl Times {
     pub fn add(&self, sent_us: u64, now_us: u64) {
         let step = (now_us.saturating_sub(sent_us) as f64).ln() * 100.0;
         self.by_length[step.round() as usize].fetch_add(1, Relaxed);
-        self.in_second(now_us / 1_000_000).fetch_add(1, Relaxed);
-    }
-
-    pub fn in_second(&self, second: u64) -> &AtomicU64 {
-        &self.by_second[second as usize % self.by_second.len()]
     }
 
     pub fn count(&self) -> u64 {
@@ -193,17 +227,19 @@ impl Record {
     pub fn new(plan: Plan) -> &'static Self {
         let each = || cells(plan.phones);
         let tally = |_| Tally {
-            pings: if plan.is_depot { Vec::new() } else { each() },
+            pings: if plan.is_depot() { Vec::new() } else { each() },
             ..Tally::default()
         };
         Box::leak(Box::new(Self {
             started: Instant::now(),
             started_us: UNIX_EPOCH.elapsed().expect("1970 is past").as_micros() as u64,
             periods_us: OnceLock::new(),
+            ends_us: u64::MAX.into(),
+            counts: Counts::default(),
             welcomed: 0.into(),
             topic_read: Default::default(),
             read: each(),
-            read_try: each(),
+            drivers: plan.own.clone().map(|_| Driver::default()).collect(),
             read_lately: each(),
             pinged: each(),
             welcomed_us: each(),
@@ -234,12 +270,44 @@ impl Record {
             Some(&(from_us, each_us)) if at_us >= from_us => (at_us - from_us) / each_us + 1,
             _ => 0,
         };
-        Some(phase as usize).filter(|&phase| phase < self.tallies.len())
+        let goes_on = at_us < self.ends_us.load(Relaxed);
+        Some(phase as usize).filter(|&phase| goes_on && phase < self.tallies.len())
+    }
+
+    /// Gives the phase at that time, or `None` as soon as the load is known to end before it.
+    pub async fn wait_for(&self, at_us: u64) -> Option<usize> {
+        while self.now_us() < at_us.min(self.ends_us.load(Relaxed)) {
+            tokio::time::sleep(self.until(at_us).min(Duration::from_secs(10))).await;
+        }
+        self.phase(at_us)
+    }
+
+    pub fn surge_us(&self) -> Range<u64> {
+        match (&self.plan.depot, self.periods_us.get()) {
+            (Some(it), Some(&(from_us, each_us))) => {
+                from_us + each_us..from_us + each_us + it.surge * 1_000_000
+            }
+            _ => 0..0,
+        }
+    }
+
+    /// When a message is due that follows another by `gap_us` of usual traffic.
+    pub fn after(&self, last_us: u64, gap_us: u64) -> u64 {
+        let Range { start, end } = self.surge_us();
+        let gained_us = |at_us: u64| (at_us.clamp(start, end) - start) * (SURGE - 1);
+        let due_us = last_us + gained_us(last_us) + gap_us;
+        let surged_us = due_us.clamp(start, end + gained_us(end)) - start;
+        due_us - surged_us + surged_us / SURGE
+    }
+
+    pub fn driver(&self, phone: usize) -> &Driver {
+        &self.drivers[phone - self.plan.own.start]
     }
 
     pub fn measured_us(&self) -> Range<u64> {
         let &(from_us, each_us) = self.periods_us.wait();
-        from_us..from_us + each_us * self.plan.periods.len() as u64
+        let end_us = from_us + each_us * self.plan.periods.len() as u64;
+        from_us..end_us.min(self.ends_us.load(Relaxed))
     }
 
     pub fn dials_at_us(&self, phone: usize) -> u64 {
@@ -248,7 +316,7 @@ impl Record {
 
     /// Such a phone sends a photo in place of each ping, and gets no updates.
     pub fn will_be_revoked(&self, phone: usize) -> bool {
-        self.plan.is_depot && phone.is_multiple_of(REVOKED)
+        self.plan.is_depot() && phone.is_multiple_of(REVOKED)
     }
 
     pub fn note_read(&self, phone: usize, number: u64) {
@@ -292,7 +360,7 @@ impl Record {
         ];
         for tally in &self.tallies {
             for (_, it) in tally.rows() {
-                let counts = [std::slice::from_ref(&it.owed), &it.by_length, &it.by_second];
+                let counts = [std::slice::from_ref(&it.owed), &it.by_length];
                 columns.extend(counts.map(|it| (it, AtomicU64::fetch_add as Merge)));
             }
         }
@@ -300,7 +368,7 @@ impl Record {
     }
 }
 
-/// The head of an update, a ping or a photo. The rest of it follows from this.
+/// The head of an update or a ping, whose rest follows from this. A photo has its label beside it.
 #[derive(Clone, Copy, Default)]
 pub struct Label {
     pub phone: usize,
@@ -329,10 +397,6 @@ impl Label {
         message
     }
 
-    pub fn photo_bytes(phone: usize, number: u64) -> usize {
-        fastrand::Rng::with_seed((phone as u64) << 20 | number).usize(PHOTO_BYTES)
-    }
-
     /// `None` unless every byte is right, and the message is this phone's.
     pub fn check(message: &[u8], phone: usize, len: usize) -> Option<Self> {
         let label = Self {
@@ -342,7 +406,7 @@ impl Label {
         (label.message(len) == message).then_some(label)
     }
 
-    pub fn read(message: &[u8]) -> Option<Self> {
+    fn read(message: &[u8]) -> Option<Self> {
         let words: &[_; 5] = message.as_chunks().0.first_chunk()?;
         let [phone, number, phase, sent_us, tries] = words.map(u64::from_le_bytes);
         Some(Self {

@@ -54,7 +54,7 @@ pub fn usage(args: &Args, [before, after, end]: &[Usage; 3]) {
 /// Prints each period.
 pub fn traffic(record: &Record) {
     let periods = record.plan.periods.iter().zip(&record.tallies[STEADY..]);
-    for (title, tally) in periods {
+    for (title, tally) in periods.filter(|it| it.1.update_answered.count() > 0) {
         println!(
             "{title:<27}{:>9}{:>8}{:>8}{:>8}{:>8}",
             "count", "p50 ms", "p99", "p99.9", "max"

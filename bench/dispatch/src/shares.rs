@@ -12,17 +12,9 @@ use futures_util::StreamExt;
 use tokio::time::sleep;
 
 use crate::dispatcher::{self, Way};
-use crate::record::{PING_EVERY_US, Plan, Record};
-use crate::{phones, photos};
+use crate::record::{Depot, PING_EVERY_US, Plan, Record};
+use crate::{counts, phones, photos};
 
-const PERIODS: [&str; 6] = [
-    "steady",
-    "backends killed",
-    "NATS killed",
-    "power cut",
-    "zone cut",
-    "healed",
-];
 /// Share N has the drivers from N + 1 times this, so that a photo's key shows its share.
 pub const STRIDE: usize = 100_000;
 /// A small depot has fewer, since no more than a sixth of its phones are.
@@ -57,6 +49,11 @@ pub struct Run {
     /// The length of each period
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=110))]
     seconds: u64,
+    /// Their names
+    #[arg(long, value_delimiter = ',')]
+    periods: Vec<String>,
+    #[command(flatten)]
+    depot: Depot,
 }
 
 impl Run {
@@ -67,7 +64,7 @@ impl Run {
             phones: (self.shares + 1) * STRIDE,
             dial_gap_us: (self.ramp - WARM_UP_S) * 1_000_000 / each as u64,
             own: first..first + each,
-            is_depot: true,
+            depot: Some(self.depot.clone()),
             delay_us: 20_000,
             spread_us: 60_000,
             ping_every_us: PING_EVERY_US,
@@ -75,10 +72,11 @@ impl Run {
             members: (self.phones / TOPIC_MEMBERS).max(6),
             // A backend gives up after 5 s, so no retry meets a try that is still being served.
             patience: Duration::from_secs(6),
-            periods: &PERIODS,
+            periods: self.periods.clone(),
         });
         let periods_us = [self.start + self.ramp, self.seconds].map(|it| it * 1_000_000);
         record.periods_us.get_or_init(|| periods_us.into());
+        counts::publish(record);
         Ok(record)
     }
 }
@@ -108,7 +106,10 @@ pub async fn play(
     servers.rotate_left(share % run.nats.len());
     fastrand::shuffle(&mut servers[1..]);
     let client = dispatcher::connect(servers.clone()).await;
-    let way = Way::Door(dispatcher::settings(&run.fleet)?.into());
+    let way = match run.depot.heedless {
+        true => Way::Via,
+        false => Way::Door(dispatcher::settings(&run.fleet)?.into()),
+    };
     (Builder::new().name("dispatcher".into()))
         .spawn(move || dispatcher::run(servers, record, 0, 1, way))?;
     let threads = record.plan.own.len().div_ceil(PHONES_PER_THREAD);
@@ -121,7 +122,6 @@ pub async fn play(
     let bucket = photos::bucket(&run.fleet, &endpoint)?;
     tokio::spawn(photos::hear(client.clone(), share, record));
     tokio::spawn(photos::read_back(record, bucket.clone()));
-    let end_us = record.measured_us().end;
     loop {
         sleep(Duration::from_secs(2)).await;
         // The judge hears the pings.
@@ -135,6 +135,7 @@ pub async fn play(
             record.retries.lock().unwrap(),
             record.faults.lock().unwrap(),
         );
+        let end_us = record.measured_us().end;
         if record.now_us() >= end_us + if waits > 0 { SETTLE_US } else { LINGER_US } {
             break;
         }
