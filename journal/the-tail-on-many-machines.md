@@ -9,3 +9,5 @@ With two million phones, [updates took 8 to 17 s at p99.9](two-million-with-the-
 3. **What does the loss of a third at the peak cost there?** `bench/scale/third-killed.toml`, once, with the new nodes.
 
 A run is repeated only if it is void.
+
+The quarter did not show the tail, so one more run was fixed after it: **b17a84e4's nodes at full size,** before any cure, to answer the first question.
