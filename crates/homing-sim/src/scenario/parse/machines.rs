@@ -24,7 +24,14 @@ pub(super) fn cpu<'a>(value: &'a Value<'a>) -> Parsed<Cpu> {
 
 pub(super) fn hosts<'a>(value: &'a Value<'a>) -> Parsed<Hosts> {
     let table = Table::new("this table", value)?;
-    table.allow(&[&["stalled", "for", "balancer_packets", "backend_packets"]])?;
+    table.allow(&[&[
+        "stalled",
+        "for",
+        "wake",
+        "robbed",
+        "balancer_packets",
+        "backend_packets",
+    ]])?;
     let lengths = table.required("for", range(positive_duration))?;
     if lengths.low == lengths.high {
         return Err(table.mistake("for", "`for` must be a pair of lengths"));
@@ -32,6 +39,8 @@ pub(super) fn hosts<'a>(value: &'a Value<'a>) -> Parsed<Hosts> {
     Ok(Hosts {
         stalled: table.required("stalled", percent)?.min(MOST_STALLED),
         lengths: [lengths.low, lengths.high],
+        wake: table.or("wake", Duration::ZERO, duration)?,
+        robbed: table.or("robbed", 1, integer(1, 100))?,
         balancer_packets: table.or("balancer_packets", u32::MAX, integer(1, u32::MAX))?,
         backend_packets: table.or("backend_packets", u32::MAX, integer(1, u32::MAX))?,
     })
