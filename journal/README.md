@@ -79,6 +79,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [clearing-a-full-link](clearing-a-full-link.md) | Clearing such a link sooner |
 | [returns-before-newcomers](returns-before-newcomers.md) | The order of work when a carrier comes back |
 | [stalls](stalls.md) | Telling a stall from a queue |
+| [updates-on-robbed-machines](updates-on-robbed-machines.md) | Why updates and photos waited for longer than the machines stalled |
 | [a-longer-way](a-longer-way.md) | Telling a longer way from a queue |
 | [a-balancer-under-a-quota](a-balancer-under-a-quota.md) | A balancer under a CPU quota |
 | [worker-overload](worker-overload.md) | A worker that is short of CPU |

@@ -5,7 +5,7 @@
 //!
 //! A stall makes heartbeats late too, but each that it lets go has waited less than the one before, whereas
 //! a full link's queue grows or holds. Stalls that run together can look like that, so where there have lately
-//! been stalls, a queue counts only if it is far longer than they were.
+//! been stalls, a queue counts only if it is far longer than they were, and outlasts them.
 //!
 //! One queue may be an accident, and costs watches little. A link that has them again and again needs its
 //! last room for the phones of a balancer that fails, since those come before any word could make room.
@@ -80,13 +80,18 @@ impl Pacer {
             return;
         }
         (row.longest, row.leap) = (row.longest.max(wait), row.leap.max(rise));
+        // What came before a stall says nothing of the wait that it has left.
+        if rise >= LEAP && 2 * rise > wait {
+            (row.first, row.count) = (None, 0);
+        }
         let (began, first_wait) = *row.first.get_or_insert((now, wait));
         let drains = wait + (now - began) / DRAINS < first_wait;
         if drains || wait <= QUEUE + 2 * stalls[0].max(stalls[1]) {
             return;
         }
         row.count = row.count.saturating_add(1);
-        let stands = row.count >= STANDS.0 && now >= self.next_strike.max(began + STANDS.1);
+        let proof = STANDS.1 + row.leap.max(stalls[0]).max(stalls[1]);
+        let stands = row.count >= STANDS.0 && now >= self.next_strike.max(began + proof);
         // A way that has grown longer shows no further growth, so it is one strike however long it lasts.
         if stands && wait > row.struck {
             row.struck = wait;

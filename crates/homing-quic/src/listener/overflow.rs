@@ -76,7 +76,10 @@ impl Overflow {
             let began = self.seen.filter(|_| self.is_on(now)).map_or(now, |it| it.0);
             let gap = (BYTES_A_NEWCOMER / rate).min(LONGEST_GAP.as_secs_f64());
             self.seen = Some((began, now));
-            self.pace = (now + LINGER, Duration::from_secs_f64(gap));
+            // Only a probe that left after the trouble showed can tell a queue from the backlog of a stall.
+            if follows_loss || now - began >= delay {
+                self.pace = (now + LINGER, Duration::from_secs_f64(gap));
+            }
             return true;
         }
         false

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::receive::ReceiveState;
 use super::send::SendState;
-use super::uploads::{OPENING, Pile, Turn};
+use super::uploads::{OPENING, Pile, Turn, is_pile};
 use super::{Dir, Stream, Streams};
 use crate::Event;
 use crate::recovery::{Delivery, Fate, SentFrame, SentFrames};
@@ -227,8 +227,9 @@ impl Streams {
     /// That of the most urgent bulk data which only congestion control holds back.
     fn bulk_priority(&self) -> Option<i8> {
         let mut ready = self.ready();
-        let (turn, _) = ready.find(|&(_, index)| !self.table[index].send.is_small())?;
-        self.download.may_send().then_some(self.queue[turn].0)
+        let (turn, index) = ready.find(|&(_, index)| !self.table[index].send.is_small())?;
+        let may_send = self.download.may_send() || is_pile(&self.table[index].send);
+        may_send.then_some(self.queue[turn].0)
     }
 
     /// Messages wait for more urgent bulk data, since they could keep the window too full for it.

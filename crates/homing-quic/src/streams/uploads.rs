@@ -5,6 +5,7 @@
 //! its opening until MAX_STREAM_DATA comes. The opening is its request for a turn. Messages that have
 //! piled up ask with STREAM_DATA_BLOCKED, and get the same answer.
 
+use super::send::SendHalf;
 use super::{StreamId, Streams};
 
 /// What an upload may send before its first turn when the server is busy. It fits in one packet.
@@ -59,7 +60,6 @@ pub(crate) enum Want {
 }
 
 /// The most packets in one turn of a server's bulk data.
-#[cfg(feature = "server")]
 const DOWNLOAD_TURN: u64 = 32;
 
 /// A server's bulk data takes turns too, one queue place for the whole session.
@@ -69,6 +69,11 @@ pub(super) struct Download {
     #[cfg(feature = "server")]
     is_queued: bool,
     packets_left: u8,
+}
+
+/// Whether a server's stream holds messages that have piled up. They are no download for that.
+pub(super) fn is_pile(send: &SendHalf) -> bool {
+    send.priority > 0 && send.buffer.len() as u64 <= DOWNLOAD_TURN * OPENING
 }
 
 impl Download {
@@ -233,7 +238,7 @@ impl Streams {
     /// What the streams that are ready and not small hold.
     fn bulk_bytes(&self) -> u64 {
         let sends = self.table.iter().map(|stream| &stream.send);
-        let bulk = sends.filter(|send| send.queued && !send.is_small());
+        let bulk = sends.filter(|send| send.queued && !send.is_small() && !is_pile(send));
         bulk.map(|send| send.buffer.len() as u64).sum()
     }
 
