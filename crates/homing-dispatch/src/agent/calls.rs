@@ -14,13 +14,27 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const ROLL_PATIENCE: Duration = Duration::from_secs(3);
 /// A call that no request waits for comes so many gaps after the last. Some phone is always silent.
 const IDLE_GAPS: u32 = 16;
+/// A call that only tells of commits waits no longer than this, or than any other.
+const LONGEST_NEWS_GAP: Duration = Duration::from_secs(2);
 const MAX_HELD_BYTES: usize = 32 << 20;
 
-/// The least time between one backend's calls. It then gets at most 1,000 answers a second, and no backend of a fleet
-/// of 16 or more hears over 250 calls a second from the keepers.
-fn gap(backends: usize) -> Duration {
-    let keepers = backends.min(SHARDS);
-    Duration::from_millis(backends.max(keepers * (keepers / 4).min(4)) as u64)
+/// The most pressing thing that waits for a call.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Awaited {
+    #[default]
+    Nothing,
+    News,
+    Search,
+}
+
+/// The least time between one backend's calls, by what awaits the next. It then gets at most 1,000 answers a second. No
+/// backend of a fleet of 16 to 500 hears over 250 calls a second from the keepers, or 250 more with news from the rest.
+fn gaps(backends: usize) -> [Duration; 3] {
+    let among =
+        |callers: usize| Duration::from_millis(backends.max(callers * (callers / 4).min(4)) as u64);
+    let search = among(backends.min(SHARDS));
+    let news = among(backends).min(LONGEST_NEWS_GAP).max(search);
+    [search * IDLE_GAPS, news, search]
 }
 
 #[derive(Default)]
@@ -29,8 +43,8 @@ pub struct Calls {
     planned: VecDeque<Call>,
     open: VecDeque<Call>,
     made: u64,
-    /// When the next may be made if a request waits for it, and if none does.
-    next_at: [Duration; 2],
+    /// When the next may be made, by what awaits it.
+    next_at: [Duration; 3],
     held_bytes: usize,
 }
 
@@ -45,7 +59,7 @@ pub struct Call {
     /// Only a roll that the ledger has read since this time says whose answers are needed.
     pub roll_since: Duration,
     pub answered: BTreeSet<BackendId>,
-    is_awaited: bool,
+    awaited: Awaited,
     expires: Duration,
     made_at: Duration,
 }
@@ -62,7 +76,7 @@ impl Calls {
         if !self.reserve(&push) {
             return Some(push);
         }
-        let pushes = &mut self.with_room(roll_since).pushes;
+        let pushes = &mut self.with_room(roll_since, Awaited::Search).pushes;
         pushes.entry(push.driver.clone()).or_default().push(push);
         None
     }
@@ -74,7 +88,7 @@ impl Calls {
 
     /// Has a call carry a revocation that is committed, and gives that call's number.
     pub fn spread(&mut self, now: Duration, revocation: Revocation) -> u64 {
-        let call = self.with_room(now);
+        let call = self.with_room(now, Awaited::Search);
         call.revocations.push(revocation);
         call.number
     }
@@ -85,7 +99,7 @@ impl Calls {
         if !self.reserve(&push) {
             return Some(push);
         }
-        self.with_room(now).kept.push(push);
+        self.with_room(now, Awaited::News).kept.push(push);
         None
     }
 
@@ -108,12 +122,12 @@ impl Calls {
         pushes
     }
 
-    /// The next call to send to everyone, if one is due.
-    pub fn make(&mut self, now: Duration, backends: usize) -> Option<Message> {
+    /// The next call to send to everyone, if one is due, and the time since which its roll must have been read.
+    pub fn make(&mut self, now: Duration, backends: usize) -> Option<(Message, Duration)> {
         self.due_at().filter(|&it| now >= it)?;
         let mut call = self.planned.pop_front()?;
         self.made += 1;
-        self.next_at = [1, IDLE_GAPS].map(|gaps| now + gap(backends) * gaps);
+        self.next_at = gaps(backends).map(|gap| now + gap);
         (call.made_at, call.expires) = (now, now + PATIENCE);
         let message = Message::Call {
             number: call.number,
@@ -121,8 +135,9 @@ impl Calls {
             revocations: std::mem::take(&mut call.revocations),
             mailboxes: call.kept.iter().map(|it| it.driver.clone()).collect(),
         };
+        let roll_since = call.roll_since;
         self.open.push_back(call);
-        Some(message)
+        Some((message, roll_since))
     }
 
     pub fn answer(&mut self, number: u64, from: BackendId) {
@@ -160,8 +175,11 @@ impl Calls {
     }
 
     fn due_at(&self) -> Option<Duration> {
-        let is_idle = !self.planned.front()?.is_awaited && self.planned.len() == 1;
-        Some(self.next_at[usize::from(is_idle)])
+        let awaited = match self.planned.len() {
+            ..=1 => self.planned.front()?.awaited,
+            _ => Awaited::Search,
+        };
+        Some(self.next_at[awaited as usize])
     }
 
     pub fn made(&self) -> u64 {
@@ -174,9 +192,10 @@ impl Calls {
         has_room
     }
 
-    fn with_room(&mut self, roll_since: Duration) -> &mut Call {
+    fn with_room(&mut self, roll_since: Duration, awaited: Awaited) -> &mut Call {
         let call = self.last_with_room();
-        (call.roll_since, call.is_awaited) = (call.roll_since.max(roll_since), true);
+        (call.roll_since, call.awaited) =
+            (call.roll_since.max(roll_since), call.awaited.max(awaited));
         call
     }
 
@@ -190,5 +209,29 @@ impl Calls {
             });
         }
         self.planned.back_mut().expect("one was just added")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fleet_whose_every_backend_has_commits_to_tell_of_makes_few_calls() {
+        for backends in [16, 64, 150, 400] {
+            let mut calls = Calls::default();
+            for now in (0..40_000).map(Duration::from_millis) {
+                if now.as_millis() % 10 == 0 {
+                    assert!(calls.spread_news(now, Push::default()).is_none());
+                }
+                calls.make(now, backends);
+                calls.close(|_| true);
+            }
+            let each_second = calls.made() * backends as u64 / 40;
+            assert!(
+                (240..=260).contains(&each_second),
+                "{backends}: {each_second}"
+            );
+        }
     }
 }

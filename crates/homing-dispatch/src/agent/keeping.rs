@@ -5,6 +5,9 @@
 //! So a backend that holds a lease knows when a mailbox has news, and lets no later update pass that.
 //! One that has no NATS says so in its lease. It is not waited for, and trusts no mailbox meanwhile.
 //!
+//! An update whose mailbox may have news waits until that has been read. To commit it instead would give the
+//! mailbox news again, so that a fleet whose ledger had once fallen behind would commit every update for ever.
+//!
 //! The ledger knows each key's highest sequence. It is asked before an update that has a key goes to
 //! a phone, and told before the update is called `read`. If it does not answer, the phone judges by
 //! the key. An update with no key never waits for that.
@@ -12,20 +15,17 @@
 use std::time::Duration;
 
 use homing_courier::UpdateOutcome;
-use homing_ledger::{IsReplaced, Keep, Kept, KeptPage, Part};
+use homing_ledger::{IsReplaced, Kept, KeptPage};
 
-use super::mailboxes::Mailboxes;
+use super::mailboxes::{Mailboxes, Way};
 use super::{Agent, Host};
+use crate::budget::{Budget, Errand, Turn};
 use crate::lease::{LAPSE, Query};
 use crate::message::{BackendId, KeptTry, Push, Verdict};
 
-/// The most that may wait for one part of the ledger.
-const MAX_WAITING_BYTES: usize = 32 << 20;
-
 pub struct Keeping {
     pub mailboxes: Mailboxes,
-    /// The requests that wait for each part.
-    waiting_bytes: Vec<usize>,
+    budget: Budget,
     /// Its lease may have lapsed while roll calls could not reach it. The next renewal shows.
     pub may_have_missed_news: bool,
 }
@@ -34,26 +34,9 @@ impl Keeping {
     pub fn new(parts: usize) -> Self {
         Self {
             mailboxes: Mailboxes::new(parts),
-            waiting_bytes: vec![0; parts],
+            budget: Budget::new(parts),
             may_have_missed_news: false,
         }
-    }
-
-    fn waiting_bytes(&mut self, push: &Push) -> &mut usize {
-        let part = Part::of_driver(&push.driver, self.waiting_bytes.len());
-        &mut self.waiting_bytes[part.index]
-    }
-
-    /// Says whether the request has room to wait for the ledger.
-    fn reserve(&mut self, push: &Push) -> bool {
-        let bytes = self.waiting_bytes(push);
-        let has_room = *bytes <= MAX_WAITING_BYTES;
-        *bytes += push.weight() * usize::from(has_room);
-        has_room
-    }
-
-    fn release(&mut self, push: &Push) {
-        *self.waiting_bytes(push) -= push.weight();
     }
 }
 
@@ -80,22 +63,19 @@ impl<H: Host> Agent<H> {
 
     /// Asks the ledger whether the update is replaced. It gives the update back if that need not wait.
     pub(super) fn check(&mut self, now: Duration, mut push: Push) -> Option<Push> {
-        let must_ask = !push.journey.is_checked && self.lease.recent_roll(now).is_some();
-        let Some(id) = push.keyed_id().filter(|_| must_ask) else {
+        if push.journey.is_checked
+            || push.keyed_id().is_none()
+            || self.lease.recent_roll(now).is_none()
+        {
             return Some(push);
-        };
-        if self.keeping.reserve(&push) {
-            push.journey.is_checked = true;
-            let driver = push.driver.clone();
-            (self.host).query(Query::Check(IsReplaced { driver, id }, push));
-        } else {
-            self.tell(&push, Verdict::BackedUp);
         }
+        push.journey.is_checked = true;
+        self.ask_ledger(now, Errand::Check, push);
         None
     }
 
-    pub(super) fn checked(&mut self, now: Duration, is_replaced: Option<bool>, push: Push) {
-        self.keeping.release(&push);
+    pub(super) fn checked(&mut self, now: Duration, is_replaced: Option<bool>, mut push: Push) {
+        self.free_place(now, &mut push, is_replaced.is_some());
         match is_replaced {
             Some(true) => self.tell(&push, Verdict::Superseded),
             Some(false) | None => self.hand_over(now, push),
@@ -104,48 +84,56 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update that a phone has read at once.
     pub(super) fn retire(&mut self, now: Duration, mut push: Push) {
-        if let Some(retire) = push.to_retire() {
-            push.body = Default::default();
-            if self.lease.recent_roll(now).is_some() && self.keeping.reserve(&push) {
-                return self.host.query(Query::Retire(retire, push));
-            }
-            self.keeping.mailboxes.retire(now, &push.driver, retire.id);
+        push.body = Default::default();
+        match push.keyed_id().is_some() && self.lease.recent_roll(now).is_some() {
+            true => self.ask_ledger(now, Errand::Retire, push),
+            false => self.retire_later(now, &push),
         }
-        self.tell(&push, Verdict::Read);
     }
 
-    pub(super) fn retired(&mut self, now: Duration, retired: Option<()>, push: Push) {
-        self.keeping.release(&push);
-        if let (None, Some(id)) = (retired, push.keyed_id()) {
+    pub(super) fn retired(&mut self, now: Duration, retired: Option<()>, mut push: Push) {
+        self.free_place(now, &mut push, retired.is_some());
+        match retired {
+            Some(()) => self.tell(&push, Verdict::Read),
+            None => self.retire_later(now, &push),
+        }
+    }
+
+    fn retire_later(&mut self, now: Duration, push: &Push) {
+        if let Some(id) = push.keyed_id() {
             self.keeping.mailboxes.retire(now, &push.driver, id);
         }
-        self.tell(&push, Verdict::Read);
+        self.tell(push, Verdict::Read);
     }
 
-    /// Ties the update to the driver's session here, and says whether it would pass kept ones there.
-    pub(super) fn would_overtake(&mut self, now: Duration, push: &mut Push) -> bool {
+    /// Sends an update that is to be kept on the driver's session here, once it would pass no kept one there.
+    pub(super) fn follow_mailbox(&mut self, now: Duration, push: Push) {
         self.review_news(now);
-        push.session = self.host.session(&push.driver);
-        let keeping = &mut self.keeping;
-        keeping.mailboxes.follow(now, &push.driver, push.session);
-        push.session.is_some()
-            && (keeping.may_have_missed_news
-                || self.lease.is_noted_deaf()
-                || !keeping.mailboxes.is_sent(&push.driver))
-    }
-
-    pub(super) fn keep(&mut self, keep: Keep, push: Push) {
-        if !self.keeping.reserve(&push) {
-            return self.tell(&push, Verdict::BackedUp);
+        let (keeping, session) = (&mut self.keeping, self.host.session(&push.driver));
+        keeping.mailboxes.follow(now, &push.driver, session);
+        let is_trusted = !keeping.may_have_missed_news && !self.lease.is_noted_deaf();
+        if let Some((way, push)) = keeping.mailboxes.admit(now, push, is_trusted) {
+            self.go(now, way, push);
         }
-        self.host.query(Query::Keep(keep, push));
     }
 
-    pub(super) fn kept(&mut self, now: Duration, kept: Option<Kept>, push: Push) {
-        self.keeping.release(&push);
+    fn go(&mut self, now: Duration, way: Way, mut push: Push) {
+        match way {
+            Way::Open(session) => {
+                push.session = Some(session);
+                self.host.deliver(push);
+            }
+            Way::NoSession => self.delivered(now, push, Verdict::Offline),
+            Way::Blocked => self.delivered(now, push, Verdict::BackedUp),
+            Way::Crowded => self.tell(&push, Verdict::BackedUp),
+            Way::Unread => self.tell(&push, Verdict::Unknown),
+        }
+    }
+
+    pub(super) fn kept(&mut self, now: Duration, kept: Option<Kept>, mut push: Push) {
+        self.free_place(now, &mut push, kept.is_some());
         match kept {
             Some(Kept::Yes) => {
-                self.lease.renew_soon();
                 let refused = self.calls.spread_news(now, push);
                 refused.inspect(|it| self.tell(it, Verdict::Unknown));
             }
@@ -156,7 +144,54 @@ impl<H: Host> Agent<H> {
     }
 
     pub(super) fn collected(&mut self, now: Duration, part: usize, pages: Option<Vec<KeptPage>>) {
-        (self.keeping.mailboxes).collected(now, part, pages, &mut self.host);
+        for (way, push) in (self.keeping.mailboxes).collected(now, part, pages, &mut self.host) {
+            self.go(now, way, push);
+        }
+    }
+
+    pub(super) fn ask_ledger(&mut self, now: Duration, errand: Errand, push: Push) {
+        match self.keeping.budget.ask(now, errand, push) {
+            None => self.fill_places(now),
+            Some(push) if errand == Errand::Retire => self.retire_later(now, &push),
+            Some(push) => self.tell(&push, Verdict::BackedUp),
+        }
+    }
+
+    fn free_place(&mut self, now: Duration, push: &mut Push, has_answer: bool) {
+        self.keeping.budget.answered(now, push, has_answer);
+        self.fill_places(now);
+    }
+
+    fn fill_places(&mut self, now: Duration) {
+        let turns = Vec::from_iter(std::iter::from_fn(|| self.keeping.budget.next(now)));
+        turns.into_iter().for_each(|it| self.take_turn(now, it));
+    }
+
+    fn take_turn(&mut self, now: Duration, (turn, errand, push): (Turn, Errand, Push)) {
+        const NEEDS: &str = "only such an update has this errand";
+        let query = match (turn, errand) {
+            (Turn::Come, Errand::Check) => {
+                let (driver, id) = (push.driver.clone(), push.keyed_id().expect(NEEDS));
+                Query::Check(IsReplaced { driver, id }, push)
+            }
+            (Turn::Come, Errand::Keep) => Query::Keep(push.to_keep().expect(NEEDS), push),
+            (Turn::Come, Errand::Retire) => Query::Retire(push.to_retire().expect(NEEDS), push),
+            (Turn::Hopeless, Errand::Check) => return self.hand_over(now, push),
+            (Turn::Missed, Errand::Check) => return self.tell(&push, Verdict::BackedUp),
+            (_, Errand::Keep) => return self.tell(&push, Verdict::Unknown),
+            (_, Errand::Retire) => return self.retire_later(now, &push),
+        };
+        self.host.query(query);
+    }
+
+    /// Ends the waits that have lasted to their deadlines.
+    pub(super) fn expire_waits(&mut self, now: Duration) {
+        for turn in self.keeping.budget.expire(now) {
+            self.take_turn(now, turn);
+        }
+        for push in self.keeping.mailboxes.expire(now) {
+            self.go(now, Way::Unread, push);
+        }
     }
 
     /// Without the ledger, a backend trusts its mailboxes only while it hears just those that it knew.

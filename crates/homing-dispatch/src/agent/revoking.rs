@@ -147,7 +147,6 @@ impl<H: Host> Agent<H> {
             return self.host.answer(reply.as_deref(), answer);
         }
         let call = self.calls.spread(now, standing.clone());
-        self.lease.renew_soon();
         self.revoking.committed.extend(reply.map(|reply| Committed {
             reply,
             revocation: standing,

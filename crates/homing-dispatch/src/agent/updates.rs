@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::{Agent, Host};
+use crate::budget::Errand;
 use crate::message::{
     Answer, BackendId, Message, Purpose, Push, Search, Since, Verdict, picked_sequence,
 };
@@ -39,8 +40,7 @@ impl<H: Host> Agent<H> {
         } else if let Some(mut push) = self.unless_stale(now, push) {
             // One that will be kept is not lost if a call misses its driver.
             push.denied = matches!(push.purpose, Purpose::KeptUpdate { .. });
-            self.hold(now, push);
-            self.lease.renew_soon();
+            self.hold(now, now, push);
         }
     }
 
@@ -58,13 +58,10 @@ impl<H: Host> Agent<H> {
 
     /// Takes an update that has no more to wait for.
     pub(super) fn hand_over(&mut self, now: Duration, mut push: Push) {
-        let purpose = push.purpose;
-        match purpose {
+        match push.purpose {
             Purpose::Presence => return self.sight(now, push),
-            Purpose::KeptUpdate { .. } if self.would_overtake(now, &mut push) => {
-                return self.delivered(now, push, Verdict::BackedUp);
-            }
-            _ => {}
+            Purpose::KeptUpdate { .. } => return self.follow_mailbox(now, push),
+            Purpose::Update => {}
         }
         if push.sequence.is_none() && self.host.session(&push.driver).is_some() {
             push.sequence = Some(self.pick_sequence());
@@ -95,8 +92,7 @@ impl<H: Host> Agent<H> {
                 return self.tell(&push, Verdict::Unknown);
             }
             push.misses += 1;
-            self.lease.renew_soon();
-            return self.hold(now, push);
+            return self.hold(now, now, push);
         }
         let answer = Answer {
             presence: Some(latest),
@@ -126,7 +122,7 @@ impl<H: Host> Agent<H> {
                 && self.reports.take(now, self.search_gap()))
             .then(|| Message::Unanswered(push.driver.clone())),
             Verdict::Read => return self.retire(now, push),
-            _ => return self.answer(&push, verdict),
+            _ => return self.answer(now, &push, verdict),
         };
         if let Some(news) = news {
             self.send(self.roster.keeper(&push.driver), news);
@@ -137,9 +133,9 @@ impl<H: Host> Agent<H> {
         } else if let Some(next) = push.others.pop() {
             self.forward(now, next, Message::Deliver, push);
         } else if verdict != Verdict::Offline {
-            self.answer(&push, verdict);
+            self.answer(now, &push, verdict);
         } else if push.sent || push.misses >= MAX_MISSES {
-            self.answer(&push, Verdict::Unknown);
+            self.answer(now, &push, Verdict::Unknown);
         } else {
             push.misses += 1;
             self.push(now, push);
@@ -203,21 +199,22 @@ impl<H: Host> Agent<H> {
     }
 
     /// Takes an update whose driver everyone on the roll has denied having.
-    pub(super) fn denied(&mut self, mut push: Push) {
+    pub(super) fn denied(&mut self, now: Duration, mut push: Push) {
         // The backends answer at different times, so one call can miss a driver who is moving.
         // The second needs no newer roll than the first had.
         match std::mem::replace(&mut push.denied, true) {
-            true => self.answer(&push, Verdict::Offline),
-            false => self.hold(Duration::ZERO, push),
+            true => self.answer(now, &push, Verdict::Offline),
+            false => self.hold(now, Duration::ZERO, push),
         }
     }
 
     /// Ends a request's way through the fleet.
-    pub(super) fn answer(&mut self, push: &Push, verdict: Verdict) {
+    pub(super) fn answer(&mut self, now: Duration, push: &Push, verdict: Verdict) {
         if let Verdict::Offline | Verdict::BackedUp | Verdict::Unknown = verdict
-            && let Some(keep) = push.to_keep()
+            && matches!(push.purpose, Purpose::KeptUpdate { .. })
+            && push.sequence.is_some()
         {
-            return self.keep(keep, push.clone());
+            return self.ask_ledger(now, Errand::Keep, push.clone());
         }
         self.tell(push, verdict);
     }
@@ -235,9 +232,9 @@ impl<H: Host> Agent<H> {
         self.host.answer(push.reply.as_deref(), answer);
     }
 
-    fn hold(&mut self, roll_since: Duration, push: Push) {
+    fn hold(&mut self, now: Duration, roll_since: Duration, push: Push) {
         if let Some(refused) = self.calls.hold(roll_since, push) {
-            self.answer(&refused, Verdict::Unknown);
+            self.answer(now, &refused, Verdict::Unknown);
         }
     }
 
@@ -254,7 +251,7 @@ impl<H: Host> Agent<H> {
         if push.is_ordered() || self.pauses.is_clear(now) {
             return Some(push);
         }
-        self.answer(&push, Verdict::Unknown);
+        self.answer(now, &push, Verdict::Unknown);
         None
     }
 }

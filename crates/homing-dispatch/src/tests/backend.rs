@@ -88,6 +88,8 @@ pub struct SimulatedHost {
     /// The ends of leases that wait for NATS.
     pub unpublished: Vec<Announced>,
     pub planted: Option<Planted>,
+    /// No session lacks room.
+    pub is_roomy: bool,
 }
 
 impl Backend {
@@ -220,7 +222,7 @@ impl Host for SimulatedHost {
         if self.sessions.get(driver).map(|it| it.since) != Some(attempt.session) {
             return false;
         }
-        let has_room = !mix(self.unix_micros ^ attempt.id.slot).is_multiple_of(7);
+        let has_room = self.is_roomy || !mix(self.unix_micros ^ attempt.id.slot).is_multiple_of(7);
         (self.outputs).extend(has_room.then(|| Output::SendKept(driver.into(), attempt)));
         has_room || self.planted == Some(Planted::HidesAFullSession)
     }

@@ -6,6 +6,7 @@ mod backend;
 mod checker;
 mod doors;
 mod kept;
+mod loops;
 mod outages;
 mod stories;
 mod topics;

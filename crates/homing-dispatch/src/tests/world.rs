@@ -19,11 +19,11 @@ use super::checker::{Checker, Request};
 use super::kept::KeptUpdates;
 use super::topics::{SENDER, TopicUpdates};
 use crate::agent::Agent;
+use crate::budget::READ_BY;
 use crate::lease::{Outcome, Query, RENEWAL_LIMIT};
 use crate::message::{BackendId, KeptTry, Message, Push, Since, Verdict, mix};
 
 pub const STEP: Duration = Duration::from_millis(10);
-const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// With `deploy/nats.conf`, NATS drops a client at most this long after it last answered a ping.
 const STALE: Duration = Duration::from_secs(6);
 
@@ -35,6 +35,11 @@ pub struct World {
     pub is_ledger_up: bool,
     /// The share of messages, queries and updates that are lost or late.
     pub loss: f64,
+    /// What a statement takes the ledger, which runs one at a time.
+    pub statement_time: Duration,
+    /// The queries and the answers, by kind.
+    pub counts: BTreeMap<&'static str, u32>,
+    ledger_free_at: Duration,
     pub checker: Checker,
     pub kept: KeptUpdates,
     pub topics: TopicUpdates,
@@ -69,6 +74,9 @@ impl World {
             ledger: Model::open(LedgerId([1; 16]), "label"),
             is_ledger_up: true,
             loss: 0.0,
+            statement_time: Duration::ZERO,
+            counts: BTreeMap::new(),
+            ledger_free_at: Duration::ZERO,
             checker: Checker::default(),
             kept: KeptUpdates::default(),
             topics: TopicUpdates::default(),
@@ -340,6 +348,7 @@ impl World {
             Output::Answer(reply, answer) => match reply.parse() {
                 Ok(request) => (self.checker).answered(now, request, answer, &mut self.ledger),
                 Err(_) => {
+                    *self.counts.entry(answer.verdict.name()).or_default() += 1;
                     let broken = self.kept.answered(&reply, answer.verdict, &mut self.ledger);
                     self.checker.note(broken, now, (reply, answer));
                 }
@@ -353,7 +362,12 @@ impl World {
             Output::Deliver(push) => self.deliver(from, push),
             Output::Query(query) => {
                 let is_reached = self.backend(from).has_ledger;
-                let delay = self.delay(2 * RENEWAL_LIMIT);
+                let (kind, statements) = cost(&query);
+                *self.counts.entry(kind).or_default() += 1;
+                *self.counts.entry("statements").or_default() += statements;
+                self.ledger_free_at =
+                    self.ledger_free_at.max(now) + self.statement_time * statements;
+                let delay = self.delay(2 * RENEWAL_LIMIT) + (self.ledger_free_at - now);
                 let is_awaited = is_reached && delay < RENEWAL_LIMIT && !self.is_unlucky();
                 if !is_awaited {
                     let failure = Input::Outcome(failure(query.clone()), now);
@@ -444,30 +458,30 @@ impl World {
             SENDER => self.checker.note(self.topics.sent(&push), self.now, &push),
             _ => self.checker.sent(self.now, &push),
         }
-        let delay = self.delay(2 * READ_PATIENCE);
-        let is_awaited = delay < READ_PATIENCE && !self.is_unlucky();
+        let delay = self.delay(2 * READ_BY);
+        let is_awaited = delay < READ_BY && !self.is_unlucky();
         if !is_awaited {
             let verdict = match self.planted {
                 Some(Planted::TimerSaysRead) => Verdict::Read,
                 Some(Planted::SilenceSaysBackedUp) => Verdict::BackedUp,
                 _ => Verdict::Unknown,
             };
-            self.settle(READ_PATIENCE, from, push.clone(), verdict);
+            self.settle(READ_BY, from, push.clone(), verdict);
         }
         self.schedule(delay, Event::Show(from, phone, push, is_awaited));
     }
 
     /// A session keeps the order of its updates, however late they are.
     fn carry(&mut self, from: BackendId, driver: String, attempt: KeptTry, mut push: Option<Push>) {
-        let (now, delay) = (self.now, self.delay(2 * READ_PATIENCE));
+        let (now, delay) = (self.now, self.delay(2 * READ_BY));
         let sessions = &mut self.backend(from).agent.host.sessions;
         let session = sessions
             .get_mut(&driver)
             .expect("the agent has just seen it");
         session.carries_until = session.carries_until.max(now + delay);
         let (phone, delay) = (session.phone, session.carries_until - now);
-        if let Some(push) = push.take_if(|_| delay >= READ_PATIENCE) {
-            self.settle(READ_PATIENCE, from, push, Verdict::Unknown);
+        if let Some(push) = push.take_if(|_| delay >= READ_BY) {
+            self.settle(READ_BY, from, push, Verdict::Unknown);
         }
         self.schedule(delay, Event::ShowKept(from, (driver, phone), attempt, push));
     }
@@ -650,6 +664,20 @@ impl World {
         self.scheduled += 1;
         self.events
             .insert((self.now + delay, self.scheduled), event);
+    }
+}
+
+/// Its kind, and about how many statements it has.
+fn cost(query: &Query) -> (&'static str, u32) {
+    match query {
+        Query::Renew(_) => ("renewals", 10),
+        Query::Keep(..) => ("commits", 4),
+        Query::Retire(..) => ("retirements", 4),
+        Query::Collect(_, mailboxes) => {
+            let statements = mailboxes.iter().map(|it| 1 + it.answered.len() as u32);
+            ("readings", statements.sum())
+        }
+        _ => ("other queries", 1),
     }
 }
 
