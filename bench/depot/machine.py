@@ -273,7 +273,7 @@ def judge(layout: Layout) -> int:
         layout.fault and not fault_end
     )
     findings += [(not judging.child.wait(), "every check of answers and data")]
-    print(judging.log())
+    print(judging.log(), *history.dips(fault_end) if fault_end else [], sep="\n")
     for has_passed, finding in findings:
         print("passed" if has_passed else "FAILED", finding, flush=True)
     board.is_over = True

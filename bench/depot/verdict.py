@@ -18,6 +18,8 @@ BACK_WITHIN_S, CLEAR_WITHIN_S, BACK, IN_A_SURGE = 30, 300, 0.95, 0.9
 USUAL = 0.8
 # A rate must hold for this many readings, and a run goes on for the second number of them once all is well.
 WINDOW, PROOF = 3, 6
+# A minute after backends have returned, the others begin to send them phones.
+EVENING_S = 100
 # Each is one count over another, times a factor.
 WORK = {
     "NATS messages for each read": ("NATS messages", "read", 1),
@@ -97,7 +99,8 @@ class History:
         return [*rates, *backlogs]
 
     def is_back(self, fault_end: float) -> bool:
-        has_proof = len(self.readings) > fault_end / STEP + PROOF
+        least = EVENING_S if self.layout.fault == "backends" else PROOF * STEP
+        has_proof = len(self.readings) * STEP > fault_end + least
         return has_proof and all(it[1] is not None for it in self.waits(fault_end))
 
     def findings(self, fault_end: float) -> list[tuple[bool, str]]:
@@ -121,6 +124,21 @@ class History:
             when = f"not in {watched:.0f}" if took is None else f"after {took:.0f}"
             found.append((took is not None and took <= limit, f"{title} {when} s"))
         return found
+
+    def dips(self, fault_end: float) -> list[str]:
+        """The worst ten seconds after the depot should be back."""
+        span = 10 // STEP
+        firsts = range(
+            int(fault_end + BACK_WITHIN_S) // STEP, len(self.readings) - span
+        )
+        least = (
+            (title, min(self.rate(name, it, it + span) for it in firsts), name)
+            for title, name in (RATES.items() if firsts else ())
+        )
+        return [
+            f"Later, {title} fell to {rate / self.usual(name):.0%} at worst."
+            for title, rate, name in least
+        ]
 
     def line(self, number: int) -> str:
         """Of the timeline."""
