@@ -34,7 +34,8 @@ impl OwnDraft {
     pub fn new(resumption: Option<Resumption>) -> Self {
         Self {
             number: resumption.map_or_else(|| u64::from_le_bytes(layout::random()), |it| it.draft),
-            is_begun: resumption.is_some().into(),
+            // A phone that only asks whether its item is wanted names draft 0, which needs no commit to end it.
+            is_begun: resumption.is_some_and(|it| it.draft != 0).into(),
             is_over: false.into(),
         }
     }

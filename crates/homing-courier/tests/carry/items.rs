@@ -213,6 +213,29 @@ fn through_any_deaths_of_apps_and_backends_every_item_is_stored_whole_and_in_its
 }
 
 #[test]
+fn photos_that_wait_for_the_store_are_not_sent_again_until_it_is_back() {
+    const SIZE: usize = 200_000;
+    for (seed, photos) in [(1, 1), (2, 4)] {
+        let mut world = connected(seed);
+        world.seen.shelf.is_away = true;
+        (0..photos).for_each(|it| world.send_photo(it, SIZE));
+        world.run(10_000);
+        let first = world.seen.bytes;
+        world.run(110_000);
+        assert!(first < 2 * SIZE, "{first} bytes in the first 10 s");
+        assert!(world.seen.bytes - first < SIZE / 10);
+        assert!(world.outcomes().is_empty());
+
+        world.seen.shelf.is_away = false;
+        let before = world.seen.bytes;
+        world.run(90_000);
+        let in_order = Vec::from_iter((0..photos).map(Name::from));
+        assert_eq!(world.seen.shelf.commits, in_order);
+        assert!(world.seen.bytes - before < photos as usize * SIZE * 12 / 10);
+    }
+}
+
+#[test]
 fn a_marker_follows_its_delivery_however_often_the_store_fails() {
     for seed in 0..60 {
         let mut world = connected(seed);

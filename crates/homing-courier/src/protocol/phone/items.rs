@@ -8,6 +8,8 @@
 //! or its file cannot be read. The later items of its delivery stand aside with it. After such a
 //! failure of a large item, all large ones stand aside while they pause, since small ones need no room.
 //! Those that were refused for room take turns whatever their rank, so that none waits behind one that never fits.
+//!
+//! A body that was refused for room, or deferred, is not sent again until a backend has said that it can take it.
 
 use std::collections::{HashSet, VecDeque};
 use std::num::NonZeroU64;
@@ -54,9 +56,17 @@ struct Waiting {
     size: u64,
     /// How often a store has failed it.
     failures: u32,
-    /// It was refused for room, so its next try [only asks](Outgoing::question) whether there is any.
-    asks: bool,
+    /// Its next try [only asks](Outgoing::question) whether its body is wanted.
+    asks: Option<Question>,
     body: Body,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Question {
+    /// Whether there is room for it. Other deliveries go on meanwhile.
+    Room,
+    /// Whether the store is back. Whatever followed it would be deferred too.
+    Store,
 }
 
 /// Where an item's body is.
@@ -92,7 +102,7 @@ impl Items {
             rank,
             size: 0,
             failures: 0,
-            asks: false,
+            asks: None,
             body: Body::OnDisk,
         });
     }
@@ -132,7 +142,7 @@ impl Items {
             size: item.contents.size(),
             item,
             failures: 0,
-            asks: false,
+            asks: None,
             body: Body::OnlyInMemory,
         });
     }
@@ -166,7 +176,7 @@ impl Items {
             )| {
                 let carriers = links
                     .iter_mut()
-                    .filter(|link| !asks && link.carries(&item.id));
+                    .filter(|link| asks.is_none() && link.carries(&item.id));
                 let delivered = carriers.filter_map(|link| {
                     link.act(sessions, |protocol, it| {
                         protocol.items.delivered_bytes(it, &item.id)
@@ -244,7 +254,7 @@ impl Items {
             {
                 return;
             }
-            let question = waiting.asks.then(|| item.question());
+            let question = waiting.asks.map(|_| item.question());
             let item = question.as_ref().unwrap_or(item);
             newest.act(sessions, |protocol, it| protocol.send_item(it, item));
             events.push(PhoneEvent::ItemBegan {
@@ -275,16 +285,21 @@ impl Items {
         if waiting.group() == Group::Large {
             self.large_ones_fail = matches!(outcome, Err(Refusal::StoreFailed | Refusal::DiskFull));
         }
+        let is_worth_asking = waiting.size > LEAD_BYTES;
         match outcome {
-            Err(Refusal::PiecesLost) if waiting.asks => waiting.asks = false,
+            Err(Refusal::PiecesLost) if waiting.asks.is_some() => waiting.asks = None,
             Err(Refusal::PiecesLost) => waiting.item.saved = None,
-            Err(Refusal::Deferred) => self.pauses.begin(waiting.group(), 0, now_us, luck),
+            Err(Refusal::Deferred) => {
+                self.pauses.begin(waiting.group(), 0, now_us, luck);
+                waiting.asks = is_worth_asking.then_some(Question::Store);
+            }
             Err(Refusal::StoreFailed | Refusal::DiskFull) => {
                 for group in [Group::Failed, waiting.group()] {
                     self.pauses.begin(group, waiting.failures, now_us, luck);
                 }
                 waiting.failures = waiting.failures.saturating_add(1);
-                waiting.asks = outcome == Err(Refusal::DiskFull) && waiting.size > LEAD_BYTES;
+                let lacks_room = outcome == Err(Refusal::DiskFull);
+                waiting.asks = (lacks_room && is_worth_asking).then_some(Question::Room);
                 // It goes to the back, so that those which have failed take turns.
                 let behind = self.waiting.split_off(index).into_iter();
                 let (delivery, others): (VecDeque<_>, _) =
@@ -307,7 +322,8 @@ impl Items {
         }
     }
 
-    /// The places of the items that do not stand aside. They end at one that waits for its namesake.
+    /// The places of the items that do not stand aside. They end at one that waits for its namesake,
+    /// and after one that asks for the store.
     fn due(&self) -> impl Iterator<Item = usize> {
         let mut aside = HashSet::new();
         let due = (self.waiting.iter().enumerate()).filter(move |(_, it)| {
@@ -317,7 +333,11 @@ impl Items {
             }
             // Its delivery's later items would follow a question in vain, or an earlier release would store them first.
             !aside.contains(&it.item.id.delivery)
-                && (!it.asks || aside.insert(&it.item.id.delivery))
+                && (it.asks.is_none() || aside.insert(&it.item.id.delivery))
+        });
+        let mut is_held = false;
+        let due = due.take_while(move |(_, it)| {
+            !std::mem::replace(&mut is_held, it.asks == Some(Question::Store))
         });
         due.map_while(|(index, it)| self.position(&it.item.id).filter(|&first| first == index))
     }
@@ -351,7 +371,7 @@ impl Items {
         let stays_ahead = |it: &Waiting| {
             it.item.id == new.item.id
                 || it.item.id.delivery == new.item.id.delivery && !new.rank.passes(it.rank)
-                || it.asks && new.asks
+                || [it.asks, new.asks] == [Some(Question::Room); 2]
         };
         let last_ahead = self.waiting.iter().rposition(stays_ahead);
         let mut places = last_ahead.map_or(0, |it| it + 1)..self.waiting.len();

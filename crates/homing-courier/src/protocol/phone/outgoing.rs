@@ -38,7 +38,7 @@ impl Outgoing {
     }
 
     /// Resumes at its end, from a draft that nobody has, so no body is sent. A backend refuses that if the item has
-    /// no room, and otherwise has it sent from its start. Every release does one or the other.
+    /// no room or the store is away, and otherwise has it sent from its start. Every release does one or the other.
     pub(super) fn question(&self) -> Self {
         let (draft, bytes) = (0, self.contents.size());
         Self {
