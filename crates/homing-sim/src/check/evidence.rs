@@ -38,8 +38,8 @@ pub struct Journey {
     pub last: Option<Exit>,
     /// How late the simulator gave that packet to the phone.
     pub lateness: u32,
-    /// The session's packet numbers have shown a hole since its writing.
-    pub met_hole: bool,
+    /// If the session's packet numbers have shown a hole since its writing, the way of the packet before.
+    pub hole: Option<u16>,
     /// What it, or the bytes before it, waited for. The first may have begun before its writing.
     pub marks: Vec<Mark>,
 }
@@ -83,8 +83,8 @@ pub struct Silence {
     pub at: u32,
     /// The first answer or notice.
     pub answer: Option<Exit>,
-    /// Earlier answers may have been lost in the fleet.
-    pub met_hole: bool,
+    /// If that came after a hole in the numbers, the way of the packet before.
+    pub hole: Option<u16>,
     /// When the session or the run ended, if that was before any answer.
     pub ended: u32,
 }

@@ -17,8 +17,12 @@ const ACK_DELAY_UNIT_US: u64 = 8;
 pub(super) struct Trail {
     /// The furthest byte of the updates' stream that has reached the phone.
     delivered: u32,
-    /// When the packet numbers last showed a hole, and how many of its packets have yet to come.
-    last_hole: (u32, u32),
+    /// That of the newest packet from the fleet.
+    way: u16,
+    /// When the packet numbers last showed a hole, and the way of the packet before it.
+    hole: Exit,
+    /// How many of its packets have yet to come.
+    unseen: u32,
     are_watches_slowed: bool,
     questions: [Question; 2],
     trouble: Option<Box<Trouble>>,
@@ -84,7 +88,7 @@ impl Trail {
 
     /// Adds what the session met to an update's journey. Updates are read in the order of their writing.
     pub fn tell(&mut self, journey: &mut Journey) {
-        journey.met_hole = self.last_hole.1 > 0 && self.last_hole.0 >= journey.written;
+        journey.hole = (self.unseen > 0 && self.hole.at >= journey.written).then_some(self.hole.by);
         let Some(trouble) = &mut self.trouble else {
             return;
         };
@@ -110,7 +114,7 @@ impl Trail {
             questions: self.questions,
             at,
             answer: None,
-            met_hole: false,
+            hole: None,
             ended: at,
         };
         let silences = &mut self.trouble.get_or_insert_default().silences;
@@ -119,13 +123,16 @@ impl Trail {
 
     /// A packet or a notice has left the fleet for it. Its number is so far `ahead` of the one expected.
     pub fn answered(&mut self, exit: Exit, ahead: i64) {
+        let hole = (ahead > 0).then_some(self.way);
+        if let Some(by) = hole {
+            (self.hole, self.unseen) = (Exit { by, ..exit }, ahead as u32);
+        }
         match ahead {
-            0 => {}
-            1.. => self.last_hole = (exit.at, ahead as u32),
-            _ => self.last_hole.1 = self.last_hole.1.saturating_sub(1),
+            0.. => self.way = exit.by,
+            _ => self.unseen = self.unseen.saturating_sub(1),
         }
         for silence in self.silences().filter(|it| it.answer.is_none()) {
-            (silence.answer, silence.met_hole) = (Some(exit), ahead > 0);
+            (silence.answer, silence.hole) = (Some(exit), hole);
         }
     }
 

@@ -101,9 +101,14 @@ fn is_as_late(probe_ms: u32, ms: u32) -> bool {
 /// When a bare packet that left with this one came to the balancer's machine, to the backend's, and back.
 fn probe(ways: &Ways, book: &Casebook, silence: &Silence, it: &Question) -> [u32; 3] {
     let [_, balancer, backend] = cross(ways.up(book, it.balancer, silence.owner), it.at);
-    let by = silence.answer.map_or(it.balancer as u16, |it| it.by);
-    let back = cross(ways.down(book, by, silence.owner), backend)[2];
-    [balancer, backend, back]
+    let down = ways.down(book, way_back(silence, it), silence.owner);
+    [balancer, backend, cross(down, backend)[2]]
+}
+
+/// An answer that was lost or is stuck went by the way of the packet before it.
+fn way_back(silence: &Silence, it: &Question) -> u16 {
+    let seen = silence.hole.or(silence.answer.map(|it| it.by));
+    seen.unwrap_or(it.balancer as u16)
 }
 
 /// Each of the two packets needs an excuse of its own, since an answer to either would have done.
@@ -146,16 +151,16 @@ fn question(ways: &Ways, book: &Casebook, silence: &Silence, it: &Question) -> F
     if is_as_late(back - it.at, ended - it.at) {
         return Finding::Excused(silence.answer.map_or(STILL_OUT, |_| AS_LATE));
     }
-    let Some(answer) = silence.answer else {
+    if silence.answer.is_none() {
         return stands("Never answered");
-    };
-    let down = ways.down(book, answer.by, silence.owner);
+    }
+    let down = ways.down(book, way_back(silence, it), silence.owner);
     let readings = vitals::during(&ways.vitals, owner, at_backend, ended);
     match it.fate {
-        _ if silence.met_hole && loses(down, at_backend) => {
+        _ if silence.hole.is_some() && loses(down, at_backend) => {
             Finding::Excused("Probes were lost too")
         }
-        _ if silence.met_hole => {
+        _ if silence.hole.is_some() => {
             stands("An answer was lost or stuck between machines, and no probe was")
         }
         Fate::Acknowledged(_, HELD_MS..) => stands("The worker had it, and held its answer"),

@@ -20,6 +20,8 @@ mod edge;
 mod firewall;
 mod fleet;
 mod health;
+#[cfg(test)]
+mod inquest_tests;
 mod install;
 mod intake;
 mod layout;

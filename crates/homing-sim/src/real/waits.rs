@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::casebook::{Casebook, Sample};
 use super::vitals;
-use super::ways::{Ways, cross, cross_back};
+use super::ways::{Ways, cross, cross_back, loses};
 use crate::check::Node;
 use crate::check::evidence::{Hindrance, Journey, Mark};
 use crate::report::{Band, Incident, Part, UpdateWaits};
@@ -18,6 +18,7 @@ const FULL: &str = "In a worker that was full";
 const ROBBED: &str = "In the fleet, while its backend's machine was robbed";
 const IN_NODE: &str = "In a worker that was not full, or a balancer's queue";
 const LOST_IN_FLEET: &str = "Lost or stuck between machines, until sent again";
+const LOST_WITH_PROBES: &str = "Lost or stuck between machines, as probes were";
 const LOST_WHILE_FULL: &str = "Lost or stuck between machines, with its worker full";
 const HOPS: [&str; 3] = [
     "On the way from backend to balancer",
@@ -74,7 +75,7 @@ fn slowest_first<'a>(books: &[&'a Casebook], pick: fn(&Casebook) -> &Sample) -> 
 /// What a bare packet that left the backend's machine as the update was written took to reach the
 /// phones' machine, and to come back.
 pub fn bare(ways: &Ways, book: &Casebook, journey: &Journey) -> [u32; 2] {
-    let first = journey.marks.iter().find_map(|it| it.by);
+    let first = (journey.hole).or_else(|| journey.marks.iter().find_map(|it| it.by));
     let by = first.or(journey.last.map(|it| it.by)).unwrap_or_default();
     let down = cross(ways.down(book, by, journey.owner), journey.written)[2];
     let up = cross(ways.up(book, by.into(), journey.owner), down)[2];
@@ -105,7 +106,10 @@ pub fn split(ways: &Ways, book: &Casebook, journey: &Journey) -> Split {
                 until = entered.max(from);
             }
         }
-        add(cause(ways, journey, hindrance, from, until), until - from);
+        add(
+            cause(ways, book, journey, hindrance, from, until),
+            until - from,
+        );
         (from, hindrance) = (mark.at.max(from), mark.hindrance);
     }
     let lateness = journey.lateness.min(journey.read - from);
@@ -116,6 +120,7 @@ pub fn split(ways: &Ways, book: &Casebook, journey: &Journey) -> Split {
 
 fn cause(
     ways: &Ways,
+    book: &Casebook,
     journey: &Journey,
     hindrance: Option<Hindrance>,
     from: u32,
@@ -123,13 +128,18 @@ fn cause(
 ) -> &'static str {
     let owner = Node::Backend(journey.owner);
     let readings = vitals::during(&ways.vitals, owner, from, until);
+    let held_probes_too = |by| {
+        let hops = ways.down(book, by, journey.owner);
+        cross(hops, from)[2] >= until || loses(hops, from)
+    };
     match (hindrance, readings.iter().any(|it| it.is_full)) {
         (None, _) if journey.last.is_none() && journey.marks.iter().all(|it| it.by.is_none()) => {
             "Never seen to leave the fleet"
         }
-        (None, true) if journey.met_hole => LOST_WHILE_FULL,
+        (None, _) if journey.hole.is_some_and(held_probes_too) => LOST_WITH_PROBES,
+        (None, true) if journey.hole.is_some() => LOST_WHILE_FULL,
         (None, true) => FULL,
-        (None, false) if journey.met_hole => LOST_IN_FLEET,
+        (None, false) if journey.hole.is_some() => LOST_IN_FLEET,
         (None, false) if ways.was_robbed(owner, from, until) => ROBBED,
         (None, false) => IN_NODE,
         (Some(Hindrance::Radio), false) => "Lost on the radio, until sent again",

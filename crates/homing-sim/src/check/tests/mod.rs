@@ -1,5 +1,6 @@
 //! Each checker passes a correct exchange, and catches a planted fault.
 
+mod evidence;
 mod run;
 mod waits;
 
