@@ -6,6 +6,7 @@
 mod app;
 mod courier;
 mod crowd;
+mod drivers;
 mod items;
 mod phone;
 mod server;
@@ -31,6 +32,7 @@ async fn main() -> Outcome<()> {
         ["crowd", address, ca, count] => crowd::run(address, ca, count.parse()?).await,
         ["courier", address, ca, token] => courier::run(address, ca, token, true).await,
         ["bare-courier", address, ca, token] => courier::run(address, ca, token, false).await,
+        ["drivers", address, ca, ref tokens @ ..] => drivers::run(address, ca, tokens).await,
         ["app", address, ca, token] => app::run(address, ca, token).await,
         ["items", address, ca, token] => items::run(address, ca, token).await,
         _ => Err("the probe does not know these arguments".into()),
