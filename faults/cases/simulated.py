@@ -151,17 +151,40 @@ def expect_recovery(report: dict[str, Any], group: str, load_ends: int) -> None:
     expect(late <= 15, f"moves are slow for {late} s after the load")
 
 
+def flood_quiet_phones(control: bool, packets: str, seeds: range) -> None:
+    """The flood lasts until second 78. The control has none."""
+    scenario = (ROOT / "faults/scenarios/busy-thread-is-flooded.toml").read_text()
+    scenario = changed(scenario, ("packets = 3_000", f"packets = {packets}"))
+    scenario = without(scenario, "attack") if control else scenario
+    for seed in seeds[:1] if control else seeds:
+        expect_recovery(simulate(scenario, "--seed", str(seed)), "road", 78)
+
+
 @case()
 def quiet_phones_prolong_overload(control: bool) -> None:
-    """A balancer that is three quarters busy, or two thirds, is flooded until second 78. The control has no flood."""
-    scenario = (ROOT / "faults/scenarios/busy-thread-is-flooded.toml").read_text()
-    scenario = without(scenario, "attack") if control else scenario
-    # Most seeds show it on the busier one, and about one in twelve on the other.
-    busier = changed(scenario, ("packets = 3_000", "packets = 2_700"))
-    for seed in range(6, 7 if control else 12):
-        expect_recovery(simulate(busier, "--seed", str(seed)), "road", 78)
-    for seed in range(6, 8 if control else 46):
-        expect_recovery(simulate(scenario, "--seed", str(seed)), "road", 78)
+    """A balancer that is three quarters busy is flooded. Most seeds showed the slow recovery."""
+    flood_quiet_phones(control, "2_700", range(6, 12))
+
+
+@case()
+def quiet_phones_prolong_overload_from_seed_6(control: bool) -> None:
+    """It is two thirds busy. One seed in twelve showed it, so this and the next three cases share 40."""
+    flood_quiet_phones(control, "3_000", range(6, 16))
+
+
+@case()
+def quiet_phones_prolong_overload_from_seed_16(control: bool) -> None:
+    flood_quiet_phones(control, "3_000", range(16, 26))
+
+
+@case()
+def quiet_phones_prolong_overload_from_seed_26(control: bool) -> None:
+    flood_quiet_phones(control, "3_000", range(26, 36))
+
+
+@case()
+def quiet_phones_prolong_overload_from_seed_36(control: bool) -> None:
+    flood_quiet_phones(control, "3_000", range(36, 46))
 
 
 @case()

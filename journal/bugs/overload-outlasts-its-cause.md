@@ -53,7 +53,7 @@ That balancer spends up to three quarters of its tenth of a core on the phones' 
 ## A node with little room to spare
 
 Quiet phones that go unanswered also search, and send about ten times their usual traffic. On the virtual clock, a thread recovers from 8 s of flood in 2 s if its usual load is a third of its
-capacity, in about 12 s at a half, and in about 20 s at two thirds. There it relapsed in one run of eight. `faults/run quiet-phones-prolong-overload` shows the slow recovery.
+capacity, in about 12 s at a half, and in about 20 s at two thirds. There it relapsed in one run of eight. [That has since been mended.](#a-keep-alive-is-in-no-hurry)
 
 The phones that are answered last all send their keep-alives together, so those were spread over the second half of their interval. Doing so in a full fleet made recovery 10 s slower on six seeds.
 Doing so after any load made it about 5 s quicker on three and slower on three. Neither was kept.
@@ -91,6 +91,23 @@ On three more seeds A alone gave 23, 25 and 26 s, where none had recovered in 27
 
 Only A was kept. Fewer follow-ups give up P2's bound. The row that meets the goal does so with no margin on one seed, and takes away a quiet phone's quick way round a dead balancer, whose cost was not measured.
 B was not tried under other loads. B and C are the best leads: a phone that changes port in a full fleet costs five packets where a keep-alive costs two, and changing port is how it gets through the sieve.
+
+## A keep-alive is in no hurry
+
+A later count showed where the case tips. The flood leaves the thread a third short, and it then tells most of the phones that it refuses. But a phone that is not told tries six more ports within half a second. Those packets thin the notices out, and a phone that gets in by another port costs four datagrams where its keep-alive costs one. The thread stayed full of them for 22 s.
+
+**Fix.** Nothing waits on a keep-alive, so its search has a wait of 1 s, and not 150 ms. Its own repeats go on, and each may draw a notice. Any message, wake-up or sign of loss from the backend brings the usual wait back at once, and a doubt is heeded as before. Beside a cold standby nothing has changed.
+
+| On the busier balancer, seed 6 | Moves are slow for, s | False alarms |
+|---|--:|--:|
+| Notices get 0.3 of the room, and not 0.1 | Over 27 | 514 |
+| **A wait of 1 s** | 0 | 0 |
+| Both | 3 | 0 |
+| A wait of 3 s | 4 | 0 |
+
+**Cost.** An idle phone whose port has died finds another 0.85 s later, after a keep-alive that comes every 20 s. It dials a second session after 3 s in place of 0.9.
+
+**Tests.** `faults/run quiet-phones-prolong-overload`, which passes on all of its 46 seeds, and the four cases that share those out. Also `a_lost_keep_alive_is_repeated_for_a_second_before_it_costs_a_search` and `whatever_follows_a_lost_keep_alive_gets_its_search_in_the_usual_time`.
 
 ## Costs and what else is left
 

@@ -90,6 +90,9 @@ impl Connection {
     /// Asks the peer for an acknowledgement.
     pub(crate) fn ping(&mut self) {
         self.ping_owed |= self.confirmed;
+        if let Some(paths) = self.paths.client() {
+            paths.hasten();
+        }
     }
 
     pub(crate) fn least_rtt(&self) -> Duration {
