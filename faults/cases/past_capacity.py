@@ -27,7 +27,7 @@ def play(fleet: str, phones: str, events: str = "") -> dict[str, Any]:
 def work_done(report: dict[str, Any], kind: str) -> float:
     """A second, once the load has settled."""
     seconds = report["work_by_second"]["load"][14 : 10 + SECONDS]
-    return float(sum(it[kind] for it in seconds) / len(seconds))
+    return float(sum(it[kind] for it in seconds) / (SECONDS - 4))
 
 
 def photos_stored(fleet: str, rate: int) -> float:

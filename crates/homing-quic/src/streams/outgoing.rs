@@ -45,12 +45,13 @@ impl Streams {
     }
 
     /// Whether small messages are ready to go. They are no less urgent for having piled up, but only
-    /// a raised priority tells a pile from bulk data.
-    pub fn has_messages(&self, with_piles: bool) -> bool {
+    /// a raised priority tells a pile from bulk data. An upload's request for a turn is a message too,
+    /// once a large packet is unlikely to pass.
+    pub fn has_messages(&self, is_full: bool) -> bool {
         let mut streams = self.ready().map(|(_, index)| &self.table[index]);
-        streams.any(|it| {
-            it.turn == Turn::NotAnUpload
-                && (it.send.is_small() || (with_piles && it.send.priority > 0))
+        streams.any(|Stream { turn, send, .. }| match turn {
+            Turn::NotAnUpload => send.is_small() || (is_full && send.priority > 0),
+            _ => send.held && (is_full || send.buffer.has_lost()),
         })
     }
 

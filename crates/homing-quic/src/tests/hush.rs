@@ -184,3 +184,19 @@ fn a_phone_repeats_nothing_sooner_than_a_busy_worker_has_asked() {
     assert_eq!(sent_in(&mut fleet, 570), 1);
     assert!(sent_in(&mut fleet, 20) > 0);
 }
+
+#[test]
+fn an_uploads_request_for_a_turn_passes_a_balancer_that_sheds_large_datagrams() {
+    for (load, limit_ms) in [(Load::Busy, 180), (Load::Full, 30)] {
+        let mut fleet = Fleet::connect();
+        let (now, session) = (fleet.now, fleet.first());
+        session.set_fleet_load(now, load);
+        let stream = session.open(Dir::Bidi).unwrap();
+        session.mark_upload(stream);
+        session.write(stream, &[0; 30_000]).unwrap();
+        fleet.loses_up = Box::new(|_, len| len > 999);
+        fleet.run(limit_ms);
+        let (_, served) = fleet.backends[0].sessions().next().unwrap();
+        assert!(served.streams.arriving(stream) > Some(900), "{load:?}");
+    }
+}

@@ -489,6 +489,21 @@ fn a_rush_of_uploads_is_news_to_phones_that_are_quiet() {
     }
 }
 
+#[test]
+fn the_news_of_a_rush_does_not_wait_for_a_full_workers_credit() {
+    let mut crowd = Crowd::new();
+    let phones = [(); 40].map(|()| crowd.join(Account::Own));
+    for ms in (0..1400).step_by(10) {
+        (crowd.listener).on_lane_pressed(crowd.now, 0, f32::INFINITY, Duration::ZERO);
+        if ms == 200 {
+            (0..70).for_each(|_| _ = crowd.begin_upload(phones[0]));
+        }
+        crowd.run(10);
+    }
+    let has_heard = |it: &usize| crowd.phones[*it].0.fleet_load(crowd.now) == Load::Full;
+    assert_eq!(phones.into_iter().filter(has_heard).count(), 40);
+}
+
 /// Reports this delay every 10 ms.
 fn queue_for(crowd: &mut Crowd, delay_ms: u64, ms: u64) {
     for _ in 0..ms / 10 {
