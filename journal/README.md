@@ -90,6 +90,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [balancer-overload](balancer-overload.md) | What a balancer sheds past its capacity |
 | [one-governor](one-governor.md) | One governor for a worker, and refusals by age |
 | [a-governor-for-balancers](a-governor-for-balancers.md) | A balancer that is short of CPU degrades in proportion |
+| [rushes-and-quotas](rushes-and-quotas.md) | Four loops that cost a node its peak, and the acceptance runs for overload |
 | [a-phone-that-is-told-a-time](a-phone-that-is-told-a-time.md) | What a refused phone does |
 
 ## Libraries and applications

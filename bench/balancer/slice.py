@@ -2,9 +2,10 @@
 
     unshare --net --mount python3 -m bench.balancer.slice SCENARIO [OPTIONS OF homing sim]
 
-It needs root, and $HOMING must name a binary that has the program. Each balancer's veth has a thread that
-takes its frames, at most every 200 µs as a card that holds back its interrupts would. That thread also
-delivers what the program sends, as a sender on loopback does.
+It needs root, and $HOMING must name a binary that has the program. Each balancer's veth spreads its frames
+over $QUEUES queues, by default four, as a card does. Each queue has a thread that takes its frames, at most
+every 200 µs as a card that holds back its interrupts would. That thread also delivers what the program sends,
+as a sender on loopback does. That costs several times what the program does, so one cannot carry a balancer's load.
 """
 
 import contextlib
@@ -24,6 +25,7 @@ from rig.network import Device
 from rig.process import HOMING, sh
 
 COALESCE_NS = 200_000
+QUEUES = int(os.environ.get("QUEUES", "4"))
 # Tells this run's threads from those of others.
 PREFIX = f"x{os.getpid() % 0xFFFF:x}-"
 
@@ -33,8 +35,12 @@ def machine(number: int) -> Device:
     addresses = [f"127.1.0.{number}"]
     device = xdp.machine(sh, name, addresses)
     xdp.lead(addresses, name)
+    device.sh(f"ethtool -L {name} rx {QUEUES} tx {QUEUES}")
+    sh(f"""ethtool -L to-{name} rx {QUEUES} tx {QUEUES}
+        tc qdisc add dev to-{name} root handle 1: mq""")
     # A veth's ring is far shorter than a card's.
-    sh(f"tc qdisc add dev to-{name} root pfifo limit 8192")
+    for queue in range(1, QUEUES + 1):
+        sh(f"tc qdisc add dev to-{name} parent 1:{queue:x} pfifo limit 8192")
     device.sh(f"""ethtool -K {name} gro on
         unshare --mount sh -ec 'mount -t sysfs sysfs /sys; cd /sys/class/net/{name}
         echo 1 >threaded; echo 2 >napi_defer_hard_irqs; echo {COALESCE_NS} >gro_flush_timeout'""")
@@ -65,7 +71,7 @@ def play(scenario: Path, options: list[str], machines: list[Device]) -> int:
     program = Path("homing").absolute()
     write_program(program, machines)
     ours = threads()
-    need(len(ours) == len(machines), "a veth has no thread")
+    need(len(ours) == QUEUES * len(machines), "a queue has no thread")
     for thread in ours:
         os.sched_setaffinity(int(thread.name), os.sched_getaffinity(0))
     run = subprocess.Popen([HOMING, "sim", scenario, "--program", program, *options])

@@ -10,13 +10,13 @@ use homing_fleet::{Shed, Time};
 use homing_quic::Pace;
 use homing_udp::{Reading, Shedding};
 
-use self::quota::Quota;
-
-mod quota;
+/// A thread under a quota does most when it serves long bursts, so only a wait this long shows that it has too much.
+const SPENT: Duration = Duration::from_millis(60);
 
 pub struct Governor {
     pace: Pace,
-    quota: Quota,
+    /// Its quota ran out early in the last cycle.
+    is_spent: bool,
     pub shedding: Shedding,
 }
 
@@ -24,7 +24,7 @@ impl Default for Governor {
     fn default() -> Self {
         Self {
             pace: Pace::default(),
-            quota: Quota::default(),
+            is_spent: false,
             shedding: Shedding::of_balancer(),
         }
     }
@@ -38,7 +38,6 @@ impl Governor {
     /// The next datagrams have waited for `wait`.
     pub fn begin_batch(&mut self, now: Time, wait: Duration) {
         self.pace.on_turn(now, wait);
-        self.quota.on_batch(now, wait);
         let reading = Reading {
             wait,
             age: self.pace.age(),
@@ -54,7 +53,7 @@ impl Governor {
             true => self.pace.on_rest(),
             false => self.pace.on_step(now),
         }
-        self.quota.end_turn(now);
+        self.is_spent = self.pace.wait_for_quota(now) >= SPENT;
         self.shedding.review(now - Time::ZERO, is_emptied)
     }
 
@@ -62,7 +61,7 @@ impl Governor {
     pub fn shed(&self) -> Shed {
         let shares = self.shedding.sieve().map_or([1.0; 3], |it| it.shares);
         let shed = Shed::of(shares[0] < 1.0, self.shedding.pressure());
-        match self.quota.is_spent() {
+        match self.is_spent {
             true => shed.out_of_quota(),
             false => shed,
         }

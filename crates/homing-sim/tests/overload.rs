@@ -53,8 +53,9 @@ fn moves_at_four_times_capacity_keep_the_peak_and_draw_no_dials() {
 #[test]
 fn handshakes_at_four_times_capacity_are_each_served_once() {
     let rest = "count = 3000\nstart = '3s'\nramp = '7s'\n[overload]\ngroup = 'load'\n\
-        work = 'sessions'\nleast = 80\nfrom = '5s'\nuntil = '14s'";
+        work = 'sessions'\nleast = 90\nfrom = '5s'\nuntil = '14s'";
     report(14, "speed", rest);
+    report(14, "quota", rest);
 }
 
 #[test]

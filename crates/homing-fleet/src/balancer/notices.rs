@@ -18,6 +18,8 @@ use super::admissions::Limits;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// A balancer that refuses for a worker has the time to do so more often.
 const LONGEST_FOR_A_WORKER: Duration = Duration::from_secs(2);
+/// A new client's packets are large, and nothing of its is under way.
+const LONGEST_FOR_A_NEWCOMER: Duration = Duration::from_secs(8);
 /// It returns this long after its turn has begun, in case that is a little late.
 const MARGIN: Duration = Duration::from_millis(50);
 const LATEST_RETURN: Duration = Duration::from_secs(60);
@@ -75,10 +77,17 @@ impl Notices {
         }
         let routed = view.route(packet);
         let wait = match routed {
-            // A client that has been put off returns under a longer ID.
-            Decision::New { first_id } if first_id.len() != homing_quic::SERVER_ID_LEN => self
-                .limits
-                .wait(now, view.place(Some(public), first_id)?, first_id, true)?,
+            Decision::New { first_id } => {
+                // A client that returns keeps its place on the circle. One that cannot be told again passes.
+                let id = match notice::key_of_first(first_id) {
+                    Some(key) => key,
+                    None if first_id.len() == homing_quic::SERVER_ID_LEN => return None,
+                    None => first_id,
+                };
+                let worker = view.place(Some(public), first_id)?;
+                let wait = self.limits.wait(now, worker, id, true)?;
+                wait.min(LONGEST_FOR_A_NEWCOMER)
+            }
             Decision::Owner {
                 decoded,
                 wire_id,
@@ -106,7 +115,7 @@ fn write(
     wait: Duration,
 ) -> Option<[u8; notice::LEN]> {
     let key = match routed {
-        Decision::New { first_id } => first_id.try_into().ok()?,
+        Decision::New { first_id } => *notice::key_of_first(first_id)?,
         Decision::Owner {
             decoded,
             wire_id,

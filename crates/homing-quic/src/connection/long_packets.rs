@@ -201,13 +201,12 @@ impl Connection {
         now: Time,
         datagram: &[u8; notice::LEN],
     ) -> Option<()> {
-        let handshake = self.handshake.as_mut()?;
+        let handshake = (self.handshake.as_mut()).filter(|it| it.returns_at.is_none())?;
         let ids = &mut handshake.ids;
-        let key = (*ids.original).try_into().ok()?;
+        let key = notice::key_of_first(&ids.original)?;
         let wait =
             notice::read(key, datagram).filter(|_| ids.peer.is_none() && ids.retry.is_none())?;
-        // An ID as long as the fleet's own ranks with the handshakes that are under way.
-        let destination = ConnectionId::new(&[key, &[0][..]].concat())?;
+        let destination = ConnectionId::new(&[key, &[notice::RETURNS][..]].concat())?;
         (ids.original, handshake.token) = (destination, Vec::new());
         self.begin_again(now, wait, destination);
         Some(())

@@ -112,3 +112,30 @@ fn a_stalls_backlog_is_served_whole() {
     }
     assert_eq!(offer(&mut world, home, &packet), (true, None));
 }
+
+/// A worker that empties its socket between its pauses, which end at these times, each after a wait of 95 ms.
+fn after_pauses(ends_ms: &[u32]) -> World {
+    let mut world = Setup::new(40).connect();
+    let (began, listener) = (world.now, &mut world.server.listener);
+    let route = Route {
+        remote: STRANGER,
+        local: 0,
+    };
+    for ms in ends_ms {
+        world.now = began + *ms * MS;
+        for _ in 0..100 {
+            listener.receive(world.now, route, Ecn::NotEct, &mut [0x40; 1200]);
+        }
+        listener.begin_turn(world.now, 95 * MS);
+        listener.begin_turn(world.now + 2 * MS, Duration::ZERO);
+        listener.on_rest();
+    }
+    world
+}
+
+#[test]
+fn uploads_need_credit_on_a_worker_that_spends_its_quota_and_not_on_one_that_stalls() {
+    let load = |ends_ms| after_pauses(ends_ms).server.listener.load();
+    assert_eq!(load(&[200, 300, 400]), Load::Busy);
+    assert_eq!(load(&[200, 340, 600, 700, 950]), Load::Normal);
+}

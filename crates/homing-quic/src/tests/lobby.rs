@@ -104,6 +104,28 @@ fn a_notice_puts_a_handshake_off_for_longer_than_its_timeouts() {
 }
 
 #[test]
+fn a_client_that_returns_is_put_off_again_but_not_by_a_copy_while_it_waits() {
+    let (mut world, wait) = (Setup::new(20).dial(), Duration::from_secs(5));
+    let mut first = [0; MAX_DATAGRAM];
+    for id_len in [16, 17, 17] {
+        let session = &mut world.phone.session;
+        session.handle_timeout(world.now);
+        let route = session.poll_transmit(world.now, &mut first).unwrap().route;
+        assert_eq!(usize::from(first[5]), id_len);
+        let key = notice::key_of_first(&first[6..][..id_len]).unwrap();
+        for is_taken in [true, false] {
+            let notice = &mut notice::write(key, wait, 7);
+            let taken = session.receive(world.now, route, Ecn::NotEct, notice);
+            assert_eq!(taken.is_ok(), is_taken);
+        }
+        assert_eq!(session.returns_at(), Some(world.now + wait));
+        world.now += wait;
+    }
+    world.run(100);
+    assert!(world.phone.session.is_established());
+}
+
+#[test]
 fn a_phone_connects_to_a_busy_worker_through_a_flood_of_forged_first_packets() {
     let mut world = Setup::new(20).dial();
     world.server.listener.put_sessions_first();

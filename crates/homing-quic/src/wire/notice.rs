@@ -3,7 +3,7 @@
 //! One looks like a stateless reset, so other clients ignore it. After a first byte come two that echo
 //! the refused datagram, the milliseconds to wait, and then a tag over those. The wait is odd if the
 //! session's owner names it. The tag's key is the reset token of the ID that the phone used, or for a
-//! first packet the ID itself.
+//! first packet the ID's first 16 bytes.
 
 use std::time::Duration;
 
@@ -13,6 +13,16 @@ use siphasher::sip128::SipHasher24;
 use super::header::{FIXED_BIT, LONG_FORM};
 
 pub const LEN: usize = 21;
+
+/// A new client that has been put off returns with this byte after its first ID. An ID as long as the fleet's
+/// own ranks with the handshakes that are under way. Earlier releases add a zero, and heed no further notice.
+pub(crate) const RETURNS: u8 = 1;
+
+/// The key of a notice for a first packet with this ID, if its sender may heed one.
+pub fn key_of_first(id: &[u8]) -> Option<&[u8; 16]> {
+    let (key, rest) = id.split_first_chunk()?;
+    matches!(rest, [] | [RETURNS]).then_some(key)
+}
 
 /// Who has refused a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +110,17 @@ pub(super) fn from_millis(bytes: [u8; 2]) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_first_ids_of_clients_that_heed_a_notice_have_a_key() {
+        for len in 0..=20 {
+            for last in [0, RETURNS, 0xff] {
+                let id = vec![last; len];
+                let has_key = len == 16 || (len, last) == (17, RETURNS);
+                assert_eq!(key_of_first(&id), has_key.then_some(&[last; 16]));
+            }
+        }
+    }
 
     #[test]
     fn a_notice_opens_only_unchanged_and_under_its_key() {

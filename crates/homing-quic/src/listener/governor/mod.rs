@@ -7,6 +7,7 @@
 
 mod diary;
 mod pace;
+mod quota;
 mod shares;
 
 use std::net::SocketAddr;
@@ -41,6 +42,9 @@ const NOTICES: u32 = 3;
 const MOST_DEBT: u32 = 256;
 /// The worker counts as refusing for this long after it last did.
 const REFUSING: Duration = Duration::from_millis(200);
+/// A worker under a CPU quota empties its socket between pauses, so only they show its shortage. Credit takes
+/// this part of their wait for a queue.
+const QUOTAS_PART: u32 = 7;
 
 /// Where one session stands with a worker that is behind.
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,6 +108,15 @@ impl Governor {
         self.pace.is_skipping()
     }
 
+    pub fn on_handshake_begun(&mut self) {
+        self.newcomers.begun += 1;
+    }
+
+    /// A client has had a Retry, because the lobby has more than the worker can serve.
+    pub fn on_put_off(&mut self) {
+        self.newcomers.put_off += 1;
+    }
+
     /// Whether sessions are being refused, or soon would be.
     pub fn is_crowded(&self, now: Time) -> bool {
         now < self.refusing_until || (self.pace.is_behind(now) && self.pace.age() > MESSAGES)
@@ -118,7 +131,9 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let age = governor.pace.is_behind(now).then(|| governor.pace.age());
         governor.sessions.review(now, age);
         governor.newcomers.review(now, age);
-        let (queue, is_refusing) = (governor.pace.queue(now), now < governor.refusing_until);
+        let paused = governor.pace.wait_for_quota(now) / QUOTAS_PART;
+        let queue = governor.pace.queue(now).max(paused);
+        let is_refusing = now < governor.refusing_until;
         self.on_own_queue(now, queue, is_refusing);
     }
 

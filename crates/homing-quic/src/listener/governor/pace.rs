@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::quota::Quota;
 use crate::Time;
 
 /// No step of the loop takes longer. The rest of a longer gap was a stall.
@@ -38,6 +39,7 @@ pub struct Pace {
     /// The last turn's wait, that before the last stall, and how many stalls in a row found a longer one.
     waits: (Duration, Duration),
     worse_stalls: u8,
+    quota: Quota,
     /// How long it had worked when it last gained on its queue, and the wait then.
     gained: Option<(Duration, Duration)>,
     strained_until: Time,
@@ -78,6 +80,10 @@ impl Pace {
         // Only one stall is left out. Under a quota, a datagram that has met two was passed over between them.
         let stalled = self.stalls.iter().map(|it| it.1).max().unwrap_or_default();
         let since_rest = now - *self.rest_ended.get_or_insert(now);
+        // A quota's pause is the price of the work before it, if that took the whole cycle.
+        if self.quota.on_batch(now, wait) && since_rest > stalled {
+            self.worked += self.stalls.back().map_or(Duration::ZERO, |it| it.1);
+        }
         self.age = wait.min(since_rest).saturating_sub(stalled);
         (self.gained).take_if(|(at, then)| wait + (self.worked - *at) / GAIN_DIVISOR < *then);
         let losing = self.worked - self.gained.get_or_insert((self.worked, wait)).0;
@@ -104,6 +110,11 @@ impl Pace {
     /// The same, if less load would mend it, and otherwise zero.
     pub fn queue(&self, now: Time) -> Duration {
         self.age * u32::from(now < self.strained_until)
+    }
+
+    /// How long datagrams had waited at the end of this cycle's pause, if it runs under a CPU quota.
+    pub fn wait_for_quota(&self, now: Time) -> Duration {
+        self.quota.wait(now)
     }
 
     /// Whether it has lately had more to do than it could.
@@ -162,6 +173,12 @@ mod tests {
             let seen = behind(offered, |ms| ms % every >= stall);
             assert!(!seen[2500..].contains(&false), "{stall} ms");
         }
+    }
+
+    #[test]
+    fn a_small_quota_does_not_put_off_the_proof() {
+        let seen = behind(|_| 20, |ms| ms % 100 >= 95);
+        assert!(seen[300]);
     }
 
     #[test]

@@ -19,6 +19,9 @@ const TARGET: Duration = Duration::from_millis(40);
 const GAIN: f32 = 2.0;
 /// With so many refusals for each phone let in, it falls as fast as it may.
 const SWAMPED: f32 = 2.0;
+/// Retries keep a worker's queue short however many they are, and take its handshakes' time. So the share
+/// leaves it only so many for each handshake that it begins, and a few more.
+const RETRIES: (f32, f32) = (2.0, 4.0);
 /// The most that it changes in a period, either way.
 const CHANGE: (f32, f32) = (0.7, 1.3);
 const LEAST: f32 = 1.0 / 64.0;
@@ -47,6 +50,9 @@ pub(super) struct Share {
     last_age: Duration,
     pub let_in: u32,
     pub refused: u32,
+    /// Handshakes, and the Retries of a long lobby.
+    pub begun: u32,
+    pub put_off: u32,
 }
 
 impl Share {
@@ -71,6 +77,9 @@ impl Share {
         } else {
             f32::INFINITY
         };
+        // The root damps it, since a period has few handshakes, and clients that were put off return late.
+        let bearable = (RETRIES.0 * self.begun as f32 + RETRIES.1) / self.put_off as f32;
+        let change = change.min(bearable.sqrt());
         let share = self.get() * change.clamp(CHANGE.0, CHANGE.1.powf(periods));
         *self = Self {
             withheld: 1.0 - share.clamp(LEAST, 1.0),
