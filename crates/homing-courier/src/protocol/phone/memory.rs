@@ -69,10 +69,8 @@ impl Memory {
             match is_same(it) {
                 true if it.is_confirmed => return Some(UpdateOutcome::Read),
                 true => is_doubtful = true,
-                // It may be one of those that have been forgotten.
-                false => {
-                    is_doubtful |= place < self.older.len() && is_after(it.identity, label.identity)
-                }
+                // It may be one of those that have been forgotten. A mark speaks only for its own order.
+                false => is_doubtful |= place < self.older.len() && is_after(it.id, label.id),
             }
             is_overtaken |= it.is_confirmed && is_after(it.id, label.id);
         }
@@ -99,6 +97,20 @@ mod tests {
         (1..=10_000).for_each(|it| _ = memory.remember(HandedOver::confirmed(plain(it, 0))));
         assert_eq!(memory.recall(plain(0, 5)), Some(UpdateOutcome::Read));
         assert_eq!(memory.older.len(), REMEMBERED_SENDERS);
+    }
+
+    #[test]
+    fn an_old_kept_update_holds_back_no_plain_one_with_a_lower_sequence() {
+        for place in [0, 1 << 40] {
+            let (mut memory, mut kept) = (Memory::default(), plain(0, 1 << 40));
+            (kept.id, kept.is_kept) = (plain(1, place).id, true);
+            memory.remember(HandedOver::confirmed(kept));
+            for sequence in 1..REMEMBERED_UPDATES as u64 + 10 {
+                assert_eq!(memory.recall(plain(0, sequence)), None);
+                memory.remember(HandedOver::confirmed(plain(0, sequence)));
+            }
+            assert_eq!(memory.recall(plain(0, 1 << 40)), Some(UpdateOutcome::Read));
+        }
     }
 
     #[test]
