@@ -139,6 +139,39 @@ def ledger_standby_away_uses_up_no_connections(control: bool) -> None:
 
 
 @case()
+def ledger_failover_needs_one_connection(control: bool) -> None:
+    """The backend's role has room for one on each server. In the control it has room for more."""
+    ledger, _ = opened()
+    ledger.sql(
+        f"CREATE ROLE backend LOGIN CONNECTION LIMIT {9 if control else 1} IN ROLE homing"
+    )
+    backend = Backend(ledger.url().replace("homing@", "backend@"))
+    backend.insist("claim d 1")
+    watches = "SELECT 1 FROM pg_stat_activity WHERE usename = 'backend'"
+    need(until(lambda: ledger.standby.sql(watches), 30), "the standby is not watched")
+    ledger.fail_over()
+    expect(is_receipt(backend.insist("claim e 1")), "there is no receipt")
+
+
+@case()
+def ledger_slow_statement_costs_no_login(control: bool) -> None:
+    """A trigger ends each claim as `statement_timeout` would."""
+    ledger, backend = opened(standby=False)
+    backend.insist("claim d 1")
+    if not control:
+        ledger.sql(
+            "CREATE FUNCTION homing.slow() RETURNS trigger LANGUAGE plpgsql AS "
+            "$$BEGIN RAISE query_canceled USING MESSAGE = 'too slow in ' || pg_backend_pid(); END$$;"
+            "CREATE TRIGGER slow BEFORE INSERT ON homing.photos FOR EACH ROW EXECUTE FUNCTION homing.slow()"
+        )
+        answers = [backend.ask("claim e 1") for _ in range(10)]
+        need(any("too slow" in it for it in answers), "no statement is ended")
+        expect(len(set(answers)) < 5, "each slow statement costs a new connection")
+        ledger.sql("DROP TRIGGER slow ON homing.photos")
+    expect(is_receipt(backend.insist("claim e 1")), "there is no receipt")
+
+
+@case()
 def ledger_primary_hangs_and_returns(control: bool) -> None:
     """The deposed primary is still writable, and is listed first."""
     ledger, backend = opened()

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::Config;
 use tokio_postgres::config::TargetSessionAttrs;
@@ -24,15 +25,22 @@ type Server = (Config, MakeRustlsConnect);
 #[derive(Default)]
 pub(super) struct Standbys(BTreeMap<String, Standby>);
 
-/// Its task ends when this is dropped.
 struct Standby {
-    /// A password or a certificate may be renewed.
-    server: watch::Sender<Server>,
+    /// Its task ends when this is dropped.
+    reader: JoinSet<()>,
     /// Is `None` until the first try has ended. A silent host may still confirm commits, so its last answer stands.
-    is_unsafe: watch::Receiver<Option<bool>>,
+    is_unsafe: watch::Sender<Option<bool>>,
 }
 
 impl Standbys {
+    /// Closes every connection, and keeps the answers. Any of these hosts may be the next primary, which has
+    /// only one connection for each backend.
+    pub(super) async fn pause(&mut self) {
+        for standby in self.0.values_mut() {
+            standby.reader.shutdown().await;
+        }
+    }
+
     /// Watches these hosts from now on, and waits a moment for word of those that are new.
     pub(super) async fn watch(&mut self, hosts: Vec<(String, Config)>, tls: &MakeRustlsConnect) {
         let mut earlier = std::mem::take(&mut self.0);
@@ -43,19 +51,19 @@ impl Standbys {
         };
         for (host, mut config) in hosts {
             config.target_session_attrs(TargetSessionAttrs::Any);
-            let server = (config, tls.clone());
-            let standby = earlier.remove(&host).unwrap_or_else(|| {
-                let (server, (verdict, is_unsafe)) =
-                    (watch::Sender::new(server.clone()), watch::channel(None));
-                tokio::spawn(keep_reading(server.subscribe(), verdict));
-                Standby { server, is_unsafe }
-            });
-            standby.server.send_replace(server);
+            let known = earlier.remove(&host).map(|it| it.is_unsafe);
+            let mut standby = Standby {
+                reader: JoinSet::new(),
+                is_unsafe: known.unwrap_or_default(),
+            };
+            let verdict = standby.is_unsafe.clone();
+            (standby.reader).spawn(keep_reading((config, tls.clone()), verdict));
             self.0.insert(host, standby);
         }
         let deadline = Instant::now() + wait;
-        for standby in self.0.values_mut() {
-            _ = timeout_at(deadline, standby.is_unsafe.wait_for(Option::is_some)).await;
+        for standby in self.0.values() {
+            let mut verdict = standby.is_unsafe.subscribe();
+            _ = timeout_at(deadline, verdict.wait_for(Option::is_some)).await;
         }
     }
 
@@ -70,14 +78,13 @@ impl Standbys {
     }
 }
 
-async fn keep_reading(server: watch::Receiver<Server>, verdict: watch::Sender<Option<bool>>) {
+async fn keep_reading((config, tls): Server, verdict: watch::Sender<Option<bool>>) {
     let mut kept = None;
-    while !verdict.is_closed() {
-        let (config, tls) = server.borrow().clone();
+    loop {
         let read = async {
             let session = match kept.take() {
                 Some(session) => session,
-                None => Session::connect(&config, tls).await?,
+                None => Session::connect(&config, tls.clone()).await?,
             };
             let rows = (session.query("SELECT 1 WHERE current_setting('fsync') <> 'on'")).await?;
             kept = Some(session);
