@@ -1,6 +1,6 @@
-# Expired updates are cleared at a fixed pace, so a busy fleet's ledger grows without bound
+# Expired updates were cleared at a fixed pace, so a busy fleet's ledger grew without bound
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of a depot under load.
 
@@ -8,8 +8,12 @@ Status: open
 
 **How it showed.** Three backends kept 4,000 updates a second, each for one second. The rows that were long expired grew by 2,000 a second. No expired update was shown.
 
-**Cause.** Two backends at most each delete 2,000 rows every 2 s (`ClearExpired` in homing-ledger's `rules/kept.rs`), and never learn that more remain. By the code, an update with `Homing-Key` leaves two rows even if it is read at once.
+**Cause.** Two backends at most each deleted 2,000 rows every 2 s, and never learnt that more remained.
 
-**What to try.** No fix has been made. Have `ClearExpired` say how many rows it deleted, and repeat it while its page is full. With such a patch on cf46680e, one run passed.
+**Fix.** `ClearExpired` says whether others remain, and a leader repeats it until none does. It has one such loop at a time for each part, in [the lane](../lanes-to-the-ledger.md) of mailboxes.
 
-**Test.** `expired-updates-fill-the-ledger`, an expected failure. It writes the rows by a statement, and counts what is left.
+**Cost.** While a backlog is cleared, each round trip of the two leaders also carries a page of it.
+
+**What stays.** The marks of keys no longer expire, and have a table of their own. They are bounded at 4,096 for each driver, and the manual promises to remember those.
+
+**Test.** `expired-updates-fill-the-ledger`, and `one_query_clears_more_than_a_page_of_expired_updates` in homing-dispatch.

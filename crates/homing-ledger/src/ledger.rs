@@ -4,16 +4,17 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::database::memory::Memory;
 use crate::database::postgres::Postgres;
 use crate::database::sqlite::Sqlite;
-use crate::database::worker::{Queue, Shared};
+use crate::database::worker::{Manner, Queue, Shared};
 use crate::rules::migrations::MIGRATIONS;
 use crate::rules::migrations::stages::{FinishStep, IsFinished, MarkFinished, ShutOut};
 use crate::rules::trial::TryWrites;
 use crate::script::{Operation, Results, Script};
-use crate::{Error, Head, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
+use crate::{Error, Head, Lane, LedgerId, Part, PostgresUrl, ReadHead, Refusal, Revoke, Revoked};
 
 #[derive(Clone, Debug)]
 pub enum Location {
@@ -45,6 +46,7 @@ impl Location {
 pub struct Ledger {
     parts: Arc<[Queue]>,
     shared: Arc<Shared>,
+    manner: Manner,
 }
 
 impl Ledger {
@@ -60,7 +62,25 @@ impl Ledger {
         Self {
             parts: parts.into(),
             shared,
+            manner: Manner::default(),
         }
+    }
+
+    /// A clone whose requests wait in this lane.
+    #[must_use]
+    pub fn in_lane(&self, lane: Lane) -> Self {
+        let mut clone = self.clone();
+        clone.manner.lane = lane;
+        clone
+    }
+
+    /// A clone whose requests each fail after this time, if it is under the usual 5 s. While a queue stands, one
+    /// that has spent half of it there is refused, and never sent.
+    #[must_use]
+    pub fn within(&self, patience: Duration) -> Self {
+        let mut clone = self.clone();
+        clone.manner.patience = patience;
+        clone
     }
 
     /// Keeps count of this process's commits in a file, so that its next run notices a restore that
@@ -173,7 +193,7 @@ impl Ledger {
 
     async fn transact(&self, part: usize, script: Script) -> Result<Results, Error> {
         let began = std::time::Instant::now();
-        let results = self.parts[part].run(script).await;
+        let results = self.parts[part].run(script, self.manner).await;
         self.shared.metrics.count(began.elapsed(), results.is_err());
         results
     }

@@ -48,6 +48,7 @@ mod moving;
 mod rules;
 mod script;
 
+pub use database::lanes::Lane;
 pub use database::postgres::url::PostgresUrl;
 pub use error::{DISK_IS_FULL, Error, Refusal};
 pub use ledger::{Ledger, Location};

@@ -165,6 +165,12 @@ impl Script {
         script
     }
 
+    /// The server keeps its locks while it sends rows, and a caller that is lost behind a pooler may not read
+    /// them for many minutes. So whatever came before is committed here.
+    pub(crate) fn commit_before_a_long_read(&mut self) {
+        self.ends.push(self.statements.len());
+    }
+
     /// The size of its values that are larger than any receipt's.
     pub(crate) fn bulk_bytes(&self) -> usize {
         let values = self.statements.iter().flat_map(|it| &it.values);

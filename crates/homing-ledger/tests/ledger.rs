@@ -5,6 +5,7 @@ mod support;
 use std::collections::HashSet;
 use std::path::Path;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use homing_ledger::*;
 
@@ -421,4 +422,33 @@ async fn a_backend_leaves_a_long_queue_to_join_and_keeps_its_connection() {
         .await
         .unwrap();
     assert_eq!(insist(&ledger, renewal(2)).await.joined, Some(2));
+}
+
+#[tokio::test]
+async fn a_full_lane_refuses_nothing_in_another() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgres://homing@{}/homing", silent.local_addr().unwrap());
+    let ledger = Ledger::new(Location::postgres(&url).unwrap());
+    let mut waiting = Vec::new();
+    let mut is_refused = |lane| {
+        let ledger = ledger.in_lane(lane);
+        let mut request = Box::pin(async move { ledger.run(&ReadHead).await });
+        let answer = (&mut request).now_or_never();
+        waiting.push(request);
+        answer.is_some_and(|it| it.unwrap_err().to_string().contains("too many requests"))
+    };
+    let mut taken = 0;
+    while !is_refused(Lane::Updates) {
+        taken += 1;
+        assert!(taken < 10_000);
+    }
+    assert!(taken >= 1024);
+    for lane in [
+        Lane::Leases,
+        Lane::Revocations,
+        Lane::Receipts,
+        Lane::Mailboxes,
+    ] {
+        assert!(!is_refused(lane));
+    }
 }

@@ -1,5 +1,6 @@
 //! The databases, which know no rule, and the worker that feeds one of them.
 
+pub(crate) mod lanes;
 pub(crate) mod memory;
 mod metrics;
 pub(crate) mod postgres;

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Database;
+use super::lanes::{self, LANES, Lane, PLACES, Waiting};
 use super::memory::Memory;
 use super::sharing::Round;
 use crate::rules::migrations::{self, stages::ReadMigrations};
@@ -21,13 +22,9 @@ use crate::{Error, LedgerId, Part, ReadHead, Refusal, SetState, State};
 
 /// The longest that a caller waits for an answer.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// After a failure to connect, requests get the same error for this long.
-const RETRY: Duration = Duration::from_millis(250);
-const QUEUE: usize = 1024;
-/// No more requests join a round trip that has this many statements.
-const BATCH_STATEMENTS: usize = 320;
-/// Past this much in large values, only requests that have none join it.
-const BATCH_BULK_BYTES: usize = 512 << 10;
+/// After a failure to connect, requests get the same error for about as long as the try took, within these bounds.
+/// So a slow server gets fewer logins. Each pause is cut by up to half at random, to spread a fleet's.
+const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(1)];
 /// The longest that a request waits for the claims that are [expected](Queue::expect_claim).
 const LINGER: Duration = Duration::from_millis(15);
 
@@ -40,7 +37,26 @@ enum Task {
 struct Request {
     task: Task,
     answer: oneshot::Sender<Result<Vec<Rows>, Error>>,
+    _place: OwnedSemaphorePermit,
 }
+
+/// How a handle's requests wait.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Manner {
+    pub lane: Lane,
+    pub patience: Duration,
+}
+
+impl Default for Manner {
+    fn default() -> Self {
+        Self {
+            lane: Lane::default(),
+            patience: PATIENCE,
+        }
+    }
+}
+
+type Requests = mpsc::UnboundedReceiver<Waiting<Request>>;
 
 impl Request {
     fn script(&self) -> Option<&Script> {
@@ -72,7 +88,9 @@ pub(crate) struct Shared {
 /// The worker ends when the last of these is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Queue {
-    requests: mpsc::Sender<Request>,
+    requests: mpsc::UnboundedSender<Waiting<Request>>,
+    /// They bound the requests of each lane.
+    places: [Arc<Semaphore>; LANES],
     expected: Arc<AtomicUsize>,
     pub(crate) part: Part,
     pub(crate) place: Arc<str>,
@@ -84,7 +102,7 @@ impl Queue {
         let of = parts.len();
         let (queues, workers): (Vec<_>, Vec<_>) = (parts.into_iter().enumerate())
             .map(|(index, database)| {
-                let (requests, queue) = mpsc::channel(QUEUE);
+                let (requests, queue) = mpsc::unbounded_channel();
                 let (part, place) = (Part { index, of }, database.place().into());
                 let expected = Arc::<AtomicUsize>::default();
                 let worker = Worker {
@@ -99,6 +117,7 @@ impl Queue {
                 (
                     Self {
                         requests,
+                        places: std::array::from_fn(|_| Arc::new(Semaphore::new(PLACES))),
                         expected,
                         part,
                         place,
@@ -129,14 +148,14 @@ impl Queue {
     }
 
     pub(crate) async fn found(&self, id: LedgerId) -> Result<(), Error> {
-        self.ask(Task::Found(id)).await.map(drop)
+        self.ask(Task::Found(id), Manner::default()).await.map(drop)
     }
 
     pub(crate) async fn migrate(&self) -> Result<(), Error> {
-        self.ask(Task::Migrate).await.map(drop)
+        self.ask(Task::Migrate, Manner::default()).await.map(drop)
     }
 
-    pub(crate) async fn run(&self, script: Script) -> Result<Results, Error> {
+    pub(crate) async fn run(&self, script: Script, manner: Manner) -> Result<Results, Error> {
         let mut parts = (script.drivers.iter()).map(|id| Part::of_fingerprint(id, self.part.of));
         if let Some(expected) = parts.find(|part| *part != self.part) {
             let place = self.place.to_string();
@@ -147,25 +166,39 @@ impl Queue {
             }
             .into());
         }
-        self.ask(Task::Run(script)).await.map(Results::new)
+        self.ask(Task::Run(script), manner).await.map(Results::new)
     }
 
-    async fn ask(&self, task: Task) -> Result<Vec<Rows>, Error> {
+    async fn ask(&self, task: Task, manner: Manner) -> Result<Vec<Rows>, Error> {
+        let (lane, patience) = (manner.lane, manner.patience.min(PATIENCE));
+        let place = self.places[lane as usize].clone().try_acquire_owned();
         let (answer, answered) = oneshot::channel();
-        if self.requests.try_send(Request { task, answer }).is_err() {
-            return Err(Error::Unavailable(format!(
-                "too many requests are waiting for {}",
-                self.place
-            )));
-        }
-        match timeout(PATIENCE, answered).await {
+        let request = Request {
+            task,
+            answer,
+            _place: place.map_err(|_| crowded(&self.place))?,
+        };
+        let script = request.script();
+        _ = self.requests.send(Waiting {
+            lane,
+            has_driver: script.is_some_and(|it| !it.drivers.is_empty()),
+            statements: script.map_or(0, |it| it.statements.len()),
+            bulk_bytes: script.map_or(0, Script::bulk_bytes),
+            stale_at: Instant::now() + patience / 2,
+            request,
+        });
+        match timeout(patience, answered).await {
             Ok(Ok(answer)) => answer,
             _ => Err(Error::Unknown(format!(
-                "{} gave no answer in {PATIENCE:?}",
+                "{} gave no answer in {patience:?}",
                 self.place
             ))),
         }
     }
+}
+
+fn crowded(place: &str) -> Error {
+    Error::Unavailable(format!("too many requests are waiting for {place}"))
 }
 
 struct Worker<D> {
@@ -176,53 +209,38 @@ struct Worker<D> {
     shared: Arc<Shared>,
     /// Is of the ledger that the connection leads to.
     memory: Option<Memory>,
-    /// When the last try to connect failed, which ledger was then expected, and why.
+    /// When the pause after a failed try to connect ends, which ledger was then expected, and why it failed.
     failure: Option<(Instant, Option<LedgerId>, Error)>,
     /// The connection leads to the first part of a wider split, so most requests get this.
     split: Option<Refusal>,
 }
 
 impl<D: Database> Worker<D> {
-    async fn serve(mut self, mut queue: mpsc::Receiver<Request>) {
-        let mut waiting = Vec::new();
-        while !waiting.is_empty() || queue.recv_many(&mut waiting, QUEUE).await > 0 {
+    async fn serve(mut self, mut queue: Requests) {
+        let (mut waiting, crowded) = (Vec::new(), crowded(&self.database.place()));
+        while !waiting.is_empty() || queue.recv_many(&mut waiting, PLACES).await > 0 {
             _ = timeout(LINGER, self.gather(&mut queue, &mut waiting)).await;
-            if waiting.iter().any(Request::is_a_claim) {
+            if waiting.iter().any(|it| it.request.is_a_claim()) {
                 self.expected.store(0, Relaxed);
             }
-            let room = QUEUE - waiting.len();
-            waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
-            // Leases, revocations and events pass photos.
-            waiting.sort_by_key(|request| {
-                request
-                    .script()
-                    .is_some_and(|script| !script.drivers.is_empty())
-            });
-            let (mut statements, mut bulk) = (0, 0);
-            let batch = waiting.extract_if(.., |request| {
-                if statements >= BATCH_STATEMENTS {
-                    return false;
-                }
-                let bytes = request.script().map_or(0, Script::bulk_bytes);
-                let has_room = bytes == 0 || bulk < BATCH_BULK_BYTES;
-                if has_room {
-                    statements += request.script().map_or(0, |script| script.statements.len());
-                    bulk += bytes;
-                }
-                has_room
-            });
-            self.answer(batch.collect()).await;
+            waiting.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            waiting.retain(|it| !it.request.answer.is_closed());
+            let round = lanes::take_round(&mut waiting);
+            for stale in lanes::take_stale(&mut waiting, Instant::now()) {
+                _ = stale.answer.send(Err(crowded.clone()));
+            }
+            self.answer(round).await;
         }
     }
 
     /// Only requests that can share their statements wait for others.
-    async fn gather(&self, queue: &mut mpsc::Receiver<Request>, waiting: &mut Vec<Request>) {
+    async fn gather(&self, queue: &mut Requests, waiting: &mut Vec<Waiting<Request>>) {
         loop {
-            let claims = waiting.iter().filter(|it| it.is_a_claim()).count();
-            let room = QUEUE - waiting.len();
+            let claims = waiting.iter().filter(|it| it.request.is_a_claim()).count();
             let is_due = claims >= self.expected.load(Relaxed)
-                || !waiting.iter().all(Request::may_be_shared);
-            if is_due || queue.recv_many(waiting, room).await == 0 {
+                || waiting.len() >= PLACES
+                || !waiting.iter().all(|it| it.request.may_be_shared());
+            if is_due || queue.recv_many(waiting, PLACES).await == 0 {
                 return;
             }
         }
@@ -231,7 +249,7 @@ impl<D: Database> Worker<D> {
     /// Runs the requests whose callers still wait, in one round trip.
     async fn answer(&mut self, requests: Vec<Request>) {
         let mut round = Round::new(D::SHARES);
-        for Request { task, answer } in requests {
+        for Request { task, answer, .. } in requests {
             match task {
                 _ if answer.is_closed() => {}
                 Task::Found(id) => {
@@ -281,19 +299,22 @@ impl<D: Database> Worker<D> {
         let found = self.memory.map(|it| it.ledger);
         let expected = *self.shared.id.lock();
         if !self.database.is_connected() || expected != found {
-            if let Some((when, sought, error)) = &self.failure
+            if let Some((until, sought, error)) = &self.failure
                 && *sought == expected
-                && when.elapsed() < RETRY
+                && Instant::now() < *until
             {
                 return Err(error.clone());
             }
+            let began = Instant::now();
             if let Err(error) = self.connect().await {
                 self.database.disconnect();
                 let error = match error {
                     Error::Unknown(cause) => Error::Unavailable(cause),
                     other => other,
                 };
-                self.failure = Some((Instant::now(), expected, error.clone()));
+                let pause = began.elapsed().clamp(PAUSES[0], PAUSES[1]);
+                let pause = pause - pause * u32::from(super::random::<1>()[0]) / 512;
+                self.failure = Some((Instant::now() + pause, expected, error.clone()));
                 return Err(error);
             }
         }

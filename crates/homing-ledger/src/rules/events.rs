@@ -210,6 +210,7 @@ impl Operation for ReadWithin {
     type Output = EventPage;
 
     fn write(&self, script: &mut Script) {
+        script.commit_before_a_long_read();
         // One statement, so that the cursor and the page are from one moment, though no lock keeps events from being
         // numbered or trimmed meanwhile. The cursor is the first row.
         sql!(

@@ -110,9 +110,31 @@ pub struct RevocationPage {
     pub more: bool,
 }
 
-const PAGE: usize = 500;
+impl ReadRevocations {
+    /// How many it gives at most.
+    pub const PAGE: usize = 500;
+
+    /// The same, with a page of another size.
+    pub fn at_most(self, count: usize) -> impl Operation<Output = RevocationPage> {
+        ReadAtMost(self, count)
+    }
+}
 
 impl Operation for ReadRevocations {
+    type Output = RevocationPage;
+
+    fn write(&self, script: &mut Script) {
+        self.at_most(Self::PAGE).write(script);
+    }
+
+    fn read(&self, results: &mut Results) -> RevocationPage {
+        self.at_most(Self::PAGE).read(results)
+    }
+}
+
+struct ReadAtMost(ReadRevocations, usize);
+
+impl Operation for ReadAtMost {
     type Output = RevocationPage;
 
     fn write(&self, script: &mut Script) {
@@ -123,9 +145,9 @@ impl Operation for ReadRevocations {
             "SELECT driver, sequence, until_s, revision FROM revocations
              WHERE revision > (SELECT CASE WHEN epoch = :epoch THEN :after ELSE 0 END FROM head)
              ORDER BY revision LIMIT :limit",
-            after = self.after,
-            epoch = self.epoch,
-            limit = PAGE as u64,
+            after = self.0.after,
+            epoch = self.0.epoch,
+            limit = self.1 as u64,
         );
     }
 
@@ -144,7 +166,7 @@ impl Operation for ReadRevocations {
                 revocation
             })
             .collect();
-        let more = revocations.len() == PAGE;
+        let more = revocations.len() == self.1;
         RevocationPage {
             revocations,
             revision: if more { last } else { latest.max(last) },
