@@ -50,7 +50,8 @@ pub enum Message {
         number: u64,
         drivers: Vec<(String, Since)>,
     },
-    WantRevocations,
+    /// Send what you have in those of these groups that differ from yours.
+    WantRevocations(#[serde(skip)] Summary),
     Revocations(Vec<Revocation>),
     /// To a keeper: this driver's phone does not answer here, and may have another session.
     Unanswered(String),
@@ -76,15 +77,21 @@ pub enum Message {
         drivers: Vec<(String, Verdict)>,
         pages: Option<u32>,
     },
+    /// The answer to a [`Summary`], and where the next should begin, unless the list has ended.
+    Compared {
+        revocations: Vec<Revocation>,
+        next: Option<u64>,
+    },
 }
 
 impl Message {
-    /// A request's [`Journey`] follows the message, where a backend that knows of none ignores it.
+    /// A [`Journey`] or a [`Summary`] follows its message, where a backend that knows of none ignores it.
     pub fn encode(&self, from: BackendId) -> Vec<u8> {
         let encoded = match self {
             Self::Route(push) | Self::Deliver(push) => {
                 postcard::to_allocvec(&(FORMAT, from, self, &push.journey))
             }
+            Self::WantRevocations(summary) => postcard::to_allocvec(&(FORMAT, from, self, summary)),
             _ => postcard::to_allocvec(&(FORMAT, from, self)),
         };
         encoded.expect("a Vec takes any write")
@@ -95,9 +102,20 @@ impl Message {
             postcard::take_from_bytes(bytes.strip_prefix(&FORMAT)?).ok()?;
         if let Self::Route(push) | Self::Deliver(push) = &mut message {
             push.journey = postcard::from_bytes(rest).unwrap_or_default();
+        } else if let Self::WantRevocations(summary) = &mut message {
+            *summary = postcard::from_bytes(rest).unwrap_or_default();
         }
         Some((from, message))
     }
+}
+
+/// A stretch of a list of revocations, which is in the order of its drivers' hashes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// The hash at which the first group begins. Each other begins after the one before.
+    pub from: u64,
+    /// Each group's last hash, and its digest.
+    pub groups: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +126,7 @@ pub struct Heartbeat {
     pub every_ms: u32,
     /// The sender is about to exit, and keeps no shard.
     pub leaving: bool,
-    /// A digest of the sender's revocations.
+    /// A digest of the sender's revocations, or 0 if it offers none.
     pub revocations: u64,
     /// A backend of cf46680e may serve on a copy of its list.
     pub caught_up: bool,
