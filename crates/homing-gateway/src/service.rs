@@ -7,9 +7,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use http::uri::Authority;
-use parking_lot::Mutex;
-use tokio::net::{TcpStream, lookup_host};
-use tokio::sync::watch;
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
 use crate::line::{Grant, Line, Widths};
@@ -27,11 +25,7 @@ pub struct Service(Arc<Shared>);
 struct Shared {
     authority: Authority,
     widths: Widths,
-    /// The latest. Each holds a thread until the resolver gives up, however soon its askers do.
-    lookup: Mutex<Option<Lookup>>,
 }
-
-type Lookup = watch::Receiver<Option<Result<Vec<SocketAddr>, Arc<io::Error>>>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0:?} is not of the form HOST:PORT")]
@@ -55,24 +49,8 @@ impl Service {
     }
 
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
-        let mut lookup = self.lookup();
-        _ = lookup.changed().await;
-        let found = lookup.borrow().clone().ok_or(io::ErrorKind::Interrupted)?;
-        found.map_err(io::Error::other)
-    }
-
-    fn lookup(&self) -> Lookup {
-        let mut latest = self.0.lookup.lock();
-        latest.take_if(|it| it.has_changed().unwrap_or(true));
-        let begin = || {
-            let ((answer, lookup), name) = (watch::channel(None), self.to_string());
-            tokio::spawn(async move {
-                let found = lookup_host(name).await.map(Vec::from_iter);
-                answer.send_replace(Some(found.map_err(Arc::new)));
-            });
-            lookup
-        };
-        latest.get_or_insert_with(begin).clone()
+        let authority = &self.0.authority;
+        homing_host::look_up(authority.host(), authority.port_u16().unwrap_or(0)).await
     }
 }
 
@@ -123,7 +101,6 @@ impl FromStr for Service {
         Ok(Self(Arc::new(Shared {
             authority: authority.ok_or_else(|| InvalidService(text.to_owned()))?,
             widths: Widths::of(text),
-            lookup: Mutex::default(),
         })))
     }
 }

@@ -146,7 +146,7 @@ struct Shuffled;
 impl Resolve for Shuffled {
     fn resolve(&self, name: Name) -> Resolving {
         Box::pin(async move {
-            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            let mut addresses = homing_host::look_up(name.as_str(), 0).await?;
             fastrand::shuffle(&mut addresses);
             Ok(Box::new(addresses.into_iter()) as Addrs)
         })

@@ -13,7 +13,7 @@ use futures_util::future::{Either, select};
 use nkeys::KeyPair;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -90,7 +90,7 @@ impl Access {
     /// `name` is what the server's operator sees of this client.
     pub(super) async fn dial(&self, target: &Target, name: &str) -> io::Result<Connection> {
         let mut outcome = Err(io::Error::other("the name has no address"));
-        for address in lookup_host((target.host.as_str(), target.port)).await? {
+        for address in homing_host::look_up(&target.host, target.port).await? {
             let attempt = self.dial_at(address, target, name);
             outcome = (timeout(LIMIT, attempt).await)
                 .unwrap_or_else(|_| Err(io::Error::other("no answer")));

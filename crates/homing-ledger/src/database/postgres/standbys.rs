@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -11,7 +12,8 @@ use tokio_postgres::Config;
 use tokio_postgres::config::TargetSessionAttrs;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::session::{Failure, Session};
+use super::by_address;
+use super::session::Session;
 use crate::Refusal;
 
 const EVERY: Duration = Duration::from_secs(1);
@@ -84,13 +86,19 @@ async fn keep_reading((config, tls): Server, verdict: watch::Sender<Option<bool>
         let read = async {
             let session = match kept.take() {
                 Some(session) => session,
-                None => Session::connect(&config, tls.clone()).await?,
+                None => {
+                    let all = by_address(&config).await.ok().filter(|it| !it.is_empty())?;
+                    let open = |it| Box::pin(Session::connect(it, tls.clone()));
+                    select_ok(all.iter().map(open)).await.ok()?.0
+                }
             };
-            let rows = (session.query("SELECT 1 WHERE current_setting('fsync') <> 'on'")).await?;
+            let rows = (session.query("SELECT 1 WHERE current_setting('fsync') <> 'on'"))
+                .await
+                .ok()?;
             kept = Some(session);
-            Ok::<_, Failure>(!rows.concat().is_empty())
+            Some(!rows.concat().is_empty())
         };
-        let answer = read.await.ok();
+        let answer = read.await;
         verdict.send_modify(|last| *last = answer.or(*last).or(Some(false)));
         sleep(EVERY).await;
     }
