@@ -130,6 +130,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [kept-updates](kept-updates.md) | Updates for drivers who are away |
 | [jwts](jwts.md) | A company's own tokens |
 | [the-app-names-its-claim](the-app-names-its-claim.md) | Whose a JWT is, with no coverage |
+| [comparing-revocations](comparing-revocations.md) | Comparing two backends' lists of revocations |
 | [knowing-who-is-revoked](knowing-who-is-revoked.md) | How a backend once told an outage of the ledger from a cut |
 | [one-plain-lease](one-plain-lease.md) | One plain lease decides who may serve |
 | [speaking-through-the-lease](speaking-through-the-lease.md) | A backend without NATS speaks through its lease |
@@ -165,6 +166,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [ballots-for-claims](ballots-for-claims.md) | Finishing the choice for writers that died |
 | [writing-to-a-folder](writing-to-a-folder.md) | Why our own code writes to folders |
 | [ledger-at-scale](ledger-at-scale.md) | The ledger at 8,300 receipts a second, and at five times that |
+| [lanes-to-the-ledger](lanes-to-the-ledger.md) | Which requests a busy ledger gets, and how often a backend logs in |
+| [one-resolver](one-resolver.md) | One resolver for the servers that a node dials |
 | [ledger-rules](ledger-rules.md) | Writing the ledger's rules once |
 | [receipts-by-ledger](receipts-by-ledger.md) | A receipt is one write and one commit |
 | [writes-in-flight](writes-in-flight.md) | How many photos a backend writes at once |
