@@ -22,5 +22,5 @@ Unless it says otherwise, each of these options was only reasoned through.
 | Take the latest date inside each claim | Claims commit side by side, so its three statements could see three dates. The key already has a time that is counted on by a monotonic clock. |
 | Record each run of the clock, with its length by the monotonic clock | It alone would be exact, and would count idle time. It needs a new table that follows moves, splits and restores. |
 
-**What is left.** A jump that is shorter than a long stretch passes for idle time. For 90 days that is 9 days, and a seeded test holds it to that bound. Several such jumps add up.
+**What is left.** A jump that is shorter than a long stretch [passes for idle time](bugs/short-jump-of-a-clock-erases-a-photo-early.md). For 90 days that is 9 days, and a seeded test holds it to that bound. Several such jumps add up.
 So do the bursts that a slow clock passes over, in a store that is used only in bursts a month apart.

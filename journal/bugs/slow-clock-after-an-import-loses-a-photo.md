@@ -1,6 +1,6 @@
 # Just after an import, a slow clock still dates a new photo for deletion
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of [the fix for slow clocks](slow-clock-dates-a-receipt-for-deletion.md). It breaks P10.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `ReadDate` takes the last event for the last commit, and believes a clock that is within 30 days after it. An imported photo's event has that photo's old date. By reading, one receipt of a cf46680e backend under a slow clock does the same.
 
-**What to try.** Nothing has been tried yet. Leaving out imported events would narrow it. An exact cure needs the ledger to record the time of its last commit.
+**Fix.** The last event excuses only what the exception was made for, which is one burst ahead of the clock. If any receipt lies between that event and the burst, the event was not the last commit, and shows nothing. That also covers the events of a repair and of a repeat that fills in headers, which have old dates too. It costs one more look in an index at each reading of the date.
 
-**Test.** The expected failure `slow-clock-after-an-import-loses-a-photo`.
+**What is left.** A store whose receipts since the old photo all lie within 4 days looks just like one that met a fast clock. That is [the exception for bursts](../ages-and-wrong-clocks.md).
+
+**Test.** `slow-clock-after-an-import-loses-a-photo`, and `an_old_photos_event_bears_no_slow_clock_out` in homing-ledger.

@@ -41,20 +41,20 @@ impl Operation for ReadDate {
     type Output = Date;
 
     fn write(&self, script: &mut Script) {
-        // The second column is the latest receipt's time, once any bursts from a fast clock are passed over.
+        // The latest receipt is found once any bursts from a fast clock are passed over.
         sql!(
             script,
-            "SELECT :now, coalesce((
+            "SELECT :now, latest_us, coalesce((SELECT max(at_us) FROM photos WHERE at_us < latest_us - :burst), 0),
+                 coalesce((SELECT at_us FROM pending ORDER BY id DESC LIMIT 1),
+                          (SELECT at_us FROM events ORDER BY number DESC LIMIT 1), 0)
+             FROM (SELECT coalesce((
                  WITH RECURSIVE ends (end_us) AS (
                      SELECT max(at_us) FROM photos
                      UNION ALL
                      SELECT (SELECT max(at_us) FROM photos WHERE at_us < end_us - :burst) FROM ends
                      WHERE end_us > :now + :far
                        AND (SELECT max(at_us) FROM photos WHERE at_us < end_us - :burst) BETWEEN 1 AND end_us - :far)
-                 SELECT min(end_us) FROM ends), 0),
-                 coalesce((SELECT at_us FROM pending ORDER BY id DESC LIMIT 1),
-                          (SELECT at_us FROM events ORDER BY number DESC LIMIT 1), 0)
-             FROM head",
+                 SELECT min(end_us) FROM ends), 0) AS latest_us FROM head LIMIT 1) AS found",
             burst = WEEKEND_US,
             far = FAR_US,
         );
@@ -62,10 +62,12 @@ impl Operation for ReadDate {
 
     fn read(&self, results: &mut Results) -> Date {
         let mut row = results.one();
-        let [clock_us, latest_us, announced_us] = [(); 3].map(|()| row.count());
+        let [clock_us, latest_us, before_burst_us, announced_us] = [(); 4].map(|()| row.count());
         let ahead_us = clock_us + SLACK_US;
-        // The last commit bears the clock out, so whatever lies ahead was passed over then.
-        let is_sound = (clock_us.saturating_sub(FAR_US).max(1)..=ahead_us).contains(&announced_us);
+        // The last commit bears the clock out, so the burst that lies ahead was passed over then. If more than a
+        // burst follows the last event, that is an old photo's, as after an import or a repair, and shows nothing.
+        let is_sound = (clock_us.saturating_sub(FAR_US).max(1)..=ahead_us).contains(&announced_us)
+            && before_burst_us <= announced_us + SLACK_US;
         Date {
             clock_us,
             latest_us: (latest_us > ahead_us && !is_sound).then_some(latest_us),
@@ -125,7 +127,7 @@ impl Operation for CountBack {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Claim, Claimed, LedgerId, Model, key_ending};
+    use crate::{Claim, Claimed, Import, LedgerId, Model, Photo, key_ending};
 
     const START_US: u64 = 20_000 * DAY_US;
     const AGE_US: u64 = 90 * DAY_US;
@@ -227,6 +229,27 @@ mod tests {
             receipt(&mut ledger, START_US + day * DAY_US, day);
         }
         assert!(receipt(&mut ledger, START_US + DAY_US, 1) >= START_US + 406 * DAY_US);
+    }
+
+    #[test]
+    fn an_old_photos_event_bears_no_slow_clock_out() {
+        for seed in 0..50 {
+            let (mut random, mut ledger) = (fastrand::Rng::with_seed(seed), ledger());
+            for day in 0..=100 {
+                receipt(&mut ledger, START_US + day * DAY_US, day);
+            }
+            let at_us = START_US + random.u64(..90 * DAY_US);
+            let photo = Photo {
+                driver: "zed".into(),
+                key: "old".into(),
+                at_us,
+                ..Photo::default()
+            };
+            let announce = true;
+            ledger.run(START_US + 100 * DAY_US, &Import { photo, announce });
+            let clock_us = at_us + random.u64(..9 * DAY_US);
+            assert!(receipt(&mut ledger, clock_us, 101) >= START_US + 100 * DAY_US);
+        }
     }
 
     #[test]
