@@ -1,6 +1,6 @@
 # A phone whose disk is full can keep its confirmed photos, and queue no more
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the clients and gateways.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** An outcome is recorded by renaming the photo to a longer name, which needed a new block. `settle` in homing-courier's `client/queue.rs` ignores that error, and a confirmation deletes only the name that was never made.
 
-**What to try.** No fix has been made. Have a confirmation delete the file under the name that it has. Deleting needs no room.
+**Fix.** A confirmation deletes the file under whichever name it has. Deleting needs no room.
 
-**Test.** `refused-rename-keeps-a-confirmed-photo`, an expected failure. It makes the directory read-only for a moment, which needs no loop device.
+**Test.** `refused-rename-keeps-a-confirmed-photo`. It makes the directory read-only for a moment, which needs no loop device.

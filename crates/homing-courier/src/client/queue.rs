@@ -175,7 +175,10 @@ impl Queue {
         let spent = self.state.lock().outcomes.take_spent();
         for (entry, outcome) in spent {
             // If this fails, the next run of the application hears of the outcome again.
-            _ = fs::remove_file(self.path(&entry, Some(outcome)));
+            if fs::remove_file(self.path(&entry, Some(outcome))).is_err() {
+                // A full disk may have refused the outcome's name.
+                _ = fs::remove_file(self.path(&entry, None));
+            }
         }
     }
 
