@@ -1,6 +1,6 @@
 # A truncated listing with no continuation token passes for the whole
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the ledger, the bucket and NATS.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** `object_store` ends a listing that has no `NextContinuationToken`. `Asked::vet` in homing-store's `answer.rs` looks for `<IsTruncated>`, but not at its value. By the code, `delete`, `verify` and a migration miss the later pages too.
 
-**What to try.** No fix has been made. Fail such a listing in `vet`, and have `check` list two objects with `max-keys=1`.
+**Fix.** `vet` fails a page that is truncated and has no token, so every command that lists stops and says why. `homing check` still passes such a service, since it lists less than a page.
 
-**Test.** `truncated-listing-passes-for-the-whole`, an expected failure.
+**Test.** `truncated-listing-passes-for-the-whole`, and a seeded test of pages in `answer.rs`.

@@ -64,6 +64,10 @@ impl Asked {
             Self::Read | Self::Write | Self::Delete => is_bare && has_s3_marks(&head.headers),
         };
         if is_the_services && matches!(self, Self::List) {
+            if cannot_go_on(&text) {
+                head.status = StatusCode::BAD_REQUEST;
+                return Ok(HttpResponse::from_parts(head, CUT_SHORT.to_owned().into()));
+            }
             // MinIO lists that suffix as a slash, which `object_store` would drop.
             let text = text.replace("/</Key>", &format!("{HIDING_SUFFIX}</Key>"));
             return Ok(HttpResponse::from_parts(head, text.into()));
@@ -77,6 +81,15 @@ impl Asked {
             not_the_services(status).into(),
         ))
     }
+}
+
+const CUT_SHORT: &str = "the service cuts a listing short, and gives no continuation token: it must support ListObjectsV2";
+
+/// `object_store` would take such a page for the last. Markup in a key is escaped, so no key passes for an element.
+fn cannot_go_on(page: &str) -> bool {
+    let value = |start| Some(page.split_once(start)?.1.split_once('<')?.0.trim());
+    value("<IsTruncated>").is_some_and(|it| it.eq_ignore_ascii_case("true") || it == "1")
+        && value("<NextContinuationToken>").is_none_or(str::is_empty)
 }
 
 pub(crate) fn not_the_services(status: StatusCode) -> String {
@@ -97,4 +110,36 @@ fn has_s3_marks(headers: &HeaderMap) -> bool {
 fn is_typed_as_a_page(headers: &HeaderMap) -> bool {
     let kind = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
     kind.is_some_and(|kind| ["text/", "xml", "json"].iter().any(|it| kind.contains(it)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_is_refused_just_if_it_is_truncated_and_has_no_token() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let ends = [
+            ("", false),
+            ("<IsTruncated>false</IsTruncated>", false),
+            ("<IsTruncated>true</IsTruncated>", true),
+            ("<IsTruncated>\n True </IsTruncated>", true),
+        ];
+        let tokens = [
+            ("", false),
+            ("<NextContinuationToken/>", false),
+            ("<NextContinuationToken></NextContinuationToken>", false),
+            ("<NextContinuationToken>a</NextContinuationToken>", true),
+        ];
+        for _ in 0..2000 {
+            let (end, is_cut) = random.choice(ends).unwrap();
+            let (token, has_token) = random.choice(tokens).unwrap();
+            let key = String::from_iter((0..9).map(|_| random.char(..))).replace('<', "&lt;");
+            let mut parts = [end, token, "<Key>&lt;IsTruncated>true</Key>", &key];
+            random.shuffle(&mut parts);
+            let page = parts.concat();
+            assert_eq!(cannot_go_on(&page), is_cut && !has_token, "{page}");
+            cannot_go_on(&String::from_iter(page.chars().take(random.usize(..99))));
+        }
+    }
 }
