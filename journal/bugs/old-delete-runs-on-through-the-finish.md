@@ -1,6 +1,6 @@
 # An old `delete` that runs through `migrate --finish` leaves erased bodies in the events
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -10,6 +10,7 @@ Status: open
 
 **Cause.** cf46680e reads the format only when it connects, and the fence guards only `leases`, which a command never writes. The finish moves the remnants to a table in which the old command does not look. By the code, a repeat with the new `delete` clears them.
 
-**What to try.** No fix has been made. Have the finish fail old commands too, or refuse while one is connected.
+**Fix.** The fence also guards `witnesses`, which every lasting commit writes. This release's sessions set `homing.format`, and after the finish a trigger fails those that do not. Every part is shut before any remnant moves, so an old command that misses one then fails to erase its receipt.
+A trigger on `photos` was set aside, since making it would wait for a vacuum of the largest table.
 
-**Test.** `old-delete-runs-on-through-the-finish`, an expected failure.
+**Test.** `old-delete-runs-on-through-the-finish`.
