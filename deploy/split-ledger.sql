@@ -44,6 +44,15 @@ DELETE FROM remnants USING split WHERE part <> old_part;
 DELETE FROM origins USING split WHERE part <> old_part;
 UPDATE relay SET trimmed = 0, published = 0, numbered = 0, note = '' FROM split WHERE part <> old_part;
 
+-- The first part records how many commits each later one must have. So a copy that lacks any, such as a deletion
+-- that ran after it was made, is refused as a restore is.
+UPDATE head SET label_written = convert_to(jsonb_set(record, '{commits}', (
+        SELECT jsonb_agg(CASE WHEN later % old_parts = 0 THEN (SELECT coalesce(sum(commits), 0) FROM witnesses)
+                              ELSE coalesce((record -> 'commits' ->> (later % old_parts - 1)::int)::bigint, 0) END ORDER BY later)
+        FROM generate_series(1, split.parts - 1) AS later))::text, 'UTF8')
+    FROM split, (SELECT convert_from(label_written, 'UTF8')::jsonb AS record FROM head WHERE label <> '' AND label_written <> '' OFFSET 0) AS labelled
+    WHERE split.part = 0 AND split.parts > old_parts;
+
 UPDATE head SET part = split.part, parts = split.parts FROM split;
 ANALYZE remnants;
 COMMIT;

@@ -15,7 +15,7 @@ The known issues lacked the first eight when this was written.
 
 | Promise | What is weaker | Why it is open |
 |---|---|---|
-| R12, M11 | A `delete` during a split of the ledger can leave an item in the other copy. This was so in cf46680e too. | The manual only warns of it. No entry shows that the command could not refuse a ledger that is being split. |
+| R12, M11 | A `delete` during a split of the ledger can leave an item in the other copy. This was so in cf46680e too. | A copy of the first part that lacks the deletion [is now refused](bugs/delete-during-a-split-stays-in-the-copy.md). A copy of a later part is not. |
 | A12, F1, G5 | A fleet with no ledger judges certificates by each machine's own clock. | The other nodes' clocks used to outvote one wrong clock. [The ledger's clock](keys-and-time-from-the-ledger.md) replaced that vote, and such a fleet has none. |
 | A7 | Whoever can write to the ledger can plant JWT keys, which count while the login service is away. | [The entry](keys-and-time-from-the-ledger.md#what-it-costs) lists it as a cost, and weighs no remedy, such as a MAC under the fleet secret. |
 | V1, V5 | A backend that was cut off publishes a revoked driver's pings when it returns. | It had to take them, since an outage may stop no ping. But they are unconfirmed, and [nothing shows](one-plain-lease.md#what-it-costs) that it could not drop them once it can learn who is revoked. |

@@ -29,6 +29,15 @@ def start_app(fleet: Fleet, driver: str) -> Probe:
     )
 
 
+def narrow(first: Postgres, second: Postgres) -> str:
+    """Makes two parts of a ledger and its copy, and gives the setting that names them."""
+    urls = [f"postgres://homing@127.0.0.1:{it.port}/homing" for it in (first, second)]
+    for part, url in enumerate(urls, 1):
+        words = "-v", "ON_ERROR_STOP=1", "-v", f"part={part}", "-v", "parts=2"
+        run(program("psql"), url, *words, "-f", ROOT / "deploy/split-ledger.sql")
+    return " ".join(f"{it}?standby=none" for it in urls)
+
+
 def split(fleet: Fleet) -> Postgres:
     """Gives the server of the second part."""
     assert fleet.ledger
@@ -37,16 +46,9 @@ def split(fleet: Fleet) -> Postgres:
         backend.stop()
     second.follow(first)
     second.promote()
-    for part, server in enumerate((first, second), 1):
-        url = f"postgres://homing@127.0.0.1:{server.port}/homing"
-        words = "-v", "ON_ERROR_STOP=1", "-v", f"part={part}", "-v", "parts=2"
-        run(program("psql"), url, *words, "-f", ROOT / "deploy/split-ledger.sql")
-    urls = [
-        f"postgres://homing@127.0.0.1:{it.port}/homing?standby=none"
-        for it in (first, second)
-    ]
+    urls = narrow(first, second)
     for settings in fleet.config, *(it.config for it in fleet.backends):
-        config.put(settings, "courier.ledger", " ".join(urls))
+        config.put(settings, "courier.ledger", urls)
     for backend in fleet.backends:
         wait_ready(backend.start())
         need(
