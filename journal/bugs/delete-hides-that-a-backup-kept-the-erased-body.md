@@ -1,6 +1,6 @@
 # `delete` never warns that a reader has kept an erased body in the ledger's log
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** The failed checkpoint is only logged, in homing-ledger's `database/sqlite.rs`, and the commands' logger passes only the target `homing_store::tools`. By the code it drops other warnings of the store too, such as "cannot link a photo".
 
-**What to try.** No fix has been made. Have the checkpoint say whether it emptied the log, and `delete` exit with 1 if not, since a nightly job reads no warnings.
+**Fix.** A wipe that cannot empty the log fails. `delete` tries for about 10 s, and then fails with the count and the remedy, since a nightly job reads no warnings.
 
-**Test.** `delete-hides-that-a-backup-kept-the-erased-body`, an expected failure.
+**Test.** `delete-hides-that-a-backup-kept-the-erased-body`.

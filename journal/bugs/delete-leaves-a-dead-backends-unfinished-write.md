@@ -1,6 +1,6 @@
 # `delete` and `verify` leave what a dead backend was writing
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** Only `Folder::sweep` removes a dead process's files. It runs when a backend starts or tries the store, and in `import`. A healthy fleet may do none of those for days.
 
-**What to try.** No fix has been made. Call it in `delete` and `verify`. It takes only the files that no living process has locked.
+**Fix.** `delete` and `verify` remove the files there that no living process has locked. They make no directory for it, so a full disk does not stop them.
 
-**Test.** `delete-leaves-a-dead-backends-unfinished-write`, an expected failure. A limit on the size of files kills the backend in its write.
+**Test.** `delete-leaves-a-dead-backends-unfinished-write`. A limit on the size of files kills the backend in its write.

@@ -1,6 +1,6 @@
 # `import` counts erased items as imported
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** An erased row is carried over so that its delivery keeps its digest, and `Taking::commit` in homing-store's `tools/take.rs` reports every recorded row as new.
 
-**What to try.** No fix has been made. Report `Imported::Erased` for every erased row, also in a repeat.
+**Fix.** An item that either store has erased counts as erased, once, and also in a repeat.
 
-**Test.** `import-counts-erased-items-as-imported`, an expected failure.
+**Test.** `import-counts-erased-items-as-imported`, and `an_import_counts_each_erased_item_once` in homing-store.

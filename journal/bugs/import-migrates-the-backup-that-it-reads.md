@@ -1,6 +1,6 @@
 # `import` migrates the backup that it reads
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** `Source::open` in homing-store opens the source as an ordinary ledger, and any SQLite ledger that can be written is migrated in place.
 
-**What to try.** No fix has been made. Open the source read-only unless `--final` is given.
+**Fix.** A source's ledger gets the tables that it lacks in memory, as a read-only one did, and any log that it has is left as it is. It is still opened with locks, since backends may be using it.
 
-**Test.** `import-migrates-the-backup-that-it-reads`, an expected failure.
+**Test.** `import-migrates-the-backup-that-it-reads`.

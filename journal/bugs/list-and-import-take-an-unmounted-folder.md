@@ -1,6 +1,6 @@
 # `list`, `read` and `import` take the empty store beneath an unmounted volume
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** These commands call `compare(None)`, which skips `ledger.id` (homing-store's `tools/list.rs` and `tools/import.rs`). By the code so do `import --final`, and `recover`, which then rewrites that file.
 
-**What to try.** No fix has been made. Pass the stated ledger in all of them, except in `create` and when the command line names another store.
+**Fix.** `list`, `read` and `import` go by `ledger.id` too, unless the command line sets `courier.photos`. `recover` refuses another ledger's store that is in its own place and has no receipt. It still takes a backup on a new machine, where `init` has written another ID.
 
-**Test.** `list-and-import-take-an-unmounted-folder`, an expected failure.
+**Test.** `list-and-import-take-an-unmounted-folder` and `recover-takes-an-unmounted-folder`.

@@ -1,6 +1,6 @@
 # An old backup brings a forgotten photo back from its spare copy
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,10 @@ Status: open
 
 **Cause.** A spare's bar is deleted after 240 ages (homing-ledger's `rules/bars.rs`). `--forget` bars the photo's content for that reason, but `candidates` consults that bar only for a plain name, and `prepare` only for another store's receipts. So the spare looks like the sole write of a lost receipt.
 
-**What to try.** No fix has been made. Record the time with the content's bar, and give no receipt to a write of those bytes whose key is older. A photo that was sent again has a later key.
+**Fix.** `--forget` records its time beside the content's bar. `recover`, `import` and `verify` take a write of those bytes for erased if its key is older. A photo that was sent again has a later key.
+A deletion that is repeated after a recovery records its `--before`. Its own time would be later than a photo that was sent again meanwhile.
+Earlier releases recorded no time. There a write counts as erased once it is too old to be claimed, which is just when a spare's own bar ends.
 
-**Test.** `old-backup-revives-a-forgotten-photo-from-its-spare`, an expected failure. It advances the ledger's age by a statement, in place of the hour.
+**What it cost.** One more row for each forgotten photo. `verify` reads each write that has no receipt.
+
+**Test.** `old-backup-revives-a-forgotten-photo-from-its-spare`, which advances the ledger's age by a statement, in place of the hour. `a_forgotten_photo_that_is_sent_again_gets_its_lost_receipt_back` guards the other side.

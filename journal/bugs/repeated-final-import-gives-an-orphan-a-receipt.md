@@ -1,6 +1,6 @@
 # A second `import --final` gives receipts to the writes that the first one left
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of backups and the store's commands.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Cause.** A finished move relabels the folder with the new ledger's ID. `Source::open` in homing-store's `tools/source.rs` then takes it for this store's own backup with no ledger, so every write that has no row passes for a lost receipt.
 
-**What to try.** No fix has been made. Mark a moved folder as moved, and let an import of it only mend. By the code, a `create` that is killed and run again rebuilds receipts too, so the ledger should record why it is closed.
+**Fix.** A moved folder is known by its sealed ledger and by its label, whose name has no generation. That holds for folders that cf46680e moved too. `Source::open` then goes by the label that the folder's own ledger recorded, so a repeat is the same import as the first. [A `create` that is run again](killed-create-gives-an-orphan-a-receipt.md) had the same mistake.
 
-**Test.** `repeated-final-import-gives-an-orphan-a-receipt`, an expected failure.
+**Test.** `repeated-final-import-gives-an-orphan-a-receipt`.

@@ -20,6 +20,8 @@ use crate::{Error, Head, Lane, LedgerId, Part, PostgresUrl, ReadHead, Refusal, R
 pub enum Location {
     /// A SQLite file. Every process that uses it must run on one machine.
     File(PathBuf),
+    /// Such a file of another store's, which is never migrated.
+    Source(PathBuf),
     /// A database for each part, in order. There must be at least one.
     Postgres(Vec<PostgresUrl>),
 }
@@ -55,6 +57,7 @@ impl Ledger {
         let shared = Arc::default();
         let parts = match location {
             Location::File(path) => Queue::start(vec![Sqlite::new(path)], &shared),
+            Location::Source(path) => Queue::start(vec![Sqlite::source(path)], &shared),
             Location::Postgres(urls) => {
                 Queue::start(urls.into_iter().map(Postgres::new).collect(), &shared)
             }

@@ -53,7 +53,7 @@ pub use database::postgres::url::PostgresUrl;
 pub use error::{DISK_IS_FULL, Error, Refusal};
 pub use ledger::{Ledger, Location};
 pub use model::Model;
-pub use rules::bars::{Banish, Bar, Barred, Condemn, ReadBar};
+pub use rules::bars::{Banish, Bar, Barred, Condemn, ForgetContent, IsForgotten, ReadBar};
 pub use rules::dates::{CountBack, Date, ReadDate};
 pub use rules::deposits::{Abandoned, ChangeDeposits, Deposit, ReadAbandoned};
 pub use rules::drafts::{

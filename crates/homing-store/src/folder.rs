@@ -136,7 +136,16 @@ impl Folder {
         for directory in [PHOTOS, INCOMING] {
             self.make_directory(&self.root.join(directory))?;
         }
-        sweep(&self.root.join(INCOMING))
+        self.clear_abandoned()
+    }
+
+    /// Like [`sweep`](Self::sweep), but it needs no room.
+    pub fn clear_abandoned(&self) -> io::Result<()> {
+        let incoming = self.root.join(INCOMING);
+        match incoming.try_exists()? {
+            true => sweep(&incoming),
+            false => Ok(()),
+        }
     }
 
     /// Once this returns, `key` holds the pieces through a power loss. It never holds a part of them.
@@ -173,6 +182,13 @@ impl Folder {
         }
         // Whoever made a link that is there may have died before it synced that.
         self.in_parent(link, |parent, name| parent.link(&file, name))
+    }
+
+    /// Durably gives the file at `key` the name `other` in its place.
+    pub fn move_to(&self, key: &str, other: &str) -> io::Result<()> {
+        let file = self.root.join(key);
+        self.in_parent(other, |parent, name| parent.link(&file, name))?;
+        self.delete(key)
     }
 
     /// Removes `link` if it is only another name of the file at `key`.

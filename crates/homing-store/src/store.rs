@@ -109,7 +109,7 @@ impl Inner {
         Ok(store)
     }
 
-    async fn stated_ledger(&self) -> io::Result<Option<LedgerId>> {
+    pub async fn stated_ledger(&self) -> io::Result<Option<LedgerId>> {
         let Some(path) = self.id_file() else {
             return Ok(None);
         };

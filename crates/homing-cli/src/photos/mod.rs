@@ -126,7 +126,12 @@ impl Recent {
 
 pub async fn run(args: PhotosArgs) -> Result<()> {
     let config = args.config.load()?;
-    let store = settings::store(&config, 0)?;
+    let store = match args.command {
+        PhotosCommand::List { .. } | PhotosCommand::Read { .. } | PhotosCommand::Import { .. } => {
+            settings::any_store(&config)?
+        }
+        _ => settings::store(&config, 0)?,
+    };
     let fault = || settings::fault(&config, store.location());
     crate::logging::print_store_warnings();
     match args.command {

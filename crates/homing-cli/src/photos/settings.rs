@@ -148,10 +148,22 @@ pub fn expect_one_machine(config: &Config) -> Result<()> {
 
 /// A handle that has touched neither the store nor the ledger. `backend` is 0 for a command.
 pub fn store(config: &Config, backend: u64) -> Result<PhotoStore> {
+    open(config, backend, Some(config.origin.path(ID_FILE)))
+}
+
+/// The same for a command that may be pointed at a folder which is not the fleet's.
+pub fn any_store(config: &Config) -> Result<PhotoStore> {
+    match config.origin.is_overridden("courier.photos") {
+        true => open(config, 0, None),
+        false => store(config, 0),
+    }
+}
+
+fn open(config: &Config, backend: u64, id_file: Option<PathBuf>) -> Result<PhotoStore> {
     let location = location(config)?;
     let settings = Settings {
         ledger: ledger(config, &location)?,
-        id_file: Some(config.origin.path(ID_FILE)),
+        id_file,
         backend,
     };
     let fault = fault(config, &location);

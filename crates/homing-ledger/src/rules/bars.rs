@@ -5,8 +5,8 @@
 //! pace: the age never falls, so a barred key stays barred.
 
 use super::lock_driver;
-use crate::PhotoKey;
 use crate::script::{Operation, Results, Script, fingerprint, sql};
+use crate::{PhotoKey, key_times_us};
 
 /// The least time that the ledger keeps an age.
 const AGE_US: u64 = 15_000_000;
@@ -107,6 +107,72 @@ impl Operation for Banish {
 
     fn read(&self, results: &mut Results) -> bool {
         results.optional().is_none()
+    }
+}
+
+/// The row that dates a bar of content. Its time is far above any age, so it stays.
+fn id_of_date(content: &PhotoKey) -> [u8; 16] {
+    fingerprint(&format!("{}/forgotten", content.key))
+}
+
+/// [Banishes](Banish) the key that stands for a forgotten photo's bytes, and records since when they may have been sent again.
+#[derive(Clone, Debug)]
+pub struct ForgetContent {
+    pub content: PhotoKey,
+    /// The deletion's own bound. If that is from before a recovery, this may repeat a deletion of that time.
+    pub before_us: u64,
+}
+
+impl Operation for ForgetContent {
+    type Output = ();
+
+    fn write(&self, script: &mut Script) {
+        lock_driver(script, &self.content.driver);
+        bar(script, &self.content, NEVER);
+        sql!(
+            script,
+            "INSERT INTO barred (id, until_age)
+             SELECT :id, CASE WHEN :before / 1000000 <= epoch THEN :before ELSE :now END FROM head WHERE true
+             ON CONFLICT (id) DO UPDATE SET until_age = excluded.until_age WHERE barred.until_age < excluded.until_age",
+            id = &id_of_date(&self.content)[..],
+            before = self.before_us,
+        );
+    }
+
+    fn read(&self, _: &mut Results) {}
+}
+
+/// Asks whether a write with no receipt is a copy of a forgotten photo, and not that photo sent again.
+#[derive(Clone, Debug)]
+pub struct IsForgotten {
+    /// The key that stands for the write's bytes.
+    pub content: PhotoKey,
+    pub write: String,
+}
+
+impl Operation for IsForgotten {
+    type Output = bool;
+
+    fn write(&self, script: &mut Script) {
+        script.drivers.push(fingerprint(&self.content.driver));
+        sql!(
+            script,
+            "SELECT age, coalesce((SELECT until_age FROM barred WHERE barred.id = :key_id), 0),
+                 coalesce((SELECT until_age FROM barred WHERE barred.id = :date_id), 0) FROM head",
+            key_id = &fingerprint(&self.content.key)[..],
+            date_id = &id_of_date(&self.content)[..],
+        );
+    }
+
+    fn read(&self, results: &mut Results) -> bool {
+        let mut row = results.one();
+        let [age, until_age, forgotten_us] = [(); 3].map(|()| row.count());
+        let is_earlier = match key_times_us(&self.write).filter(|_| forgotten_us > 0) {
+            Some(made_us) => *made_us.end() < forgotten_us,
+            // Earlier releases recorded no such times. A spare copy has a bar of its own until it is this old.
+            None => barred_at(&self.write) <= age,
+        };
+        until_age > UNTIL_DELETED && is_earlier
     }
 }
 

@@ -43,7 +43,7 @@ impl Operation for ReadFreeBytes {
     }
 }
 
-/// Moves SQLite's log into its tables. It logs a warning if it cannot.
+/// Moves SQLite's log into its tables. It logs a warning if it cannot, and a wipe then fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Checkpoint {
     /// The log keeps its room, for the next commits.

@@ -63,6 +63,7 @@ CREATE TABLE pieces (
 );
 
 -- Keys that no photo may ever take, by the start of their SHA-256. A row goes once the head's age bars its key.
+-- A row whose until_age is a time says when a photo was forgotten.
 CREATE TABLE barred (id BYTEA PRIMARY KEY, until_age BIGINT NOT NULL);
 CREATE INDEX barred_by_age ON barred (until_age);
 

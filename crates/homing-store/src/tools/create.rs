@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future};
 use homing_ledger::{
-    AcceptLoss, EndEpoch, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part, Photo,
-    ReadBar, ReadClock, ReadEvents, ReadHead, Refusal, Seal, SetSite, SetState, SkipEpochs, State,
+    AcceptLoss, Banish, EndEpoch, Error, Head, Import, IsSealed, LedgerId, List, LoseEvents, Part,
+    Photo, PhotoKey, ReadBar, ReadClock, ReadEvents, ReadHead, Refusal, Seal, SetSite, SetState,
+    SkipEpochs, State,
 };
 
 use super::earlier::{self, Found};
@@ -19,7 +20,7 @@ use super::{AT_ONCE, Selection, places, source};
 use crate::PhotoStore;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
-use crate::layout::HIDING_SUFFIX;
+use crate::layout::{HIDING_SUFFIX, LABEL};
 use crate::rules::Services;
 use crate::shelf::Shelf;
 use crate::store::Inner;
@@ -68,6 +69,7 @@ impl PhotoStore {
             // A folder's own ledger was copied with it.
             Some(Mismatch::Copy) if store.settings.ledger.is_none() => Some(Need::Rebuild),
             Some(Mismatch::Copy | Mismatch::Endpoint) => Some(Need::Label),
+            Some(Mismatch::Closed) if store.was_closed_for_a_label().await? => Some(Need::Label),
             Some(Mismatch::Closed) => Some(Need::Import),
             Some(found @ (Mismatch::NoLabel | Mismatch::EarlierRelease)) => {
                 store.expect_no_other_store(head.as_ref(), found).await?;
@@ -99,6 +101,8 @@ impl PhotoStore {
         let store = &self.0;
         let _ballast = store.free_ballast().await?;
         let (mismatch, head) = (store.compare(None).await?.err(), store.head().await?);
+        let stated = store.stated_ledger().await.ok().flatten();
+        let is_another = stated.is_some_and(|id| head.iter().any(|it| it.id != id));
         match mismatch {
             // A folder that is not mounted must not pass for one that has lost everything.
             Some(Mismatch::NoLabel)
@@ -110,6 +114,11 @@ impl PhotoStore {
                 return Err(io::Error::other(
                     "there is no store here: mount it or restore it. If all of it is lost, make the directory v2 in it, and run this again",
                 ));
+            }
+            // Nor must the unused store that `init` made beneath it.
+            None if is_another && !store.has_receipts().await? => {
+                let path = store.id_file().unwrap_or_default();
+                return Err(Mismatch::OtherFleet(path.display().to_string()).into());
             }
             Some(Mismatch::OtherLedger(id))
                 if store.take_over_own_ledger(id, true).await?.is_none()
@@ -150,7 +159,38 @@ pub(super) fn left_closed(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), text)
 }
 
+/// A ledger bars this before it is closed only for a new label or a move. Each recovery closes it in a new epoch.
+fn key_of_labelling(heads: &[Head]) -> PhotoKey {
+    let epochs = Vec::from_iter(heads.iter().map(|it| it.epoch.to_string()));
+    PhotoKey {
+        key: format!("{LABEL}/labelling/{}/{}", heads[0].id, epochs.join("/")),
+        ..Photo::default().photo_key()
+    }
+}
+
 impl Inner {
+    /// Closes a folder's own ledger for a move. If that is given up, it needs only a label, unless it was unfit before.
+    pub(super) async fn seal(&self) -> io::Result<()> {
+        let is_as_labelled = self.compare(None).await?.is_ok();
+        // That has turned to the label's ledger, which may be the one that this has moved into.
+        let heads = Vec::from_iter(self.head().await?);
+        if is_as_labelled && !heads.is_empty() && self.lacks_commits().await?.is_none() {
+            // Another run may just have sealed it.
+            _ = self.run(&Banish(key_of_labelling(&heads))).await;
+        }
+        self.run(&Seal(true)).await
+    }
+
+    /// Whether a closed ledger is known to lack no receipt, so that its store's orphans never had one.
+    async fn was_closed_for_a_label(&self) -> io::Result<bool> {
+        let heads = self.ledger.run_everywhere(&ReadHead).await?;
+        let is_barred = self
+            .run(&ReadBar(key_of_labelling(&heads)))
+            .await?
+            .is_some();
+        Ok(is_barred && self.expect_no_restore().await.is_ok())
+    }
+
     /// Turns to whichever ledger the settings name, and gives its head.
     pub(super) async fn head(&self) -> io::Result<Option<Head>> {
         match self.ledger.run(&ReadHead).await {
@@ -267,6 +307,9 @@ impl Inner {
             Need::Rebuild => self.accept_losses(&heads, found, &mut created).await?,
             _ => Vec::new(),
         };
+        if need == Need::Label {
+            ledger.run(&Banish(key_of_labelling(&heads))).await?;
+        }
         let before = label::read(shelf.label().await?);
         // Backends change the site until the ledger is closed.
         let closed = ledger
@@ -372,6 +415,7 @@ impl Inner {
                 .record(earlier::photos(shelf, None), false, created)
                 .await;
         }
+        self.part_shared_files().await?;
         // A revocation is in the first part and in its driver's, and either may have lost it.
         for part in (0..losses.len()).filter(|_| losses.len() > 1) {
             for revocation in self.revocations(part).await? {

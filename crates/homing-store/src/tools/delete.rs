@@ -5,8 +5,8 @@ use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use homing_ledger::{
-    Banish, Barred, Checkpoint, Draft, DropRemnant, Erase, ListRemnants, Part, Photo, ReadBar,
-    ReadHead, TrimEvents, key_times_us,
+    Banish, Barred, Checkpoint, Draft, DropRemnant, Erase, ForgetContent, ListRemnants, Part,
+    Photo, ReadBar, ReadHead, TrimEvents, key_times_us,
 };
 
 use super::rebuild::is_rebuilt;
@@ -44,6 +44,7 @@ impl PhotoStore {
     ) -> io::Result<u64> {
         let (store, driver) = (&self.0, selection.driver.as_deref());
         store.shelf.in_folder(|it| it.expect_owner()).await?;
+        store.shelf.in_folder(|it| it.clear_abandoned()).await?;
         store.remove_moved_ledger().await?;
         store.record_hidden(driver).await?;
         let clear = async |draft: Draft| drafts::clear(&**store, &draft.id).await;
@@ -79,7 +80,8 @@ impl PhotoStore {
             let rows = store
                 .rows(selection)
                 .try_filter(|it| future::ready(it.erased));
-            rows.try_for_each_concurrent(AT_ONCE, |it| store.forget(it))
+            let before_us = selection.before.map_or(u64::MAX, micros);
+            rows.try_for_each_concurrent(AT_ONCE, |it| store.forget(it, before_us))
                 .await?;
         }
         if let Selection {
@@ -103,7 +105,11 @@ impl PhotoStore {
             {}
         }
         if store.settings.ledger.is_none() {
-            store.run(&Checkpoint::Wipe).await?;
+            store.wipe_log().await.map_err(|error| {
+                io::Error::other(format!(
+                    "{erased} photos erased, but the ledger's log may still have their headers and small bodies: {error}. Run this again once no backup reads the ledger"
+                ))
+            })?;
         }
         Ok(erased)
     }
@@ -138,7 +144,19 @@ impl PhotoStore {
     }
 }
 
+/// Each try waits a second for the ledger's readers.
+const WIPES: usize = 10;
+
 impl Inner {
+    async fn wipe_log(&self) -> io::Result<()> {
+        for _ in 1..WIPES {
+            if self.run(&Checkpoint::Wipe).await.is_ok() {
+                return Ok(());
+            }
+        }
+        self.run(&Checkpoint::Wipe).await
+    }
+
     /// Erases a receipt's photo, and says whether it was whole. It may have been mended under another key since its row was read.
     pub(super) async fn erase(&self, mut photo: Photo) -> io::Result<bool> {
         loop {
@@ -249,9 +267,10 @@ impl Inner {
     }
 
     /// Removes an erased photo's row. A backup may still have its bytes under another key.
-    async fn forget(&self, photo: Photo) -> io::Result<()> {
+    async fn forget(&self, photo: Photo, before_us: u64) -> io::Result<()> {
         if let Some(digest) = photo.digest {
-            self.run(&Banish(key_by_content(&photo, &digest))).await?;
+            let content = key_by_content(&photo, &digest);
+            self.run(&ForgetContent { content, before_us }).await?;
         }
         self.run(&Erase {
             photo: photo.photo_key(),

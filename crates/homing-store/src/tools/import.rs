@@ -8,7 +8,6 @@ use std::pin::pin;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use homing_ledger::{
     Banish, Barred, Erase, Origin, Photo, PhotoKey, ReadBar, ReadHead, ReadRevocations, Revoke,
-    Seal,
 };
 
 use super::earlier::{self, Found};
@@ -73,7 +72,8 @@ impl Inner {
             let remedy = "this is the store itself: point courier.photos at the new store";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, remedy));
         }
-        let accepted = self.compare(None).await??;
+        let stated = self.stated_ledger().await?;
+        let accepted = self.compare(stated).await??;
         self.expect_no_restore().await?;
         self.shelf.in_folder(|it| it.expect_owner()).await?;
         self.shelf.in_folder(|it| it.sweep()).await?;
@@ -91,7 +91,7 @@ impl Inner {
             self.expect_rights().await?;
             _ballast = from.free_ballast().await?;
             from.expect_rights().await?;
-            from.run(&Seal(true)).await?;
+            from.seal().await?;
         } else if is_final && source.label.is_some() && !source.is_own && source.fault.is_none() {
             return Err(io::Error::other(
                 "its ledger is not in the folder: move it by copying v1/ and v2/",
@@ -138,7 +138,7 @@ impl Inner {
         taking.objects(&mut report).await;
         // A source that was unmounted meanwhile would look like one with nothing more.
         folder.join(NAMED).metadata()?;
-        if self.compare(None).await?? != taking.accepted {
+        if self.compare(stated).await?? != taking.accepted {
             return Err(io::Error::other("the store was replaced meanwhile"));
         }
         if hands_over && is_whole {
@@ -182,7 +182,10 @@ impl Taking<'_> {
         let mut items = HashMap::new();
         while let Some(outcome) = erased.try_next().await? {
             if let Some((was_whole, forgets, row)) = outcome {
-                if was_whole {
+                // What the source still has a row for is counted with its receipts.
+                if was_whole
+                    && (self.from().row(&row.driver, &row.item).await?).is_none_or(|it| !it.erased)
+                {
                     report(&row.key, Ok(Imported::Erased));
                 }
                 items.insert((row.driver, row.item), forgets);
@@ -359,7 +362,8 @@ impl Taking<'_> {
                     .unwrap_or_else(|it| failed(&key, it));
                 // A link's photo has been counted by its own key.
                 outcomes.retain(|it| {
-                    self.source.label.is_none() || !matches!(it.1, Ok(Imported::Present))
+                    self.source.label.is_none()
+                        || !matches!(it.1, Ok(Imported::Present | Imported::Erased))
                 });
                 outcomes
             }

@@ -39,7 +39,7 @@ impl Selection {
 impl Inner {
     /// A copy can be read, but only with its own ledger.
     pub(super) async fn expect_own_ledger(&self) -> io::Result<()> {
-        match self.compare(None).await? {
+        match self.compare(self.stated_ledger().await?).await? {
             Ok(_) | Err(Mismatch::Copy | Mismatch::Endpoint) => Ok(()),
             Err(mismatch) => Err(mismatch.into()),
         }

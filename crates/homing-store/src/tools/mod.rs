@@ -10,6 +10,7 @@ mod own_ledger;
 mod places;
 mod rebuild;
 mod rights;
+mod shared;
 mod source;
 mod take;
 mod verify;

@@ -2,7 +2,7 @@
 
 use std::{fs, io};
 
-use homing_ledger::{Error, LedgerId, Refusal, Seal, State};
+use homing_ledger::{Error, LedgerId, Refusal, State};
 
 use crate::folder::{self, Folder};
 use crate::layout::LEDGER;
@@ -54,7 +54,7 @@ impl Inner {
             self.ledger.expect(found);
         }
         self.ledger.create().await?;
-        own.ledger().run(&Seal(true)).await?;
+        own.0.seal().await?;
         let copied = self.ledger.copy_from(own.ledger()).await;
         copied.map_err(|it| super::create::left_closed(it.into()))?;
         Ok(Some(was_fit))

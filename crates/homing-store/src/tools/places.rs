@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
+use std::time::SystemTime;
 
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
@@ -32,6 +33,16 @@ pub(super) fn set_aside(shelf: &Shelf, driver: Option<&str>) -> Objects<'static>
         })
     });
     stream::iter(copies).flatten().boxed()
+}
+
+/// Every name that a folder has for an item's bytes, with its file's own time. What cannot be listed is left out.
+pub(super) fn files(shelf: &Shelf) -> BoxStream<'static, io::Result<(SystemTime, Photo)>> {
+    let objects = stream::iter([PHOTOS, NAMED, CONFLICTS].map(|it| shelf.list(it))).flatten();
+    let named = |object: Object| {
+        let names = layout::names(&object.key).or_else(|| names_in(CONFLICTS, &object.key))?;
+        Some(Ok((object.stored, earlier::photo(names, object))))
+    };
+    (objects.filter_map(move |it| future::ready(it.ok().and_then(named)))).boxed()
 }
 
 /// The driver and the item of a key in an area that has a directory for each item.

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use homing_ledger::{
-    Banish, Barred, Origin, Photo, ReadBar, ReadHead, Supplant, Unsettle, key_times_us,
+    Banish, Barred, IsForgotten, Origin, Photo, ReadBar, ReadHead, Supplant, Unsettle, key_times_us,
 };
 
 use super::places;
@@ -77,7 +77,10 @@ impl Inner {
         let mut photos: Vec<Photo> = Vec::new();
         for mut write in unbarred {
             write.digest = shelf.digest(&write.key).await?;
-            if write.digest.is_some() && photos.iter().all(|it| it.digest != write.digest) {
+            if write.digest.is_some()
+                && photos.iter().all(|it| it.digest != write.digest)
+                && !self.is_forgotten(&write).await?
+            {
                 photos.push(write);
             }
         }
@@ -120,6 +123,15 @@ impl Inner {
             self.run(&Banish(key_by_content(write, &digest))).await?;
         }
         Ok(bar.is_some())
+    }
+
+    /// Whether a write that has been read is a copy that a forgotten photo left, as a backup may bring one back.
+    pub(super) async fn is_forgotten(&self, write: &Photo) -> io::Result<bool> {
+        let Some(digest) = write.digest.filter(|_| places::is_write(write)) else {
+            return Ok(false);
+        };
+        let (content, write) = (key_by_content(write, &digest), write.key.clone());
+        self.run(&IsForgotten { content, write }).await
     }
 
     /// Whether what was read under a plain name was gone, or is a photo that has been forgotten.

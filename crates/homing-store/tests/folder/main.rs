@@ -1,5 +1,6 @@
 //! The store on real folders, through its public interface.
 
+mod backups;
 mod earlier;
 mod items;
 mod moves;

@@ -20,7 +20,7 @@ def list_and_import_take_an_unmounted_folder(control: bool) -> None:
     site.stop()
     run("cp", "-a", "volume", "backup")
     if not control:
-        run("umount", site.folder)
+        run("umount", "--lazy", site.folder)
     is_refused = site.photos("verify", check=False).returncode != 0
     need(is_refused != control, "`verify` misjudges the folder")
 
