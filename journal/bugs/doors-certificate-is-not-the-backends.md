@@ -1,6 +1,6 @@
 # A door does not show the certificate that its backend has in force
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -11,6 +11,8 @@ After a reload had named other files, the door showed the old certificate until 
 
 **Cause.** `door::open` in homing-cli keeps the paths of the first settings, and loads those files itself, without the check of a successor.
 
-**What to try.** No fix has been made. Give the door the identity that the node has in force.
+**Fix.** The door reads no certificate of its own. Each handshake takes the identity that the backend has in force (`InForce` in homing-cli's `node/identity.rs`).
 
-**Test.** `door-shows-a-refused-certificate` and `door-ignores-a-reloaded-certificate`, both expected failures.
+**Cost.** None.
+
+**Test.** `door-shows-a-refused-certificate` and `door-ignores-a-reloaded-certificate`.

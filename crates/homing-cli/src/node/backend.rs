@@ -93,6 +93,10 @@ impl Offer {
             identity: tls.identity,
             client_roots: tls.client_roots,
         };
+        // A door opens with the applications.
+        if in_force.is_none() {
+            courier.identity.set(&offer.identity);
+        }
         Ok((offer, Applications::open(config, tls.issuers, courier)?))
     }
 }
@@ -187,6 +191,7 @@ impl Service for Backend {
         let offer = Arc::new(offer);
         self.admission.set(applications);
         self.offer.store(Arc::clone(&offer));
+        self.courier.identity.set(&offer.identity);
         (self.admission.applications().all.iter()).for_each(|it| it.attach(&self.server));
         self.server.set_config(&offer.server);
         self.server.set_ticket_context(&offer.client_roots);
@@ -207,6 +212,7 @@ impl Service for Backend {
         Arc::make_mut(&mut offer.server.tls).cert_resolver =
             homing::quic::last_resort::resolver(identity.certified.clone());
         offer.server.ticket_key = identity.ticket_key.clone();
+        self.courier.identity.set(&identity);
         offer.identity = identity;
         self.server.set_config(&offer.server);
         self.offer.store(offer.into());

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
+use arc_swap::ArcSwapOption;
 use homing::quic::TicketKey;
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
 use super::{Metrics, Role};
@@ -20,6 +22,22 @@ pub struct Identity {
     expiry_s: i64,
     /// The setting that names the chain.
     setting: String,
+}
+
+/// Shows whichever identity a node has in force, for a listener that outlasts reloads.
+#[derive(Debug, Default)]
+pub struct InForce(ArcSwapOption<CertifiedKey>);
+
+impl InForce {
+    pub fn set(&self, identity: &Identity) {
+        self.0.store(Some(identity.certified.clone()));
+    }
+}
+
+impl ResolvesServerCert for InForce {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.0.load_full()
+    }
 }
 
 impl Identity {

@@ -6,11 +6,14 @@ use anyhow::{Result, ensure};
 
 use super::Application;
 use super::access::{Clock, Revocations};
+use super::identity::InForce;
 use crate::config::Config;
 use crate::operator::NotYet;
 
 #[derive(Default)]
-pub struct CourierSlot(());
+pub struct CourierSlot {
+    pub identity: Arc<InForce>,
+}
 
 impl CourierSlot {
     pub fn open(&self, config: &Config) -> Result<Option<Arc<dyn Application>>> {

@@ -16,7 +16,7 @@ pub fn check_settings(config: &Config) -> Result<()> {
     if let Some(table) = &config.dispatch {
         dispatch::settings(config, table)?;
         if let Some(door) = &table.door {
-            dispatch::door::tls(config, door)?;
+            dispatch::door::tls(config, door, Default::default())?;
         }
     }
     Ok(())

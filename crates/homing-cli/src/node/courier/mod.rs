@@ -30,6 +30,7 @@ use self::key_sets::LedgerLink;
 use self::trust::Trust;
 use self::warden::{Warden, gateway_ledger};
 use super::access::{Clock, Revocations};
+use super::identity::InForce;
 use super::{Application, Role};
 use crate::Program;
 use crate::config::{self, Config};
@@ -37,6 +38,8 @@ use crate::config::{self, Config};
 /// Holds the courier from the first time that the settings ask for one.
 #[derive(Default)]
 pub struct CourierSlot {
+    /// What its door shows.
+    pub identity: Arc<InForce>,
     trust: Arc<Trust>,
     service: Arc<OnceLock<Arc<CourierService>>>,
     jwks: ArcSwapOption<Fetcher>,
@@ -136,7 +139,7 @@ impl CourierSlot {
             .transpose()?;
         let door = table.and_then(|it| it.door.as_ref());
         let door = door
-            .map(|it| dispatch::door::open(config, it))
+            .map(|it| dispatch::door::open(config, it, self.identity.clone()))
             .transpose()?;
         let store = self.photos.store(config)?;
         let service = self.service.clone();

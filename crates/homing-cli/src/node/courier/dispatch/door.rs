@@ -8,14 +8,14 @@ use anyhow::{Context, Result, ensure};
 use homing_dispatch::Door;
 use rustls::ServerConfig;
 use rustls::server::WebPkiClientVerifier;
-use rustls::sign::SingleCertAndKey;
 
 use crate::config::{self, Config};
-use crate::node::{Identity, Role};
+use crate::node::Role;
+use crate::node::identity::InForce;
 use crate::pem;
 
-pub fn open(config: &Config, table: &config::Door) -> Result<Door> {
-    tls(config, table)?;
+pub fn open(config: &Config, table: &config::Door, identity: Arc<InForce>) -> Result<Door> {
+    tls(config, table, identity.clone())?;
     let tunnel = config.tunnel(Role::Backend)?;
     let listen = table.listen.unwrap_or(tunnel);
     let listener = TcpListener::bind(listen).with_context(|| {
@@ -31,7 +31,10 @@ pub fn open(config: &Config, table: &config::Door) -> Result<Door> {
     };
     tracing::info!(address, "the door is open to dispatchers");
     let (config, table) = (config.clone(), table.clone());
-    let tls = move || tls(&config, &table).map_err(|error| io::Error::other(format!("{error:#}")));
+    let tls = move || {
+        tls(&config, &table, identity.clone())
+            .map_err(|error| io::Error::other(format!("{error:#}")))
+    };
     Ok(Door {
         listener,
         address,
@@ -40,7 +43,7 @@ pub fn open(config: &Config, table: &config::Door) -> Result<Door> {
 }
 
 /// The door shows the certificate that phones are shown.
-pub fn tls(config: &Config, table: &config::Door) -> Result<ServerConfig> {
+pub fn tls(config: &Config, table: &config::Door, identity: Arc<InForce>) -> Result<ServerConfig> {
     let (origin, provider) = (&config.origin, homing::tls::provider());
     let at = || origin.at("dispatch.door.client_ca");
     let roots = pem::roots(&origin.path(&table.client_ca)).with_context(at)?;
@@ -54,9 +57,8 @@ pub fn tls(config: &Config, table: &config::Door) -> Result<ServerConfig> {
         );
     }
     let clients = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-    let identity = Identity::load(config, Role::Backend)?.certified;
     Ok(ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(clients.build()?)
-        .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity))))
+        .with_cert_resolver(identity))
 }
