@@ -1,6 +1,6 @@
 # A closed courier leaves its driver online, if the app holds a stream that has ended
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the clients and gateways.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** A session with no open stream counts as spent. `Driver::release` in homing-courier's `client/driver.rs` then only drops its own handle, which closes nothing while the app has another. `close` ends only the sessions that are still listed.
 
-**What to try.** No fix has been made. Leave every session that is released, so that none outlives its reader.
+**Fix.** The courier leaves each open session that it releases, which closes it whoever else holds it. Bytes that have arrived stay readable.
 
-**Test.** `closed-courier-leaves-its-driver-online`, an expected failure.
+**Cost.** None.
+
+**Test.** `closed-courier-leaves-its-driver-online`.

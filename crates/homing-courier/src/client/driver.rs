@@ -302,12 +302,20 @@ impl Driver {
 
     fn release(&mut self, number: u32) {
         let was_current = self.links.current().is_some_and(|it| it.number == number);
-        let Some(link) = self.links.remove(number).filter(|_| was_current) else {
+        let Some(link) = self.links.remove(number) else {
             return;
         };
+        let close_reason = link.session.close_reason();
+        if close_reason.is_none() {
+            // The application may still hold one of its streams, which would keep it open with no reader.
+            link.session.leave();
+        }
+        if !was_current {
+            return;
+        }
         self.next_session = None;
         // A token that came after the hello may never have reached the backend.
-        if let Some(CloseReason::Application { code, .. }) = link.session.close_reason()
+        if let Some(CloseReason::Application { code, .. }) = close_reason
             && let Some(fault @ (Fault::InvalidToken | Fault::ExpiredToken | Fault::Version)) =
                 Fault::from_code(code)
             && self.credentials.token() == Some(&link.token)
