@@ -8,8 +8,8 @@ use crate::rules::moves::{
     note_of_loan,
 };
 use crate::rules::tables::{
-    ClearRows, DAILY_USE, JWT_KEYS, KEPT, KEY_MARKS, LASTING_BARS, ReadRows, SKIPPED_EPOCHS,
-    TABLES, Table, WriteRows,
+    ClearRows, DAILY_USE, KEPT, KEY_MARKS, KEY_SETS, LASTING_BARS, ReadRows, SKIPPED_EPOCHS,
+    TABLES, Table, WITHDRAWALS, WriteRows,
 };
 use crate::script::{Operation, Results, Script, Value, sql};
 use crate::{Error, Event, Ledger, LedgerId, Origin, Part, ReadEvents, ReadHead};
@@ -77,9 +77,14 @@ impl Ledger {
         self.copy(source, &DAILY_USE).await
     }
 
-    /// Withdraws the JWT keys that `source` has withdrawn, and takes any set that it has fetched later.
-    pub async fn add_jwt_keys(&self, source: &Self) -> Result<(), Error> {
-        self.copy(source, &JWT_KEYS).await
+    /// Takes the later of the two ledgers' words on each JWT key's withdrawal. If the move `is_final`, it also takes
+    /// any set that `source` has fetched later. A backup's set could hold a key that has since been taken out.
+    pub async fn add_jwt_keys(&self, source: &Self, is_final: bool) -> Result<(), Error> {
+        self.copy(source, &WITHDRAWALS).await?;
+        if is_final {
+            self.copy(source, &KEY_SETS).await?;
+        }
+        Ok(())
     }
 
     /// Takes the kept updates of `source`, and says whether it did. Until the move `is_final` they may still be read

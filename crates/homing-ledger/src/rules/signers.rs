@@ -15,6 +15,10 @@ const AHEAD_US: u64 = 60_000_000;
 
 /// Begins the source of a withdrawn JWT key's row. The key's fingerprint follows.
 const WITHDRAWN: &[u8] = b"withdrawn ";
+/// No other row's source is so long.
+pub(super) const WITHDRAWAL_LEN: usize = WITHDRAWN.len() + size_of::<u64>();
+/// An undone withdrawal keeps its row, with this for its fingerprints, so that an import can tell which word was the later.
+const UNDONE: &[u8] = b"undone";
 
 /// The source of the row that names the fleet's secrets.
 const FLEET: &[u8] = b"fleet";
@@ -86,7 +90,9 @@ impl Operation for ReadSigners {
             } else if source == FLEET {
                 signers.fleet = prints.as_chunks().0.into();
             } else if let Some(Ok(print)) = source.strip_prefix(WITHDRAWN).map(TryInto::try_into) {
-                signers.withdrawn_jwt_keys.push(u64::from_be_bytes(print));
+                if prints != UNDONE {
+                    signers.withdrawn_jwt_keys.push(u64::from_be_bytes(print));
+                }
             } else if let Ok(digest) = prints.try_into() {
                 (signers.key_sets).insert(source, Edition { digest, fetched_us });
             }
@@ -156,20 +162,16 @@ impl Operation for WithdrawJwtKey {
 
     fn write(&self, script: &mut Script) {
         let source = [WITHDRAWN, &self.fingerprint.to_be_bytes()].concat();
-        match self.is_withdrawn {
-            true => sql!(
-                script,
-                "INSERT INTO signers (source, fingerprints, at_us, body) VALUES (:source, :none, :now, :none)
-                 ON CONFLICT (source) DO NOTHING",
-                source = &source[..],
-                none = &b""[..],
-            ),
-            false => sql!(
-                script,
-                "DELETE FROM signers WHERE source = :source",
-                source = &source[..],
-            ),
-        }
+        // It is later than the word that it replaces, whichever clock dated that.
+        sql!(
+            script,
+            "INSERT INTO signers (source, fingerprints, at_us, body) VALUES (:source, :word, :now, :none)
+             ON CONFLICT (source) DO UPDATE SET fingerprints = excluded.fingerprints,
+                 at_us = CASE WHEN excluded.at_us > signers.at_us THEN excluded.at_us ELSE signers.at_us + 1 END",
+            source = &source[..],
+            word = if self.is_withdrawn { &b""[..] } else { UNDONE },
+            none = &b""[..],
+        );
     }
 
     fn read(&self, _: &mut Results) {}
@@ -228,6 +230,7 @@ impl Operation for ReadKeySet<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rules::tables::{ReadRows, WITHDRAWALS, WriteRows};
     use crate::{LedgerId, Model};
 
     const HOUR_US: u64 = 3_600_000_000;
@@ -280,6 +283,34 @@ mod tests {
             assert_eq!(signers.withdrawn_jwt_keys, listed);
             assert!(signers.token_keys.is_none() && signers.key_sets.is_empty());
         }
+    }
+
+    #[test]
+    fn an_import_keeps_the_later_word_on_a_jwt_key() {
+        let say = |ledger: &mut Model, now_us, is_withdrawn| {
+            let fingerprint = 9;
+            let change = WithdrawJwtKey {
+                fingerprint,
+                is_withdrawn,
+            };
+            ledger.run(now_us, &change);
+        };
+        let import = |from: &mut Model, to: &mut Model| {
+            let (rows, _) = from.run(0, &ReadRows(&WITHDRAWALS, Vec::new()));
+            to.run(0, &WriteRows(&WITHDRAWALS, rows));
+            to.run(0, &ReadSigners)
+        };
+        let [mut old, mut new] = [1, 2].map(|it| Model::open(LedgerId([it; 16]), "label"));
+        record(&mut old, HOUR_US, "url", b"stale", HOUR_US);
+        say(&mut old, HOUR_US, true);
+        let signers = import(&mut old, &mut new);
+        assert_eq!(signers.withdrawn_jwt_keys, [9]);
+        assert_eq!(signers.key_set("url"), None);
+        // From here on, each clock is behind the word that it replaces.
+        say(&mut old, 5, false);
+        assert!(import(&mut old, &mut new).withdrawn_jwt_keys.is_empty());
+        say(&mut new, 1, true);
+        assert_eq!(import(&mut old, &mut new).withdrawn_jwt_keys, [9]);
     }
 
     #[test]

@@ -78,13 +78,11 @@ pub(crate) static KEY_MARKS: LazyLock<Table> = LazyLock::new(|| {
                   WHERE excluded.sequence > key_marks.sequence";
     Table::new(listed("key_marks"), "true", higher)
 });
-/// The withdrawn keys and the fetched sets. The shorter sources are for what only a fleet's own commands may state.
-pub(crate) static JWT_KEYS: LazyLock<Table> = LazyLock::new(|| {
-    let later =
-        "UPDATE SET fingerprints = excluded.fingerprints, at_us = excluded.at_us, body = excluded.body
-                 WHERE excluded.at_us > signers.at_us";
-    Table::new(listed("signers"), "length(source) >= 16", later)
-});
+/// Of JWT keys, with those that were undone.
+pub(crate) static WITHDRAWALS: LazyLock<Table> =
+    LazyLock::new(|| later_signers(super::signers::WITHDRAWAL_LEN));
+/// The fetched sets of JWT keys, by their URLs' fingerprints. The shorter sources are for what only a fleet's own commands may state.
+pub(crate) static KEY_SETS: LazyLock<Table> = LazyLock::new(|| later_signers(16));
 /// Other bars are by one ledger's own age.
 pub(crate) static LASTING_BARS: LazyLock<Table> = LazyLock::new(|| {
     let lasting = format!("until_age = {}", i64::MAX);
@@ -107,6 +105,14 @@ type Entry = (&'static str, Home, &'static str, &'static str);
 
 pub(super) fn names() -> impl Iterator<Item = &'static str> {
     LIST.iter().map(|it| it.0).chain(STAYING.iter().copied())
+}
+
+fn later_signers(source_len: usize) -> Table {
+    let later =
+        "UPDATE SET fingerprints = excluded.fingerprints, at_us = excluded.at_us, body = excluded.body
+                 WHERE excluded.at_us > signers.at_us";
+    let filter = format!("length(source) = {source_len}");
+    Table::new(listed("signers"), &filter, later)
 }
 
 fn listed(name: &str) -> Entry {

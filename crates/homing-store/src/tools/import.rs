@@ -305,10 +305,7 @@ impl Taking<'_> {
         if self.source.is_own || ledger.run(&ReadBar(moved.clone())).await?.is_some() {
             return Ok(());
         }
-        // Until then, a withdrawal can still be undone at the source.
-        if is_final {
-            ledger.add_jwt_keys(theirs).await?;
-        }
+        ledger.add_jwt_keys(theirs, is_final).await?;
         ledger.outrank(theirs).await?;
         if ledger.add_kept(theirs, is_final).await? {
             ledger.adopt_events(theirs).await?;
