@@ -1,6 +1,6 @@
 # No key can be withdrawn while a later part of the ledger is away
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** The lists are in the first part alone. But `fleets_ledger` in homing-cli's `operator/signers.rs` compares every part with the store.
 
-**What to try.** No fix has been made. Compare only the first part.
+**Fix.** Both commands use `PhotoStore::expect_first_part`, which passes over a later part that is away, as a backend does. A first part that is restored, or is another store's, is still refused.
 
-**Test.** `absent-part-stops-a-keys-withdrawal`, an expected failure.
+**Cost.** A later part that hangs still delays the command by the ledger's timeout.
+
+**Test.** `absent-part-stops-a-keys-withdrawal`.

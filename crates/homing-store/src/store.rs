@@ -252,6 +252,12 @@ impl PhotoStore {
         Ok(())
     }
 
+    /// Like [`accept`](Self::accept), for a command that needs only the ledger's first part. It admits no upload.
+    pub async fn expect_first_part(&self) -> io::Result<()> {
+        self.0.look_at(Needs::FirstPart).await?;
+        Ok(self.0.expect_no_restore_of_first_part().await?)
+    }
+
     /// Fails if the store has no label, or that names another ledger. Unlike [`accept`](Self::accept), it needs no migration.
     pub async fn expect_its_ledger(&self) -> io::Result<()> {
         let (label, _) = label::read(self.0.shelf.label().await?)?;

@@ -40,7 +40,7 @@ async fn fleets_ledger(config: &Config) -> Result<Ledger> {
     let store = settings::store(config, 0)?;
     let fault = || settings::fault(config, store.location());
     let ledger = store.ledger().clone();
-    match store.accept().await {
+    match store.expect_first_part().await {
         Ok(()) => migrate::record_fleet(config, &ledger).await?,
         Err(error) if is_away(&error) && names_the_fleet(config, &ledger).await => {}
         Err(error) => return Err(error).with_context(fault),

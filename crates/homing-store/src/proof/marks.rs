@@ -217,30 +217,31 @@ impl Inner {
 
     /// Only `recover` may act on a restored ledger. A new label would even hide the restore, as it starts the marks anew.
     pub async fn expect_no_restore(&self) -> Result<(), Trouble> {
-        if !self.has_marks() {
-            return (self.lacks_commits().await?)
-                .map_or(Ok(()), |_| Err(Mismatch::Restored.into()));
+        if self.has_marks() {
+            for part in 1..self.ledger.parts() {
+                self.close_if_behind(part).await?;
+            }
+            let heads = self.ledger.run_everywhere(&ReadHead).await?;
+            if heads.iter().any(|it| it.state == State::Restored) {
+                return Err(Mismatch::Restored.into());
+            }
         }
-        let label = self
-            .ledger
-            .run(&ReadHead)
-            .await?
-            .site
-            .unwrap_or_default()
-            .label;
-        for part in 1..self.ledger.parts() {
-            self.close_if_behind(part).await?;
+        self.expect_no_restore_of_first_part().await
+    }
+
+    pub async fn expect_no_restore_of_first_part(&self) -> Result<(), Trouble> {
+        let is_restored = if self.has_marks() {
+            let head = self.ledger.run(&ReadHead).await?;
+            let label = head.site.unwrap_or_default().label;
+            head.state == State::Restored
+                || (self.lags(&label, &self.list_marks(&label).await?).await?).is_some()
+        } else {
+            self.lacks_commits().await?.is_some()
+        };
+        match is_restored {
+            true => Err(Mismatch::Restored.into()),
+            false => Ok(()),
         }
-        let heads = self.ledger.run_everywhere(&ReadHead).await?;
-        if heads.iter().any(|it| it.state == State::Restored)
-            || self
-                .lags(&label, &self.list_marks(&label).await?)
-                .await?
-                .is_some()
-        {
-            return Err(Mismatch::Restored.into());
-        }
-        Ok(())
     }
 
     /// Closes a later part that has gone back since the latest mark.
