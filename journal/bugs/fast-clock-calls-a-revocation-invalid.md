@@ -1,6 +1,6 @@
 # A backend whose clock is fast calls a sound revocation invalid
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the ledger, the bucket and NATS.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** `request::revocation` in homing-dispatch refuses a time that has passed, to catch a duration given by mistake. It goes by the backend's own wall clock.
 
-**What to try.** No fix has been made. Tell a duration by its size, and use no clock. A time that has passed is harmless.
+**Fix.** A duration is told by its size, which is under 10^9, and no clock is read. The ledger's clock was no better a judge, since a folder's own ledger has the backend's.
 
-**Test.** `fast-clock-calls-a-revocation-invalid`, an expected failure.
+**Cost.** A time that has truly passed is now `revoked`. It refuses only tokens that have expired, and with a higher sequence it replaces a standing revocation, as any time does.
+
+**Test.** `fast-clock-calls-a-revocation-invalid`.

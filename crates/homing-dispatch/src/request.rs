@@ -119,13 +119,15 @@ fn purpose(message: &Message) -> Result<Purpose, String> {
     }
 }
 
-pub fn revocation(name: &str, message: &Message, now_s: u64) -> Result<Revoke, String> {
+/// A smaller number is a duration, given by mistake. No clock may judge that, since any can be wrong.
+const EARLIEST_TIME_S: u64 = 1_000_000_000;
+
+pub fn revocation(name: &str, message: &Message) -> Result<Revoke, String> {
     let until_s = match String::from_utf8_lossy(&message.payload).trim() {
         "" => u64::MAX,
         text => (text.parse().ok())
-            // A time in the past refuses nothing, so it is more likely a duration.
-            .filter(|&until_s| until_s == 0 || until_s >= now_s)
-            .ok_or("the body must be empty, 0, or a Unix time in seconds that is yet to come")?,
+            .filter(|&until_s| until_s == 0 || until_s >= EARLIEST_TIME_S)
+            .ok_or("the body must be empty, 0, or a Unix time in seconds, and not a duration")?,
     };
     let sequence = sequence(message)?;
     // A revocation is kept for ever, so there must be room for those that follow it.
