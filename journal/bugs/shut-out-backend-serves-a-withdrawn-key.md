@@ -1,6 +1,6 @@
 # A backend that `migrate --finish` has shut out still serves, and takes a withdrawn token key
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** The finish is enforced only in the ledger. cf46680e serves without a lease once a peer on NATS says `caught_up`, and new backends go on saying that (homing-dispatch's `agent/mod.rs`).
 
-**What to try.** No fix has been made. Stop saying so once the ledger's format is that of a finished migration.
+**Fix.** Each renewal reads the ledger's format. Once that shuts the last release out, a backend no longer says `caught_up`, which only that release reads. So an old backend has nobody's word to serve on.
 
-**Test.** `shut-out-backend-serves-a-withdrawn-key`, an expected failure.
+**Cost.** One more column in a row that each renewal already read. An old backend that starts in the second before the others' next renewal may serve for one of its terms.
+
+**Test.** `shut-out-backend-serves-a-withdrawn-key`.
