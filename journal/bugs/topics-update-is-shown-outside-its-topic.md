@@ -1,6 +1,6 @@
 # A topic's update is shown by an app whose token does not name the topic
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the clients and gateways.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Cause.** `Courier::members` names each driver of whom any session has the topic. `Agent::spread` in homing-dispatch's `agent/topics.rs` then delivers by name, and so to the newest session.
 
-**What to try.** No fix has been made. Bind the update to the sessions that name the topic.
+**Fix.** The update carries its topic to each try, and `Courier::recipient` chooses only among the sessions whose tokens name it.
 
-**Test.** `topics-update-is-shown-outside-its-topic`, an expected failure.
+**Cost.** A second look at each member's topics. The dead session makes its driver `unknown` until it ends.
+
+**Test.** `topics-update-is-shown-outside-its-topic`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use homing_courier::{UpdateId, UpdateLabel, UpdateOutcome};
+use homing_courier::{Name, UpdateId, UpdateLabel, UpdateOutcome};
 use homing_ledger::{Keep, KeptId, Retire, Revocation};
 use serde::{Deserialize, Serialize};
 
@@ -128,7 +128,7 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// A digest of the sender's revocations, or 0 if it offers none.
     pub revocations: u64,
-    /// A backend of cf46680e may serve on a copy of its list.
+    /// A backend of cf46680e may serve on a copy of its list, with no lease. So it is false once the ledger has shut those out.
     pub caught_up: bool,
     /// The ledger answers it, so it can say `offline`.
     pub has_roll: bool,
@@ -174,6 +174,12 @@ pub struct Push {
     /// The topic's update here that it is part of. It then goes to no other backend.
     #[serde(skip)]
     pub spread: Option<u64>,
+    /// It goes only on a session whose token names this.
+    #[serde(skip)]
+    pub topic: Option<Name>,
+    /// Another backend has a newer session of the driver's, and sends it the topic's update too.
+    #[serde(skip)]
+    pub is_outranked: bool,
     #[serde(skip)]
     pub journey: Journey,
 }

@@ -125,6 +125,11 @@ impl Recipient {
     pub fn is_silent(&self) -> bool {
         self.line.is_silent()
     }
+
+    /// As [`Courier::is_in_doubt`](super::Courier::is_in_doubt).
+    pub fn is_in_doubt(&self) -> bool {
+        self.line.is_in_doubt()
+    }
 }
 
 /// What became of a posted update. After an error, nothing has been sent.

@@ -192,9 +192,16 @@ impl Courier {
         Some(self.session(driver)?.0)
     }
 
-    /// The same session, for a [`Poster`].
-    pub fn recipient(&self, driver: &Name) -> Option<Recipient> {
-        let (visit, line) = self.session(driver)?;
+    /// The same session, for a [`Poster`]. With a topic, it is chosen among those whose latest token names that.
+    pub fn recipient(&self, driver: &Name, topic: Option<&Name>) -> Option<Recipient> {
+        let (visit, line) = match topic {
+            None => self.session(driver)?,
+            Some(topic) => {
+                let mut sessions = self.0.roster.lock().sessions(driver).to_vec();
+                sessions.retain(|(_, line)| line.state.lock().protocol.topics().contains(topic));
+                newest_heard(sessions)?
+            }
+        };
         Some(Recipient { visit, line })
     }
 
@@ -303,14 +310,19 @@ impl Courier {
     }
 
     fn session(&self, driver: &Name) -> Option<(Visit, Arc<Line>)> {
-        let mut sessions = match self.0.roster.lock().sessions(driver) {
+        let sessions = match self.0.roster.lock().sessions(driver) {
             [only] => return Some(only.clone()),
             sessions => sessions.to_vec(),
         };
-        match sessions.iter().rposition(|(_, line)| !line.is_silent()) {
-            Some(heard) => Some(sessions.swap_remove(heard)),
-            None => sessions.pop(),
-        }
+        newest_heard(sessions)
+    }
+}
+
+/// The last of these that is not silent, or else the last.
+fn newest_heard(mut sessions: Vec<(Visit, Arc<Line>)>) -> Option<(Visit, Arc<Line>)> {
+    match sessions.iter().rposition(|(_, line)| !line.is_silent()) {
+        Some(heard) => Some(sessions.swap_remove(heard)),
+        None => sessions.pop(),
     }
 }
 

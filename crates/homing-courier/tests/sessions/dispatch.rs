@@ -84,7 +84,7 @@ async fn posted_updates_go_out_in_order_and_each_has_one_fate() {
     let (depot, _server) = Depot::start(config()).await;
     let (courier, mut updates) = CourierClient::new(depot.client(), &token(u64::MAX));
     soon(courier.upload(1.into(), vec![0])).await.unwrap();
-    let (mut poster, recipient) = (Poster::default(), depot.courier.recipient(&driver()));
+    let (mut poster, recipient) = (Poster::default(), depot.courier.recipient(&driver(), None));
     let mut post = |tag: u64, update: Vec<u8>| {
         let update = (id(tag).into(), update.into());
         poster.post(recipient.as_ref().unwrap(), update, (tag, true));

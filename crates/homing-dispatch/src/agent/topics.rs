@@ -3,6 +3,8 @@
 //! The backend that takes the request tells all the others once. Each sends the update to its own
 //! members, and reports their verdicts in pages. The answer is *whole* only if every backend of the roll
 //! has reported all of its pages, and it names those that have not.
+//!
+//! A driver's newer session elsewhere holds nothing back here, since it may be dead, or outside the topic.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -132,7 +134,10 @@ impl<H: Host> Agent<H> {
         }
         let spread = Spread {
             asker,
-            push,
+            push: Push {
+                topic: topic.parse().ok(),
+                ..push
+            },
             began_at: now,
             unstarted: self.host.members(topic),
             awaited: 0,
@@ -159,18 +164,17 @@ impl<H: Host> Agent<H> {
                 return;
             };
             let spread = self.topics.spreads.get_mut(&number).expect("it is open");
+            let driver = spread.unstarted.pop().expect("it is startable");
             let push = Push {
-                driver: spread.unstarted.pop().expect("it is startable"),
+                is_outranked: self.outranked.contains_key(&driver),
+                driver,
                 spread: Some(number),
                 ..spread.push.clone()
             };
             spread.awaited += 1;
             self.topics.credits = self.topics.credits.saturating_sub(1);
             self.topics.awaited_bytes += push.weight();
-            match self.outranked.contains_key(&push.driver) {
-                true => self.spread_to(number, push, Verdict::BackedUp),
-                false => self.deliver(now, push),
-            }
+            self.deliver(now, push);
         }
     }
 
@@ -298,6 +302,11 @@ impl<H: Host> Agent<H> {
         } = self.topics.asked.remove(&number).expect("it is open");
         self.topics.gathered -= reached.drivers.len();
         reached.is_whole = has_roll && unheard.is_empty();
+        if !reached.is_whole {
+            // A backend that has not reported may have sent it on another of the driver's sessions.
+            let unsent = reached.drivers.values_mut();
+            (unsent.filter(|it| **it == Verdict::BackedUp)).for_each(|it| *it = Verdict::Unknown);
+        }
         reached.unheard = Vec::from_iter(unheard);
         if let Some(reply) = reply {
             self.host.answer_topic(&reply, reached);

@@ -77,7 +77,6 @@ impl TopicUpdates {
             if verdict == Verdict::Read && !update.shown.iter().any(|it| it.0 == *driver) {
                 return Some(Rule::ReadWasShown);
             } else if verdict == Verdict::BackedUp
-                && reached.is_whole
                 && lapses.is_empty()
                 && update.sent.contains(driver)
             {
