@@ -1,6 +1,6 @@
 # Envoy never takes a new fleet secret's key, and serves nobody once the old one is retired
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of upgrades and the operator's tools.
 
@@ -10,6 +10,10 @@ Status: open
 
 **Cause.** `use-secret` changes the IDs' key and not the epoch. So homing-sidecar's `folder::publish` gives Envoy a new key under the same `configuration_version`, which Envoy refuses. The sidecar takes a written file for a taken key.
 
-**What to try.** No fix has been made. Have `use-secret` start an epoch, or count the old secret as in use by a sidecar until the epoch has changed.
+**Fix.** A sidecar counts the first key that it gave for an epoch as in use until that epoch ends, so `retire-secret` waits. Its heartbeat says so, and the balancers rotate once every node uses the new secret. One rotation thus serves all sidecars.
 
-**Test.** `envoy-keeps-minting-under-a-retired-secret`, an expected failure.
+**Rejected.** A rotation by `use-secret` would come before the nodes have the file. One for each sidecar could use up the seven labels.
+
+**Cost.** One more rotation for each replacement, in a fleet with a sidecar. A secret that is deleted by hand still needs `homing keys rotate`, as the runbook says.
+
+**Test.** `envoy-keeps-minting-under-a-retired-secret`, and `a_new_secret_ends_the_epoch_once_when_every_node_uses_it` in homing-fleet.

@@ -126,6 +126,9 @@ impl Bridge {
             )));
         }
         core.stand_for(config.serves.unwrap_or(config.listen), ports);
+        if config.serves.is_some() {
+            core.insist_on_pool();
+        }
         let mut bridge = Self {
             shared: Arc::new(Shared::new(Instant::now(), core, config.threads.get())),
             listen: (listener.local_addr()?.as_socket()).expect("it is an IP socket"),

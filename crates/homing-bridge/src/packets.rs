@@ -49,6 +49,8 @@ const LISTENER: usize = usize::MAX - 2;
 pub(crate) struct PacketThread<'a> {
     shared: &'a Shared,
     listener: Option<Socket>,
+    /// It listens on every address of its machine, of which some may be other pools'.
+    is_wildcard: bool,
     /// The listener has failed, as for lack of descriptors, and is not polled until the next tick.
     is_resting: bool,
     /// The epoll sets of the WebSockets, and of the connections that are not yet.
@@ -76,6 +78,7 @@ impl<'a> PacketThread<'a> {
         watch(&newcomers, &listener, LISTENER)?;
         Ok(Self {
             shared,
+            is_wildcard: local_ip(&listener).is_some_and(|it| it.is_unspecified()),
             listener: Some(listener),
             is_resting: false,
             phones,
@@ -150,6 +153,11 @@ impl<'a> PacketThread<'a> {
             let watched = (socket.set_nonblocking(true))
                 .and_then(|()| watch(&self.newcomers, &socket, entry.key()));
             let peer = peer.filter(|_| watched.is_ok()).ok_or(Ending::Full);
+            let local = self.is_wildcard.then(|| local_ip(&socket)).flatten();
+            let peer = match local.is_some_and(|it| self.tunnel.view.is_another_pools(it)) {
+                true => Err(Ending::OtherPool),
+                false => peer,
+            };
             match peer.and_then(|peer| Connection::new(now, self.shared, socket, peer)) {
                 Ok(connection) => _ = entry.insert(connection),
                 Err(ending) => *self.tunnel.counts.closed.entry(ending).or_default() += 1,
@@ -261,6 +269,10 @@ impl<'a> PacketThread<'a> {
             .close(ending, &mut self.buffers);
         *self.tunnel.counts.closed.entry(ending).or_default() += 1;
     }
+}
+
+fn local_ip(socket: &Socket) -> Option<std::net::IpAddr> {
+    Some(socket.local_addr().ok()?.as_socket()?.ip())
 }
 
 fn watch(set: &OwnedFd, source: impl AsFd, key: usize) -> io::Result<()> {

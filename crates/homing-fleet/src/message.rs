@@ -4,7 +4,7 @@
 //! after the last one of its body. A new variant goes at the end of its enum, and older nodes drop
 //! it. Any other change needs a new [`VERSION`].
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use homing_route::tunnel::{HEADER_LEN, Header, TunnelKey};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -57,6 +57,8 @@ pub(crate) enum Body {
     Bridge(BridgeBeat),
     /// Follows a heartbeat to another balancer, in a fleet that has pools.
     Offers(Offers),
+    /// Comes before the answer to a bridge that may be of a pool, and shows that its sender knows of pools.
+    Neighbours(Neighbours),
     /// A backend's or balancer's heartbeat that lacks a field which cf46680e sends. It is never sent.
     #[serde(skip)]
     Outdated,
@@ -110,6 +112,8 @@ pub(crate) struct Membership {
     pub serves: Serves,
     /// A bit for each of the heartbeat's workers, from the lowest, which is set if it only says that it is full.
     pub has_room: u32,
+    /// A sidecar's server has had the old secret's key for this epoch, and may take the new one's only with the next.
+    pub outworn_epoch: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,6 +128,27 @@ pub(crate) struct BridgeBeat {
 pub(crate) struct Entrance {
     pub public: SocketAddr,
     pub ports: Vec<u16>,
+    /// It uses only balancers that know of pools, so it needs [`Neighbours`] even if there are none.
+    pub is_of_a_pool: bool,
+}
+
+/// The addresses that backends name at a bridge's port, each by its [`tag`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Neighbours {
+    /// Every backend of the bridge's pool serves these too.
+    pub own: Vec<Tag>,
+    pub foreign: Vec<Tag>,
+}
+
+pub(crate) type Tag = [u8; 4];
+
+/// It is so short that all of a fleet's fit in one message. An IPv4 address is its own, and any other's is its FNV-1a.
+pub(crate) fn tag(ip: IpAddr) -> Tag {
+    let add = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.octets(),
+        IpAddr::V6(ip) => ip.octets().into_iter().fold(0x811c_9dc5, add).to_be_bytes(),
+    }
 }
 
 /// A balancer's offer for each pool. One with more than a [`PAGE`] of them sends several.
@@ -137,7 +162,7 @@ pub(crate) struct Offers {
 impl BackendBeat {
     /// A balancer of cf46680e would give these workers any address's sessions. It takes them for full,
     /// and so passes new sessions to a balancer that can offer better, which knows of pools.
-    pub fn only_for(mut self, serves: &Serves) -> Self {
+    pub fn only_for(mut self, serves: &Serves, outworn_epoch: Option<u32>) -> Self {
         if !serves.is_all() {
             let mut has_room = 0;
             for (at, news) in self.workers.iter_mut().enumerate() {
@@ -146,7 +171,11 @@ impl BackendBeat {
                 }
             }
             let serves = serves.clone();
-            self.pools = Some(Membership { serves, has_room });
+            self.pools = Some(Membership {
+                serves,
+                has_room,
+                outworn_epoch,
+            });
         }
         self
     }

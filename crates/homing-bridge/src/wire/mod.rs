@@ -29,6 +29,8 @@ pub enum Ending {
     /// No backend has answered for too long.
     Silent,
     Flooding,
+    /// It came to an address of this machine that is another pool's.
+    OtherPool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -99,7 +101,7 @@ impl Reader {
     /// The last bytes to send, which tell the client why it is refused.
     pub fn write_refusal(&self, ending: Ending, out: &mut Vec<u8>) {
         let (status, code) = match ending {
-            Ending::Left | Ending::Tls => (None, 1000),
+            Ending::Left | Ending::Tls | Ending::OtherPool => (None, 1000),
             Ending::Full => (Some("503 Service Unavailable"), 1013),
             Ending::Proxy => (Some("400 Bad Request"), 1002),
             Ending::Malformed => (None, 1002),
@@ -117,7 +119,7 @@ impl Reader {
 
 impl Ending {
     /// Each, with its label for metrics.
-    pub const NAMED: [(&str, Self); 8] = [
+    pub const NAMED: [(&str, Self); 9] = [
         ("left", Self::Left),
         ("full", Self::Full),
         ("tls", Self::Tls),
@@ -126,5 +128,6 @@ impl Ending {
         ("oversized", Self::Oversized),
         ("silent", Self::Silent),
         ("flooding", Self::Flooding),
+        ("other_pool", Self::OtherPool),
     ];
 }

@@ -48,6 +48,10 @@ impl Balancer {
                     (self.bridges).hear(now, &mut self.node, sender, &message, beat)
                 {
                     self.changed |= is_news;
+                    let entrance = beat.entrance.as_ref();
+                    if let Some(neighbours) = entrance.and_then(|it| self.neighbours_of(it)) {
+                        (self.node).send(now, sender, message.stamp, Body::Neighbours(neighbours));
+                    }
                     let balancers = self.gossip(beat.report.state == State::Starting);
                     let beat = self.beat(now, balancers, None);
                     self.node
@@ -154,6 +158,9 @@ impl Balancer {
         self.knows_epoch = true;
         self.note_pools(now, &serves);
         self.learn(now, &beat.news);
+        if let Some(epoch) = beat.pools.as_ref().and_then(|it| it.outworn_epoch) {
+            self.end_outworn_epoch(now, epoch);
+        }
         let is_starting = beat.workers.iter().any(|it| it.state == State::Starting);
         let balancers = self.gossip(is_starting);
         let note = (self.members.note).max(self.members.note_elsewhere);

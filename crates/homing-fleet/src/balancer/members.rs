@@ -354,6 +354,11 @@ impl Members {
         totals
     }
 
+    /// The lists of addresses of the workers that it hears.
+    pub fn lists(&self) -> impl Iterator<Item = &Serves> {
+        self.groups.keys()
+    }
+
     /// Only these may count towards a backend's share, since a session that it sends away dials the same address.
     pub fn stand_ins(&self, serves: &Serves, region: Option<Region>) -> StandIns {
         let mut all = StandIns::default();

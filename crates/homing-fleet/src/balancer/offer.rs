@@ -13,7 +13,7 @@ use super::Balancer;
 use super::members::Member;
 use super::placement::Placement;
 use super::pools::ByPool;
-use crate::message::{Offer, Offers, PAGE};
+use crate::message::{Entrance, Neighbours, Offer, Offers, PAGE, tag};
 use crate::timing::{CATCH_UP, MEMORY};
 use crate::{Region, Report, Serves, State};
 
@@ -33,6 +33,11 @@ impl PeerOffers {
         if self.listed.is_none_or(|at| now - at >= CATCH_UP) {
             self.by_pool = ByPool::same(best);
         }
+    }
+
+    /// A balancer of cf46680e never does, and would give a session to a worker of any pool.
+    pub fn names_pools(&self) -> bool {
+        !self.by_pool.named.is_empty()
     }
 
     pub fn hear(&mut self, now: Time, page: &Offers) {
@@ -149,6 +154,25 @@ impl Balancer {
         pages.collect()
     }
 
+    /// `None` if pools are nothing to this bridge. The lists are empty while no backend of its pool is heard here.
+    pub(super) fn neighbours_of(&self, bridge: &Entrance) -> Option<Neighbours> {
+        let named = self.placers.named.keys();
+        if named.len() == 0 && !bridge.is_of_a_pool {
+            return None;
+        }
+        let lists = self.members.lists();
+        let pool = Vec::from_iter(lists.filter(|it| it.has(Some(bridge.public))));
+        let near = named.filter(|it| it.port() == bridge.public.port() && !pool.is_empty());
+        let mut neighbours = Neighbours::default();
+        for address in near.take(Serves::MOST_IN_A_FLEET) {
+            match pool.iter().all(|it| it.has(Some(*address))) {
+                true => neighbours.own.push(tag(address.ip())),
+                false => neighbours.foreign.push(tag(address.ip())),
+            }
+        }
+        Some(neighbours)
+    }
+
     pub(super) fn choose_placers(&mut self, now: Time) {
         let prompt = self.peers.iter().filter(|(_, it)| {
             it.is_heard(now) && it.contact.reached.is_some_and(|at| now - at < CATCH_UP)
@@ -176,5 +200,9 @@ impl Balancer {
         let placers = ByPool::new(self.offers.named.keys().chain(theirs).copied(), placer);
         self.changed |= self.placers != placers;
         self.placers = placers;
+        let aware = self.peers.iter().filter(|(_, it)| it.offers.names_pools());
+        let aware = Vec::from_iter(aware.map(|(address, _)| address));
+        self.changed |= self.peers_with_pools != aware;
+        self.peers_with_pools = aware;
     }
 }

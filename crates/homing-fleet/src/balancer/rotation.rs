@@ -50,6 +50,20 @@ impl Balancer {
         self.rotation_overdue = wait.is_some();
     }
 
+    /// Ends an epoch whose key a sidecar's server cannot change. It waits until every node uses the new secret,
+    /// so that one rotation serves all sidecars.
+    pub(super) fn end_outworn_epoch(&mut self, now: Time, epoch: u32) {
+        let in_use = self.node.keys.in_use().fingerprint;
+        let lags = |(_, report, heard): (_, Report, Time)| {
+            now - heard < UNHEARD
+                && report.state != State::Stopped
+                && report.secrets.in_use() != in_use
+        };
+        if !self.last_reports().any(lags) {
+            _ = self.rotate_from(now, epoch);
+        }
+    }
+
     pub(super) fn rotation_waits(&self, now: Time) -> Option<Wait> {
         // What it hears is as old as its last tick.
         if self.state == State::Starting || now - self.last_tick > PAUSE {

@@ -52,6 +52,7 @@ pub struct View {
     is_served: ByPool<bool>,
     /// Another balancer that places new sessions for it, since that one hears better workers.
     placers: ByPool<Option<SocketAddr>>,
+    peers_with_pools: Vec<SocketAddr>,
     /// The public address that each bridge's socket stands for.
     entrances: FxHashMap<SocketAddr, SocketAddr>,
 }
@@ -89,6 +90,7 @@ impl View {
             elsewhere: FxHashMap::default(),
             is_served: ByPool::default(),
             placers: ByPool::default(),
+            peers_with_pools: Vec::new(),
             entrances: FxHashMap::default(),
         }
     }
@@ -111,6 +113,7 @@ impl View {
                 .offers
                 .map(|it| *it > Offer::Unheard && *it != Offer::Holding),
             placers: balancer.placers.clone(),
+            peers_with_pools: balancer.peers_with_pools.clone(),
             entrances: balancer.bridges.entrances(),
             elsewhere: balancer.ways_out.elsewhere.clone(),
             ..Self::empty(&balancer.config, keys.clone(), balancer.search.clone())
@@ -251,7 +254,11 @@ impl View {
             true => self.entrances.get(&header.public).copied(),
             false => Some(header.public),
         };
-        (*self.placers.get(public), self.place(public, first_id))
+        // No worker can check a bridged session's pool, so whoever places it must know of pools.
+        let placer = self.placers.get(public).filter(|it| {
+            !header.bridged || self.placers.named.is_empty() || self.peers_with_pools.contains(it)
+        });
+        (placer, self.place(public, first_id))
     }
 
     /// The public addresses that backends have named, to this balancer or to one that it hears.

@@ -6,8 +6,8 @@
 
 mod phone;
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +16,10 @@ use homing_route::tunnel::{Header, Kind, TunnelKeys};
 
 pub use self::phone::{Due, Flooding, OPENING, Phone};
 use crate::admin::{Request, Response, Status};
-use crate::message::{Body, BridgeBeat, Entrance, Message};
+use crate::message::{Body, BridgeBeat, Entrance, Message, Neighbours, Tag, tag};
 use crate::node::{Contact, Node};
-use crate::timing::MEMORY;
-use crate::{AddressError, Event, Fingerprint, Region, Report, Role, Secrets, State};
+use crate::timing::{MEMORY, UNHEARD};
+use crate::{AddressError, Event, Fingerprint, Region, Report, Role, Secrets, Serves, State};
 
 /// A phone cannot try another port behind a bridge, so heartbeats are quick. A balancer that has
 /// missed two which another has answered gets no datagrams.
@@ -39,6 +39,8 @@ pub struct Bridge {
     phones: u32,
     region: Option<Region>,
     entrance: Option<Entrance>,
+    /// When a balancer last named some pool.
+    pools_named: Option<Time>,
     next_beat: Time,
 }
 
@@ -47,6 +49,8 @@ struct Known {
     state: State,
     new_secret: Option<Fingerprint>,
     region: Option<Region>,
+    /// When it last showed that it knows of pools.
+    spoke_of_pools: Option<Time>,
     added: Time,
 }
 
@@ -56,6 +60,10 @@ pub struct View {
     keys: TunnelKeys,
     /// The best that there are, in order.
     balancers: Vec<SocketAddr>,
+    /// They would give a new session to the right pool. No worker can check that.
+    may_place: bool,
+    /// Other pools' addresses. One stays when its backends have gone, since all its phones then try a bridge.
+    foreign: BTreeSet<Tag>,
     drain: Option<Drain>,
 }
 
@@ -88,6 +96,11 @@ impl View {
         })
     }
 
+    /// Whether a connection that came to this address of the bridge's machine was meant for another pool.
+    pub fn is_another_pools(&self, local: IpAddr) -> bool {
+        self.foreign.contains(&tag(local))
+    }
+
     /// Once this is false it stays so, and the listening socket is to be closed.
     pub fn accepts(&self, now: Time) -> bool {
         self.drain.is_none_or(|drain| now < drain.closes)
@@ -109,6 +122,8 @@ impl Bridge {
             view: Arc::new(View {
                 keys: node.keys.tunnel,
                 balancers: Vec::new(),
+                may_place: true,
+                foreign: BTreeSet::new(),
                 drain: None,
             }),
             node,
@@ -118,6 +133,7 @@ impl Bridge {
             phones: 0,
             region: None,
             entrance: None,
+            pools_named: None,
             next_beat: now,
         };
         bridge.set_seeds(now, seeds);
@@ -129,7 +145,7 @@ impl Bridge {
         &self.view
     }
 
-    /// It is unfit while it hears no fit balancer.
+    /// It is unfit while it hears no fit balancer that can place its sessions.
     pub fn state(&self) -> State {
         self.state
     }
@@ -177,7 +193,7 @@ impl Bridge {
         };
         match (&message.body, message.from) {
             (Body::Request(request), _) => self.answer(now, from, &message, request.clone()),
-            (Body::Balancer(_) | Body::Challenge { .. }, Some(sender)) => {
+            (Body::Balancer(_) | Body::Neighbours(_) | Body::Challenge { .. }, Some(sender)) => {
                 self.hear(now, sender, &message);
             }
             _ => {}
@@ -204,7 +220,18 @@ impl Bridge {
     /// sockets that each [`Phone`] is given. The phones of any past [`MAX_SOCKETS`] are of no named pool.
     pub fn stand_for(&mut self, public: SocketAddr, ports: impl IntoIterator<Item = u16>) {
         let ports = ports.into_iter().take(MAX_SOCKETS).collect();
-        self.entrance = Some(Entrance { public, ports });
+        self.entrance = Some(Entrance {
+            public,
+            ports,
+            is_of_a_pool: false,
+        });
+    }
+
+    /// Says that the address of [`Self::stand_for`] is a pool's, so that no balancer may place its sessions that knows of none.
+    pub fn insist_on_pool(&mut self) {
+        self.entrance
+            .iter_mut()
+            .for_each(|it| it.is_of_a_pool = true);
     }
 
     /// Call when a seed's name resolves to other addresses.
@@ -234,14 +261,22 @@ impl Bridge {
                 state: State::Starting,
                 new_secret: None,
                 region: None,
+                spoke_of_pools: None,
                 added: now,
             });
         }
     }
 
+    fn is_of_a_pool(&self) -> bool {
+        self.pools_named.is_some() || self.entrance.iter().any(|it| it.is_of_a_pool)
+    }
+
     fn beat(&mut self, now: Time, to: SocketAddr) {
         let (echo, report) = (self.balancers[&to].contact.stamp, self.report(now));
-        let entrance = self.entrance.clone();
+        let entrance = self.entrance.clone().map(|it| Entrance {
+            is_of_a_pool: self.is_of_a_pool(),
+            ..it
+        });
         (self.node).send(now, to, echo, Body::Bridge(BridgeBeat { report, entrance }));
     }
 
@@ -257,11 +292,31 @@ impl Bridge {
             (known.state, known.new_secret) = (beat.report.state, beat.report.secrets.new);
             known.region = beat.region;
             (beat.news.balancers.iter()).for_each(|it| self.add(now, *it));
+        } else if let Body::Neighbours(neighbours) = &message.body {
+            known.spoke_of_pools = Some(now);
+            // The answer follows, and says what state it is in.
+            if run != message.stamp.run {
+                known.state = State::Starting;
+            }
+            self.meet(now, neighbours);
         } else if run != message.stamp.run {
-            known.state = State::Starting;
+            (known.state, known.spoke_of_pools) = (State::Starting, None);
             self.beat(now, sender);
         }
         self.review(now);
+    }
+
+    fn meet(&mut self, now: Time, Neighbours { own, foreign }: &Neighbours) {
+        if !own.is_empty() || !foreign.is_empty() {
+            self.pools_named = Some(now);
+        }
+        let known = &self.view.foreign;
+        if own.iter().any(|it| known.contains(it)) || foreign.iter().any(|it| !known.contains(it)) {
+            let known = &mut Arc::make_mut(&mut self.view).foreign;
+            let is_full = known.len() > 4 * Serves::MOST_IN_A_FLEET;
+            known.retain(|it| !is_full && !own.contains(it));
+            known.extend(foreign);
+        }
     }
 
     fn answer(&mut self, now: Time, from: SocketAddr, message: &Message, request: Request) {
@@ -291,6 +346,11 @@ impl Bridge {
 
     /// Balancers are compared with each other and not with the clock, so a pause of the bridge's own blames none.
     fn review(&mut self, now: Time) {
+        if self.pools_named.take_if(|at| now - *at >= MEMORY).is_some() {
+            Arc::make_mut(&mut self.view).foreign.clear();
+        }
+        let is_of_a_pool = self.is_of_a_pool();
+        let may_place = |it: &Known| !is_of_a_pool || it.knows_of_pools();
         let answered =
             || (self.balancers.iter()).filter_map(|(at, it)| Some((at, it, it.contact.reached?)));
         let is_near = |it: &Known| !Region::are_apart(self.region, it.region);
@@ -298,7 +358,13 @@ impl Bridge {
         let ranked = answered().map(|(address, it, reached)| {
             let is_timely = latest - reached < 2 * BEAT;
             (
-                (it.is_fit(now), is_timely, it.state.grade(), is_near(it)),
+                (
+                    it.is_fit(now),
+                    is_timely,
+                    may_place(it),
+                    it.state.grade(),
+                    is_near(it),
+                ),
                 *address,
             )
         });
@@ -312,7 +378,12 @@ impl Bridge {
         let has_missed_secret = self.state == State::Starting
             && (fit.filter_map(|it| it.new_secret))
                 .any(|it| self.node.keys.secrets.find(it).is_none());
-        let (hears_a_fit_one, ..) = best;
+        let (hears_a_fit_one, _, may_place, ..) = best;
+        if self.view.may_place != may_place {
+            Arc::make_mut(&mut self.view).may_place = may_place;
+        }
+        let can_place = (self.balancers.values()).any(|it| it.is_fit(now) && it.knows_of_pools());
+        let hears_a_fit_one = hears_a_fit_one && (can_place || !is_of_a_pool);
         let state = match self.view.drain {
             _ if self.state == State::Stopped => State::Stopped,
             Some(drain) if self.phones == 0 || now >= drain.closes + 2 * drain.third => {
@@ -331,6 +402,11 @@ impl Bridge {
 }
 
 impl Known {
+    fn knows_of_pools(&self) -> bool {
+        (self.spoke_of_pools.zip(self.contact.heard))
+            .is_some_and(|(at, heard)| heard - at < UNHEARD)
+    }
+
     fn is_fit(&self, now: Time) -> bool {
         self.contact.is_heard(now) && self.state.is_fit()
     }

@@ -77,7 +77,8 @@ impl Phone {
         Ok(())
     }
 
-    /// The balancer to send a datagram to, and the bytes to put in front of it. `None` until one has answered the bridge.
+    /// The balancer to send a datagram to, and the bytes to put in front of it. `None` until one has answered the bridge,
+    /// and for a handshake while none can be trusted with it.
     #[inline]
     pub fn forward(
         &mut self,
@@ -85,6 +86,9 @@ impl Phone {
         view: &View,
         datagram: &[u8],
     ) -> Option<(SocketAddr, [u8; HEADER_LEN])> {
+        if !view.may_place && matches!(datagram, [0x80..=0xff, ..]) {
+            return None;
+        }
         let (current, place) = &mut self.balancer;
         if view.balancers.get(*place) != current.as_ref() || current.is_none() {
             let kept = view.balancers.iter().position(|it| Some(*it) == *current);

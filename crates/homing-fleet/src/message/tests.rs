@@ -77,6 +77,7 @@ fn largest() -> Vec<Message> {
                 )
                 .unwrap(),
                 has_room: u32::MAX,
+                outworn_epoch: Some(u32::MAX),
             }),
         }),
         Body::Balancer(BalancerBeat {
@@ -125,7 +126,12 @@ fn largest() -> Vec<Message> {
             entrance: Some(Entrance {
                 public: address,
                 ports: vec![u16::MAX; crate::bridge::MAX_SOCKETS],
+                is_of_a_pool: true,
             }),
+        }),
+        Body::Neighbours(Neighbours {
+            own: vec![[u8::MAX; 4]; Serves::MOST_IN_A_FLEET / 2],
+            foreign: vec![[u8::MAX; 4]; Serves::MOST_IN_A_FLEET / 2],
         }),
         Body::Testimony(vec![(life, finding); PAGE]),
         Body::Response(Response::Part {

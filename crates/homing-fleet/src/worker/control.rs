@@ -80,6 +80,9 @@ impl Worker {
                 self.heartbeat().hear_of_stranger(now, stranger);
             }
             self.control.next_look = now + LOOK;
+            if let Some(guest) = &self.guest {
+                self.heartbeat().outworn_epoch = guest.outworn_key(&self.keys).map(|it| it.0);
+            }
             self.heartbeat().check(now);
             self.even_out(now);
             self.share(now);

@@ -41,6 +41,7 @@ pub(super) struct Heartbeat {
     pub zone: Option<Zone>,
     pub region: Option<Region>,
     pub serves: Serves,
+    pub outworn_epoch: Option<u32>,
     pub applications: Option<Applications>,
     pub note: crate::note::Note,
     pub is_holding: bool,
@@ -130,6 +131,7 @@ impl Heartbeat {
             zone: None,
             region: None,
             serves: Serves::default(),
+            outworn_epoch: None,
             applications: None,
             ready_in_region: None,
         };
@@ -489,7 +491,7 @@ impl Heartbeat {
         };
         self.posts
             .chunks(PAGE)
-            .map(|it| page(it).only_for(&self.serves))
+            .map(|it| page(it).only_for(&self.serves, self.outworn_epoch))
             .collect()
     }
 }

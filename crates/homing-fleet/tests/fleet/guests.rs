@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use homing_fleet::worker::{GuestIds, Leg};
-use homing_fleet::{Action, Secrets, State, Wait};
+use homing_fleet::{Action, Secrets, Serves, State, Wait};
 use homing_route::{Id, IdKey, Owner, ResetKey};
 
 use crate::rig::{Disk, Life, PUBLIC, Rig, ms, secrets, secs, worker};
@@ -105,6 +105,8 @@ fn an_old_secret_is_needed_while_its_ids_are_seen() {
     }
     let second = ids(&rig).unwrap();
     assert!(second.keys[0].reset != first.keys[0].reset && second.keys[1] == first.keys[0]);
+    // Only a new epoch frees the old key. A sidecar that names no address does not ask for one.
+    rig.balancers[0].core.rotate(rig.now).unwrap();
     for needs_old in [true, false] {
         rig.run(IDLE - secs(5));
         assert!(is_handed_over(&mut rig, 0, &mint(&second).0));
@@ -158,4 +160,30 @@ fn a_drain_lasts_while_phones_send() {
     let is_over = |it: &Rig| it.workers[0].core.state() == State::Stopped;
     assert!(rig.until(secs(25), "it has drained", is_over) > secs(15));
     assert!(!has_reset(&rig, token));
+}
+
+#[test]
+fn a_new_secret_ends_the_epoch_once_when_every_node_uses_it() {
+    let mut rig = Rig::new(2, 2);
+    let first = start_sidecar(&mut rig, None);
+    let serves = Serves::new([PUBLIC]).unwrap();
+    rig.workers[0].core.set_serves(rig.now, &serves);
+    let both = secrets().with_new([8; 32]).unwrap();
+    let promoted = both.using_new().unwrap();
+    rig.workers[1].core.set_secrets(rig.now, both.clone());
+    for file in [both, promoted.clone()] {
+        rig.workers[0].core.set_secrets(rig.now, file.clone());
+        (rig.balancers.iter_mut()).for_each(|it| it.core.set_secrets(rig.now, file.clone()));
+        rig.run(secs(1));
+    }
+    rig.run(IDLE + secs(5));
+    let waiting = ids(&rig).unwrap();
+    assert_eq!(waiting.keys[0].label, first.keys[0].label);
+    assert!(rig.workers[0].core.report().secrets.needs_old);
+
+    let epoch = rig.workers[0].core.report().epoch;
+    rig.workers[1].core.set_secrets(rig.now, promoted);
+    rig.run(IDLE + secs(5));
+    let report = rig.workers[0].core.report();
+    assert_eq!((report.epoch, report.secrets.needs_old), (epoch + 1, false));
 }

@@ -188,14 +188,14 @@ fn a_bridge_gives_sessions_to_the_pool_that_it_stands_for() {
 fn make_old(rig: &mut Rig, old: Vec<SocketAddr>) {
     type Head = (u8, Option<SocketAddr>, [u64; 5], usize);
     // One IPv4 address and its list, in a heartbeat of one worker.
-    const POOLS_LEN: usize = 10;
+    const POOLS_LEN: usize = 11;
     let keys = *rig.balancers[0].core.view().tunnel_keys();
     rig.alter = Box::new(move |sent: &mut Datagram| {
         let (header, message) = Header::open(&keys, &sent.bytes).unwrap();
         let kind = postcard::from_bytes::<Head>(message).map(|it| it.3);
         let kept = match (header.kind, kind) {
             (Kind::Control, Ok(1)) if old.contains(&sent.to) => message.len() - POOLS_LEN,
-            (Kind::Control, Ok(8)) if old.contains(&sent.to) || old.contains(&sent.from) => 0,
+            (Kind::Control, Ok(8 | 9)) if old.contains(&sent.to) || old.contains(&sent.from) => 0,
             _ => return,
         };
         sent.bytes = [
@@ -227,4 +227,60 @@ fn a_backend_starts_no_session_at_an_address_that_it_does_not_serve() {
     rig.run(secs(3));
     assert!(rig.workers[0].core.stats().foreign > 0 && loads(&rig)[1] > 0);
     assert_eq!(loads(&rig)[0], 0);
+}
+
+fn start_bridge_of(rig: &mut Rig, public: SocketAddr) {
+    rig.start_bridge();
+    let core = &mut rig.bridges[0].core;
+    core.stand_for(public, [bridge(0).port()]);
+    core.insist_on_pool();
+    rig.run(secs(1));
+}
+
+#[test]
+fn a_bridge_knows_other_pools_addresses_even_when_their_backends_have_gone() {
+    let [also_a, unnamed] = ["2001:db8::a", "10.1.2.3"].map(|it| it.parse().unwrap());
+    let mut rig = fleet(2, &[&[A, SocketAddr::new(also_a, A.port())], &[B]]);
+    start_bridge_of(&mut rig, A);
+    let foreign = |rig: &Rig| {
+        [A.ip(), also_a, unnamed, B.ip()].map(|it| rig.bridges[0].core.view().is_another_pools(it))
+    };
+    assert_eq!(foreign(&rig), [false, false, false, true]);
+    rig.workers[1].life = Life::Killed;
+    rig.run(secs(1300));
+    assert_eq!(rig.balancers[0].core.view().pools().count(), 2);
+    assert_eq!(foreign(&rig), [false, false, false, true]);
+    let both = Serves::new([A, B]).unwrap();
+    rig.workers[0].core.set_serves(rig.now, &both);
+    rig.run(secs(1));
+    assert!(!foreign(&rig)[3]);
+}
+
+#[test]
+fn no_balancer_of_the_last_release_places_a_session_of_a_pools_bridge() {
+    for old in [vec![balancer(0)], vec![balancer(0), balancer(1)]] {
+        let mut rig = fleet(2, &[&[A], &[B]]);
+        make_old(&mut rig, old.clone());
+        start_bridge_of(&mut rig, B);
+        assert_eq!(rig.bridges[0].core.state() == State::Ready, old.len() == 1);
+        rig.workers[1].life = Life::Killed;
+        rig.run(secs(20));
+        rig.dial(20);
+        (0..20).for_each(|it| rig.put_on_bridge(it, 0));
+        rig.run(secs(3));
+        assert!(rig.phones.iter().all(|it| it.owner.is_none()));
+    }
+}
+
+#[test]
+fn a_bridge_stays_ready_when_its_fleet_gives_up_pools() {
+    let mut rig = fleet(2, &[&[A]]);
+    rig.start_bridge();
+    rig.bridges[0].core.stand_for(A, [bridge(0).port()]);
+    rig.run(secs(1));
+    rig.workers[0].core.set_serves(rig.now, &Serves::default());
+    for _ in 0..130 {
+        rig.run(secs(10));
+        assert_eq!(rig.bridges[0].core.state(), State::Ready);
+    }
 }

@@ -39,6 +39,14 @@ impl Guest {
     pub fn keys_in_use(&self) -> impl Iterator<Item = (u32, Fingerprint)> {
         self.used.keys().copied()
     }
+
+    /// The key that it was given for this epoch before the secret changed. Envoy refuses a second
+    /// key under one label, and so mints under that one until the epoch changes.
+    pub fn outworn_key(&self, keys: &Keys) -> Option<(u32, Fingerprint)> {
+        let (epoch, in_use) = current(keys);
+        self.keys_in_use()
+            .find(|it| it.0 == epoch && it.1 != in_use && keys.secrets.find(it.1).is_some())
+    }
 }
 
 /// What a guest needs, to mint IDs and to know its own.
@@ -239,6 +247,8 @@ impl Worker {
         guest.callers.age(now);
         let epochs = oldest_routable(keys.epoch())..=keys.epoch();
         let idle_timeout = guest.idle_timeout;
+        let outworn = guest.outworn_key(keys);
+        guest.used.extend(outworn.map(|it| (it, now)));
         (guest.used).retain(|key, seen| now - *seen < idle_timeout && key.0 >= *epochs.start());
         guest.has_caught_up |= self.state.is_serving();
         if guest.has_caught_up {
