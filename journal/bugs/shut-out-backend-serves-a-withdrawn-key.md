@@ -10,8 +10,10 @@ Status: fixed
 
 **Cause.** The finish is enforced only in the ledger. cf46680e serves without a lease once a peer on NATS says `caught_up`, and new backends go on saying that (homing-dispatch's `agent/mod.rs`).
 
-**Fix.** Each renewal reads the ledger's format. Once that shuts the last release out, a backend no longer says `caught_up`, which only that release reads. So an old backend has nobody's word to serve on.
+**Fix.** A backend never says `caught_up`, which only the last release reads. So an old backend serves only on a lease of its own, which the finish denies it.
 
-**Cost.** One more column in a row that each renewal already read. An old backend that starts in the second before the others' next renewal may serve for one of its terms.
+**What failed.** The first try stopped saying so once a renewal had read the finished format. An old backend that started in the second before that renewal still served, in 15 runs of 20 under stalls.
+
+**Cost.** During an upgrade, an old backend that alone is cut from the ledger holds its sessions after 8 s, where a new peer's word kept it serving.
 
 **Test.** `shut-out-backend-serves-a-withdrawn-key`.

@@ -128,7 +128,7 @@ pub struct Heartbeat {
     pub leaving: bool,
     /// A digest of the sender's revocations, or 0 if it offers none.
     pub revocations: u64,
-    /// A backend of cf46680e may serve on a copy of its list, with no lease. So it is false once the ledger has shut those out.
+    /// It is always false. A backend of cf46680e would serve on this word with no lease, even if the ledger had shut it out.
     pub caught_up: bool,
     /// The ledger answers it, so it can say `offline`.
     pub has_roll: bool,

@@ -6,7 +6,6 @@
 //! Joining, leaving and revoking all lock the head, so they happen in one order. An ordinary
 //! renewal locks only its own row.
 
-use super::FIRST_FORMAT;
 use super::revocations::{ReadRevocations, RevocationPage};
 use super::roll::{Lease, REMEMBERED_US, RollChanges};
 use crate::script::{Operation, Results, Script, sql, wide};
@@ -47,8 +46,6 @@ pub struct Renewed {
     /// Unless it is open, the ledger may lack revocations.
     pub state: State,
     pub epoch: u64,
-    /// Backends of the release before may still hold leases, since no migration has shut them out.
-    pub admits_old_backends: bool,
     /// The version of the roll that the caller last joined. If it differs from that of the last
     /// answer, the lease was lost in between. It is `None` after the caller's goodbye.
     pub joined: Option<u64>,
@@ -108,7 +105,7 @@ impl Operation for Renew {
         number_change(script, self.backend);
         sql!(
             script,
-            "SELECT id, head.state, epoch, format, CASE leases.state WHEN 0 THEN joined ELSE 0 END FROM head, leases WHERE backend = :backend",
+            "SELECT id, head.state, epoch, CASE leases.state WHEN 0 THEN joined ELSE 0 END FROM head, leases WHERE backend = :backend",
             backend = wide(self.backend),
         );
         // A join is committed before the long reads, so that a whole fleet can join at once.
@@ -132,7 +129,6 @@ impl Operation for Renew {
             ledger: LedgerId(row.bytes().try_into().unwrap_or_default()),
             state: State::from_column(row.int()),
             epoch: row.count(),
-            admits_old_backends: row.int() == FIRST_FORMAT,
             joined: Some(row.count()).filter(|&joined| joined > 0),
             roll: RollChanges::read(results),
             revocations: self.revocations().read(results),
