@@ -377,3 +377,28 @@ fn a_session_has_its_ids_from_its_first_moment_whichever_packet_is_lost() {
         assert!(spare_ids > 16, "{spare_ids} without datagram {lose_after}");
     }
 }
+
+#[test]
+fn a_later_dial_waits_for_one_lookup_and_not_for_long() {
+    let ms = Duration::from_millis;
+    for answers in [true, false] {
+        let mut world = World::new(0);
+        world.connected(ms(1000));
+        world.dialer.look_up_before_dials();
+        let far = world.listener.session_mut(*world.accepted.last().unwrap());
+        assert!(far.unwrap().ask_to_move());
+        world.run(ms(1900));
+        assert!(world.dialer.take_lookup() && !world.dialer.take_lookup());
+        assert_eq!(world.dialer.connections().count(), 1);
+        if answers {
+            assert!(world.dialer.looked_up());
+        }
+        let second = world.connected(ms(if answers { 100 } else { 250 }));
+        assert!(!world.dialer.looked_up());
+
+        world.dialer.release(world.now, second);
+        world.dialer.dial(world.now);
+        assert!(world.dialer.take_lookup());
+        world.connected(ms(1000));
+    }
+}

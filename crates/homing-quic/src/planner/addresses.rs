@@ -16,6 +16,8 @@ pub struct AddressBook {
     last_proven: Option<SocketAddr>,
     /// The fleet is known by an address, so a path needs no lookup before it can send.
     is_literal: bool,
+    /// What the lookup for the present dial has taken away. No handshake goes there until a race has failed.
+    dropped: Vec<SocketAddr>,
 }
 
 /// The fleet's addresses on one path.
@@ -94,6 +96,7 @@ impl AddressBook {
     ) -> Vec<SocketAddr> {
         path.keep(self.last_proven);
         let mut servers = path.turns.in_turn();
+        servers.retain(|it| is_session || !self.has_dropped(*it));
         if is_session && (path.unanswered == 0 || is_first_port) {
             servers.sort_by_key(|it| Some(*it) != path.proven.or(self.last_proven));
         }
@@ -125,6 +128,8 @@ impl AddressBook {
         paths: impl Iterator<Item = &'a mut PathAddresses>,
         reason: &CloseReason,
     ) {
+        // The lookup may have been a portal's.
+        self.dropped.clear();
         // One network's silence is no reason for the next to begin with another address.
         if *reason != CloseReason::HandshakeTimeout {
             self.latest.doubt();
@@ -137,6 +142,22 @@ impl AddressBook {
             }
             path.want_lookup();
         }
+    }
+
+    /// A dial has waited for this answer. Call it before [`Self::on_lookup`].
+    pub fn dial_only(&mut self, path: &PathAddresses, answer: &[SocketAddr]) {
+        self.dropped = path.turns.in_turn();
+        self.dropped.retain(|it| !answer.contains(it));
+    }
+
+    /// A dial has ended with a session, or another begins.
+    pub fn forget_dropped(&mut self) {
+        self.dropped.clear();
+    }
+
+    /// Whether no handshake may go to this address, even by a port that a session uses.
+    pub fn has_dropped(&self, address: SocketAddr) -> bool {
+        self.dropped.contains(&address)
     }
 
     /// A failed lookup has no `answer`, and leaves the addresses as they were. `has_ports` is the
@@ -221,7 +242,8 @@ impl PathAddresses {
         kept
     }
 
-    fn want_lookup(&mut self) {
+    /// Has [`Self::take_lookup`] ask for one, unless one is under way.
+    pub fn want_lookup(&mut self) {
         if self.lookup == Lookup::Idle {
             self.lookup = Lookup::Wanted;
         }

@@ -215,6 +215,7 @@ impl Driver {
                 *unread = true;
             }
             let port = self.ports.iter().position(|port| port.local == local);
+            let port = port.filter(|&it| paths.may_carry(dialer, session, &self.ports[it]));
             let longest = port.map_or(1, |port| self.ports[port].socket.longest_run());
             let outlet = port.map_or(Outlet::Nowhere, Outlet::Udp);
             Some(((outlet, longest), transmit.len))
@@ -258,7 +259,7 @@ impl Driver {
 
     /// Each lookup gets a thread that nothing waits for, since a resolver may block for many seconds.
     fn start_lookups(&self, phone: &mut Phone, now: Time) {
-        while let Some(lookup) = phone.paths.next_lookup() {
+        while let Some(lookup) = phone.paths.next_lookup(&mut phone.dialer) {
             let (hub, path) = (Arc::downgrade(&self.hub), lookup.path);
             let started = thread::Builder::new().spawn(move || {
                 let answer = lookup.run();

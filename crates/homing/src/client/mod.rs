@@ -107,7 +107,10 @@ impl Client {
         let destination = destination.into();
         let config = destination.nominal_config();
         let (server, patience) = (config.server, config.transport.handshake_timeout);
-        let dialer = Dialer::new(Arc::new(config), random_seed());
+        let mut dialer = Dialer::new(Arc::new(config), random_seed());
+        if let Host::Name(_) = destination.host {
+            dialer.look_up_before_dials();
+        }
         let paths = PathSockets::new(&destination);
         let clock = Clock::start();
         let hub = Hub::new(clock, Phone::new(clock.now(), dialer, paths));

@@ -265,10 +265,11 @@ impl PathSockets {
     /// Begins the connection of a TCP port that the dialer has asked for.
     pub fn open_tcp(&self, dialer: &mut Dialer, local: u32) -> Option<TcpPort> {
         let path = &self.paths[self.index_of_port(local)?];
-        let addresses = match self.shares_addresses {
+        let mut addresses = match self.shares_addresses {
             true => (path.addresses).for_bridge(|it| is_native(&*path.network, it)),
             false => Vec::new(),
         };
+        addresses.retain(|it| !self.book.has_dropped(*it));
         let (bridges, network) = (self.bridges.clone(), path.network.clone());
         let is_proxied = bridges.is_proxied_on(&*network);
         if is_proxied {
@@ -352,7 +353,24 @@ impl PathSockets {
         (self.book).on_dial_failed(dialled.map(|it| &mut it.addresses), reason);
     }
 
-    pub fn next_lookup(&mut self) -> Option<Lookup> {
+    pub fn connected(&mut self) {
+        self.book.forget_dropped();
+    }
+
+    /// Whether a session's datagram may leave by this port. A path's first port serves each later handshake too.
+    pub fn may_carry(&self, dialer: &Dialer, session: SessionNumber, port: &Port) -> bool {
+        !(self.book.has_dropped(port.server) && dialer.is_dialing(session))
+    }
+
+    pub fn next_lookup(&mut self, dialer: &mut Dialer) -> Option<Lookup> {
+        if dialer.take_lookup() {
+            self.book.forget_dropped();
+            let mut paths = self.paths.iter_mut();
+            match paths.find(|it| Some(it.name) == dialer.active_path()) {
+                Some(path) => path.addresses.want_lookup(),
+                None => _ = dialer.looked_up(),
+            }
+        }
         let index = (self.paths.iter_mut()).position(|it| it.addresses.take_lookup())?;
         let path = &self.paths[index];
         Some(Lookup {
@@ -375,6 +393,13 @@ impl PathSockets {
         };
         let path = &mut self.paths[index];
         let answer = answer.map_err(|error| self.udp_error = Some(error)).ok();
+        // A path with one socket can send nowhere else.
+        if dialer.active_path() == Some(path.name)
+            && dialer.looked_up()
+            && let Some(answer) = answer.as_ref().filter(|_| path.has_ports)
+        {
+            self.book.dial_only(&path.addresses, answer);
+        }
         let has_route = |servers: &[SocketAddr]| routed_address(&*path.network, servers).is_ok();
         match (self.book).on_lookup(&mut path.addresses, answer, path.has_ports, has_route) {
             AfterLookup::StartAfresh => self.start_afresh(dialer, now, index),

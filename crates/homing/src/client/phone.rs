@@ -175,6 +175,7 @@ pub(super) fn dispatch(state: &mut State<Phone>, now: Time, woken: &mut Vec<Wake
             }
             Event::Connected => {
                 phone.announce(ClientEvent::Connected(id()));
+                phone.paths.connected();
                 state.admit(now, key);
                 hold(state, now, Some(key));
                 continue;
