@@ -8,6 +8,7 @@ use percent_encoding::percent_decode_str;
 use tokio::sync::mpsc;
 
 use super::body::RequestBody;
+use super::digests::Digests;
 use super::drivers::Driver;
 use super::frames::Frames;
 use super::head::Request;
@@ -36,6 +37,12 @@ pub(super) async fn put(
     if request.headers.contains_key(header::CONTENT_RANGE) {
         return Err(BAD_REQUEST);
     }
+    // The receipt would be for the encoded bytes, and no reader would know to decode them.
+    let mut encodings = request.headers.get_all(header::CONTENT_ENCODING).iter();
+    if encodings.any(|it| !it.is_empty() && !it.as_bytes().eq_ignore_ascii_case(b"identity")) {
+        return Err(Failure::Status(StatusCode::UNSUPPORTED_MEDIA_TYPE));
+    }
+    let mut digests = Digests::of(&request.headers).ok_or(BAD_REQUEST)?;
     let heading = Heading {
         id: id(&request.path).ok_or(BAD_REQUEST)?,
         // A receipt covers the size, which also decides where an item is kept.
@@ -59,7 +66,12 @@ pub(super) async fn put(
             && let Some(pieces) = &pieces
             && let Ok(room) = pieces.reserve().await
         {
-            room.send(body.next().await?);
+            let piece = body.next().await?;
+            digests.add(&piece);
+            if body.has_ended && !digests.agree() {
+                return Err(BAD_REQUEST);
+            }
+            room.send(piece);
         }
         pieces = None;
         Ok::<_, Failure>(())

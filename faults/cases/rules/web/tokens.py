@@ -1,5 +1,6 @@
 """A token in a request is judged as one in a session is."""
 
+import base64
 import hashlib
 import json
 import struct
@@ -16,6 +17,11 @@ def receipt(driver: str, delivery: str, name: str, size: int) -> str:
     names = [bytes([len(it.encode())]) + it.encode() for it in (driver, delivery)]
     text = b"".join([*names, struct.pack(">Q", size), name.encode()])
     return hashlib.sha256(text).hexdigest()
+
+
+def digest_of(body: bytes) -> dict[str, str]:
+    text = base64.b64encode(hashlib.sha256(body).digest()).decode()
+    return {"content-digest": f"sha-256=:{text}:"}
 
 
 @case()
@@ -111,6 +117,12 @@ def item_by_https_differs_from_the_couriers(control: bool) -> None:
             (401, path, bearing(token[:-4] + "AAAA"), b""),
             (400, f"{path}/more", ann, b""),
             (400, f"{path}-rest", {**ann, "content-range": "bytes 5-8/9"}, b"6789"),
+            (415, f"{path}-packed", {**ann, "content-encoding": "gzip"}, b"a"),
+            (400, f"{path}-summed", {**ann, **digest_of(b"a")}, b""),
+            (400, f"{path}-summed", {**ann, **digest_of(b"a")}, b"b"),
+            (400, f"{path}-summed", {**ann, **digest_of(b"a")}, FILE[:300_000]),
+            (409, path, {**ann, **digest_of(FILE[:300_000])}, FILE[:300_000]),
+            (200, path, {**ann, **digest_of(b"")}, b""),
             (431, path, {**ann, "homing-item-long": "a" * 1024}, b""),
         ]:
             answer = ask("PUT", target, headers, body)
