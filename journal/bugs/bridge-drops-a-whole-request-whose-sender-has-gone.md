@@ -1,6 +1,6 @@
 # A bridge drops a whole request if its client ends its side before the answer
 
-Status: open
+Status: fixed
 
 **Found by** a model's test of the clients and gateways.
 
@@ -10,6 +10,11 @@ Status: open
 
 **Cause.** hyper's HTTP/1 server takes the end of its input for the end of the connection, and drops the request (homing-bridge's `web/client.rs`). That is usually still waiting for its session's handshake.
 
-**What to try.** No fix has been made. Pass such a request on in a task of its own.
+**Fix.** The connection shares its latest exchange with hyper. When hyper has given up, it runs that on until the request is sent whole or cut off, and the session then closes once the backend has it all.
+A first try stopped the answer's stream too, and the service still saw none of 30, since the gateway takes that for a cancellation.
 
-**Test.** `bridge-drops-a-whole-request-whose-sender-has-gone`, an expected failure.
+**Rejected.** With hyper's `half_close`, such a client would get its answer too. But one that has really gone would then hold a quiet event stream for ever.
+
+**Cost.** One more allocation for each HTTP/1 request. A client that has gone keeps its place while its request waits for a backend, which is 10 s at most.
+
+**Test.** `bridge-drops-a-whole-request-whose-sender-has-gone`.

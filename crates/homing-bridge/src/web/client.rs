@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use h3::error::Code;
@@ -49,6 +51,8 @@ pub(super) struct Client {
     sessions: RefCell<Vec<(SocketAddr, Rc<Session>)>>,
     /// Requests that have no answer yet.
     asking: Cell<usize>,
+    /// Its latest request has been neither sent whole nor cut off. Only HTTP/1 heeds it.
+    pub is_sending: Cell<bool>,
     /// Two bounds on what hyper holds of uploads: the rest of those that wait, and all that it has read and not passed on as a body.
     blocked: Cell<usize>,
     untaken: Arc<AtomicUsize>,
@@ -84,6 +88,9 @@ pub(super) enum Leaving {
 /// Takes back a count when it is dropped.
 pub(super) struct Counted<F: Fn()>(F);
 
+/// The exchange of an HTTP/1 connection's latest request, until it has an answer.
+type Latest = RefCell<Option<Pin<Box<dyn Future<Output = Result<Response<Answer>, Infallible>>>>>>;
+
 #[derive(Clone)]
 struct OnThisThread;
 
@@ -96,6 +103,7 @@ pub(super) async fn serve(thread: Rc<Thread>, visitor: Visitor) {
         address: visitor.address,
         sessions: RefCell::default(),
         asking: 0.into(),
+        is_sending: false.into(),
         blocked: 0.into(),
         untaken: Arc::new(visitor.text.len().into()),
         is_open_ended: Arc::default(),
@@ -136,11 +144,10 @@ pub(super) async fn serve(thread: Rc<Thread>, visitor: Visitor) {
 impl Client {
     async fn converse(self: &Rc<Self>, socket: Socket) {
         let client = self.clone();
-        let service = service_fn(move |request| client.clone().answer(request));
         // The two have no trait in common.
         macro_rules! until_it_has_left {
             ($connection:expr) => {{
-                let mut connection = pin!($connection);
+                let mut connection = $connection;
                 tokio::select! {
                     biased;
                     _ = &mut connection => {}
@@ -152,6 +159,7 @@ impl Client {
             }};
         }
         if self.is_http2 {
+            let service = service_fn(move |request| client.clone().answer(request));
             let mut builder = http2::Builder::new(OnThisThread);
             builder
                 .enable_connect_protocol()
@@ -160,14 +168,37 @@ impl Client {
                 .max_send_buf_size(PIECE_BYTES)
                 .initial_stream_window_size(UPLOAD_WINDOW / 2)
                 .initial_connection_window_size(UPLOAD_WINDOW);
-            until_it_has_left!(builder.serve_connection(socket, service));
+            let connection = pin!(builder.serve_connection(socket, service));
+            until_it_has_left!(connection);
         } else {
+            let latest = &Latest::default();
+            let service = service_fn(move |request| {
+                client.is_sending.set(true);
+                latest.replace(Some(Box::pin(client.clone().answer(request))));
+                poll_fn(|cx| poll_latest(latest, cx))
+            });
             let mut builder = http1::Builder::new();
             // `review` times the heads.
             builder
                 .header_read_timeout(None)
                 .max_buf_size(MAX_HEAD_BYTES);
-            until_it_has_left!(builder.serve_connection(socket, service).with_upgrades());
+            let mut connection =
+                Box::pin(builder.serve_connection(socket, service).with_upgrades());
+            until_it_has_left!(connection.as_mut());
+            // Hyper gives a request up when its client's side ends, although it may have come whole.
+            // It has failed any body that has not.
+            poll_fn(|cx| {
+                let is_under_way = || self.is_sending.get() && latest.borrow().is_some();
+                match is_under_way() && poll_latest(latest, cx).is_pending() && is_under_way() {
+                    true => Poll::Pending,
+                    false => Poll::Ready(()),
+                }
+            })
+            .await;
+            if latest.borrow().is_some() {
+                (self.sessions.borrow().iter()).for_each(|(_, it)| it.act().is_abandoned = true);
+            }
+            drop((latest.take(), connection));
             self.sockets.take().join_all().await;
         }
     }
@@ -345,6 +376,16 @@ impl Client {
         }
         load
     }
+}
+
+fn poll_latest(
+    latest: &Latest,
+    cx: &mut std::task::Context<'_>,
+) -> Poll<Result<Response<Answer>, Infallible>> {
+    let mut latest = latest.borrow_mut();
+    let answer = (latest.as_mut()).map_or(Poll::Pending, |it| it.as_mut().poll(cx));
+    latest.take_if(|_| answer.is_ready());
+    answer
 }
 
 impl Load {

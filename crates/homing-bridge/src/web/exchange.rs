@@ -100,6 +100,7 @@ async fn ask(
                     Some(_) => kept = Some(writer),
                     None => writer.finish(),
                 }
+                client.is_sending.set(false);
                 final_head(&mut reader, || {}).await.map(|it| (it, None))
             }
         };
@@ -178,6 +179,7 @@ async fn answer_to(
         let head = head.as_mut().poll(cx);
         if head.is_pending() && is_wanted.get() {
             upload.take_if(|it| it.as_mut().poll(cx).is_ready());
+            client.is_sending.set(upload.is_some());
         }
         head
     });

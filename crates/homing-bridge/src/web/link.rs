@@ -241,7 +241,7 @@ impl Reader {
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        if !self.has_ended {
+        if !self.has_ended && !self.link.session.state.borrow().is_abandoned {
             let code = Code::H3_REQUEST_CANCELLED.value();
             self.link.act(|quic, slot| quic.stop(slot.id, code));
         }

@@ -36,6 +36,8 @@ pub(super) struct State {
     openers: Vec<Waker>,
     /// It takes no new request, and closes after its last.
     is_retired: bool,
+    /// Its client has gone. Its close will say so, where a stopped answer would cancel a request that has come whole.
+    pub is_abandoned: bool,
     /// Its backend has been asked for a sign of life, and has yet to give one.
     is_checking: bool,
     /// A second packet is acknowledged at once, where a lone one waits for 20 ms.
@@ -72,6 +74,7 @@ impl Session {
             streams: Slab::new(),
             openers: Vec::new(),
             is_retired: false,
+            is_abandoned: false,
             is_checking: false,
             owes_second_ping: false,
             armed: Time::NEVER,
