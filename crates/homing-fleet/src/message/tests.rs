@@ -165,7 +165,7 @@ fn the_largest_heartbeats_fit_an_mtu_of_1500_over_ipv6() {
 
 #[test]
 fn a_heartbeat_is_outdated_if_it_lacks_any_byte_that_cf46680e_sends() {
-    for (message, later_bytes) in largest().into_iter().zip([177, 17]) {
+    for (message, later_bytes) in largest().into_iter().zip([183, 17]) {
         let sealed = message.seal(&KEYS.current, 0);
         for lacking in 0..later_bytes + 33 {
             let parsed = Message::parse(&sealed[HEADER_LEN..sealed.len() - lacking]).unwrap();
