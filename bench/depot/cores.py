@@ -27,7 +27,7 @@ PARTS = {
     "dispatch-bench": {"": "load: judge"},
 }
 REST = "other programs"
-STOLEN = "withheld by the host"
+STOLEN, IDLE = "withheld by the host", "idle"
 ALL = [*(part for parts in PARTS.values() for part in parts.values()), REST]
 FLEET = [it for it in ALL if "load" not in it and it != REST]
 
@@ -46,19 +46,26 @@ def parts_of(pid: str) -> dict[str, str]:
 class Meter:
     """It loses what a program has used since the last reading when that is killed."""
 
-    def __init__(self, has_own_kernel: bool) -> None:
-        self.has_own_kernel, self.before = has_own_kernel, Counter[tuple[str, ...]]()
+    def __init__(self, speaks_for_kernel: bool) -> None:
+        self.cpus = [f"cpu{it}" for it in os.sched_getaffinity(0) if speaks_for_kernel]
+        self.before = Counter[tuple[str, ...]]()
+        # A program that is dying has no command line.
+        self.known: dict[str, dict[str, str]] = {}
         self.read()
 
     def read(self) -> dict[str, float]:
         """CPU seconds since the last reading."""
         now = Counter[tuple[str, ...]]()
         for pid in filter(str.isdigit, os.listdir("/proc")):
-            parts = parts_of(pid)
+            parts = self.known.get(pid) or parts_of(pid)
+            if parts[""] != REST:
+                self.known[pid] = parts
             for thread, used in threads_us(int(pid)).items():
                 now[parts.get(thread.removeprefix("homing-"), parts[""]), pid] += used
-        if self.has_own_kernel:
-            now[STOLEN,] = int(Path("/proc/stat").read_text().split()[8]) * 10_000
+        for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
+            if name in self.cpus:
+                now[IDLE,] += (int(ticks[3]) + int(ticks[4])) * 10_000
+                now[STOLEN,] += int(ticks[7]) * 10_000
         parts_us = Counter[str]()
         for (part, *_), used in (now - self.before).items():
             parts_us[part] += used

@@ -171,7 +171,9 @@ def restart_backends(
 
 def count(layout: Layout, host: str, start: int) -> None:
     """Returns once the judge has its verdict, or has long been silent."""
-    used, done = cores.Meter(os.getpid() != 1), work.Meter(layout, host)
+    # Namespaces share one kernel.
+    used = cores.Meter(os.getpid() != 1 or host == layout.judge)
+    done = work.Meter(layout, host)
     unsent: list[tuple[int, work.Counts]] = []
 
     def send() -> None:

@@ -136,7 +136,7 @@ class History:
             for title, name in (RATES.items() if firsts else ())
         )
         return [
-            f"Later, {title} fell to {rate / self.usual(name):.0%} at worst."
+            f"In the worst ten seconds after that limit: {title} at {rate / self.usual(name):.0%}."
             for title, rate, name in least
         ]
 
@@ -166,7 +166,8 @@ class History:
             rows[title] = [factor * a / b if b else float("inf") for a, b in pairs]
         each = self.layout.seconds / self.layout.phones
         rows["handshakes for each phone"] = [it * each for it in rates("handshakes")]
-        rows |= {f"cores: {it}": rates(it) for it in (*cores.ALL, cores.STOLEN)}
+        parts = *cores.ALL, cores.STOLEN, cores.IDLE
+        rows |= {f"cores: {it}": rates(it) for it in parts}
         rows["cores: all but the load"] = rates(*cores.FLEET)
         rows["cores: all"] = rates(*cores.ALL)
         titles = self.layout.periods()[: len(firsts)]
