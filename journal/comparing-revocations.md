@@ -33,5 +33,8 @@ So a renewal that leaves some unread is followed by one more read. Its page doub
 |---|--:|--:|--:|--:|
 | b17a84e4 | 400,000 | Over 30 s | Over 30 s | 776 MB |
 | These rules, at a load average of 150 | 2,000,000 | 14.7 s | 13.5 s | 0.6 MB |
+| The same, at a load average of 230 | 2,000,000 | 17.0 s | 9.6 s | 1.3 MB |
 
-That backend's memory peaked at 525 MB.
+So answers were exact within 15 s both times, but the second run failed the benchmark, which also asks for readiness by then. No quiet machine has been tried. The backend's memory peaked at 525 MB.
+
+Two things are left, and neither was profiled. A page is read, parsed and merged before the next is asked for, so nothing overlaps. The courier keeps a second copy of the list in a hash map, which stands still while it doubles. That is the likely cause of the one late answer in the first run.

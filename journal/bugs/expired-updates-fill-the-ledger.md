@@ -10,7 +10,7 @@ Status: fixed
 
 **Cause.** Two backends at most each deleted 2,000 rows every 2 s, and never learnt that more remained.
 
-**Fix.** `ClearExpired` says whether others remain, and a leader repeats it until none does. It has one such loop at a time for each part, in [the lane](../lanes-to-the-ledger.md) of mailboxes.
+**Fix.** `ClearExpired` says whether others remain, and a leader repeats it until none does. It has one such loop at a time for each part, in [the lane](../lanes-to-the-ledger.md) of mailboxes. At the same load, no row was then long expired after a minute.
 
 **Cost.** While a backlog is cleared, each round trip of the two leaders also carries a page of it.
 

@@ -14,6 +14,6 @@ Status: fixed
 
 **Cost.** One more commit that does not wait, for each page of events and each mailbox with answers. It was not measured.
 
-**What stays.** The server stops wherever its socket fills. If a long read fills it to within a few bytes, that could be in the short answer of the next request, which may hold a lock. We have not seen that.
+**What stays.** The lost backend's read stays open until the pooler gives up, which holds back vacuum. And the server stops wherever its socket fills. If a long read fills it to within a few bytes, that could be in the short answer of the next request, which may hold a lock. We have not seen that.
 
 **Test.** `lost-backend-behind-a-pooler-locks-the-ledger`.

@@ -6,7 +6,7 @@ Status: fixed
 
 **Promise.** The trouble ends when its cause does.
 
-**How it showed.** Kept updates that came faster than the ledger took them filled a backend's one queue. Its renewals then failed too, and it sent the ledger still more.
+**How it showed.** Two backends were offered 2,500 kept updates a second, beside a ledger that could take about 800. Both failed to renew their leases, and only 262 photos of 1,000 got receipts in 20 s.
 
 **Cause.** Leases passed other requests only once they were in the queue. The queue also served the oldest first, and so began each request just as its caller gave up. A statement's timeout dropped the connection, and a slow server then had to take a login too.
 
