@@ -1,8 +1,12 @@
-//! How long an update may wait, and how much of the ledger updates may use. It does no I/O.
+//! How long an update may wait, and how much of the ledger and of full workers updates may use. It does no I/O.
 //!
 //! Each part of the ledger has a few places for updates' requests. Only timely answers add to them, and late ones take
 //! them away. So however many backends ask, the ledger's queue stays short for leases, receipts and mailboxes. The other
 //! requests wait here, where each ends in time for its dispatcher to hear of that, and has cost the ledger nothing.
+//!
+//! To commit an update that a full worker has held back is a *rescue*. That worker must then send it again, and can no
+//! longer shed it. So only updates that phones have read in time pay for rescues. `journal/a-budget-for-failures.md` has
+//! the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +27,15 @@ const TIMELY: Duration = Duration::from_millis(250);
 
 /// The fewest places, those of a new backend, and the most.
 const PLACES: [f32; 3] = [8.0, 64.0, 512.0];
+const RESCUES_PER_READ: f32 = 0.1;
+const MAX_RESCUES: f32 = 500.0;
+/// A backend has fallen behind if most of its updates take longer to be read.
+const LATE_READ: Duration = Duration::from_millis(1500);
+/// It then limits its updates, but never to fewer than this, until it has refused none for so long.
+const FEWEST_AWAITED: usize = 128;
+const LIMIT_LASTS: Duration = Duration::from_secs(5);
+/// A refusal speaks for the updates that follow it within this time.
+const SHUT_LASTS: Duration = Duration::from_secs(1);
 /// The most that may wait for one part of the ledger.
 pub const MAX_WAITING_BYTES: usize = 32 << 20;
 
@@ -68,7 +81,11 @@ pub enum Turn {
     Hopeless,
 }
 
-pub struct Budget(Vec<Share>);
+pub struct Budget {
+    shares: Vec<Share>,
+    /// How many more updates may be committed because a full worker has held them back.
+    rescues: f32,
+}
 
 /// Of one part of the ledger.
 struct Share {
@@ -99,7 +116,24 @@ impl Budget {
             lines: Default::default(),
             bytes: 0,
         };
-        Self((0..parts).map(share).collect())
+        Self {
+            shares: (0..parts).map(share).collect(),
+            rescues: MAX_RESCUES,
+        }
+    }
+
+    /// Takes an update that a phone has read at once.
+    pub fn note_read(&mut self, push: &Push) {
+        if push.journey.waited < BEGIN_BY {
+            self.rescues = (self.rescues + RESCUES_PER_READ).min(MAX_RESCUES);
+        }
+    }
+
+    /// Says whether an update that a full worker has held back may be committed.
+    pub fn pay_for_rescue(&mut self) -> bool {
+        let can_pay = self.rescues >= 1.0;
+        self.rescues -= f32::from(can_pay);
+        can_pay
     }
 
     /// Gives the update back if too much waits already.
@@ -120,7 +154,7 @@ impl Budget {
 
     /// The next request that a free place has been offered to.
     pub fn next(&mut self, now: Duration) -> Option<(Turn, Errand, Push)> {
-        self.0.iter_mut().find_map(|share| {
+        self.shares.iter_mut().find_map(|share| {
             if share.asked_at.len() >= share.places as usize {
                 return None;
             }
@@ -139,8 +173,8 @@ impl Budget {
     /// Takes out the requests that can wait no longer.
     pub fn expire(&mut self, now: Duration) -> Vec<(Turn, Errand, Push)> {
         let mut late = Vec::new();
-        for (share, line) in (0..self.0.len()).flat_map(|it| [(it, 0), (it, 1)]) {
-            let share = &mut self.0[share];
+        for (share, line) in (0..self.shares.len()).flat_map(|it| [(it, 0), (it, 1)]) {
+            let share = &mut self.shares[share];
             if (share.lines[line].iter()).all(|it| share.lateness(now, it).is_none()) {
                 continue;
             }
@@ -172,8 +206,8 @@ impl Budget {
     }
 
     fn share(&mut self, push: &Push) -> &mut Share {
-        let part = Part::of_driver(&push.driver, self.0.len());
-        &mut self.0[part.index]
+        let part = Part::of_driver(&push.driver, self.shares.len());
+        &mut self.shares[part.index]
     }
 }
 
@@ -192,6 +226,70 @@ impl Share {
         self.bytes -= push.weight();
         push.journey.waited = push.journey.waited.saturating_add(now - waiting.came_at);
         (turn, waiting.errand, push)
+    }
+}
+
+/// How many updates may await their phones on full workers, once those have fallen behind.
+///
+/// Each further one would only be read after its deadline, and make the others as late. A burst is let in whole, and so are
+/// updates for phones that never answer.
+#[derive(Default)]
+pub struct Intake {
+    second: u64,
+    /// In that second and the one before, the updates that were read in time and those that were read late.
+    reads: [[usize; 2]; 2],
+    is_limited_until: Duration,
+    is_shut_until: Duration,
+}
+
+impl Intake {
+    /// Takes an update that a phone has read, so long after it was sent.
+    pub fn note_read(&mut self, now: Duration, took: Duration) {
+        self.advance(now);
+        self.reads[0][usize::from(took > LATE_READ)] += 1;
+        let [timely, late] = self.reads[0];
+        if late > timely.max(FEWEST_AWAITED) {
+            self.is_limited_until = now + LIMIT_LASTS;
+        }
+    }
+
+    /// Whether to refuse one more, beside so many that are `awaited`. `is_full` asks its worker.
+    pub fn refuses(
+        &mut self,
+        now: Duration,
+        awaited: usize,
+        is_full: impl FnOnce() -> bool,
+    ) -> bool {
+        if now >= self.is_limited_until {
+            return false;
+        }
+        self.advance(now);
+        let refuses = awaited >= self.limit() && is_full();
+        if refuses {
+            (self.is_limited_until, self.is_shut_until) = (now + LIMIT_LASTS, now + SHUT_LASTS);
+        }
+        refuses
+    }
+
+    /// Whether one more would probably be refused, so that what can wait for credit should.
+    pub fn is_shut(&self, now: Duration, awaited: usize) -> bool {
+        now < self.is_shut_until && awaited >= self.limit()
+    }
+
+    fn limit(&self) -> usize {
+        let each_second = self.reads.iter().map(|it| it[0] + it[1]);
+        each_second.fold(FEWEST_AWAITED, usize::max)
+    }
+
+    fn advance(&mut self, now: Duration) {
+        match now
+            .as_secs()
+            .abs_diff(std::mem::replace(&mut self.second, now.as_secs()))
+        {
+            0 => {}
+            1 => self.reads = [[0; 2], self.reads[0]],
+            _ => self.reads = Default::default(),
+        }
     }
 }
 
@@ -252,7 +350,7 @@ mod tests {
             longest = longest.max(queue.len() * usize::from(ms >= 10_000));
             assert!(now < 20_000 * MS + COMMIT_BY || open == 0);
         }
-        assert!(budgets.iter().all(|it| it.0[0].bytes == 0));
+        assert!(budgets.iter().all(|it| it.shares[0].bytes == 0));
         (longest, timely as f64 / (each_ms * 10_000) as f64)
     }
 
@@ -265,6 +363,55 @@ mod tests {
                 "{backends}: {longest}, {timely}"
             );
         }
+    }
+
+    /// A worker sends one update each millisecond, in order, and is full while 100 wait. `offered` gives the updates of each
+    /// millisecond. One in ten is never read, and the rest after `trip_ms`. Gives how many were refused, and how many were
+    /// read in time during the last 10 s.
+    fn serve_phones(trip_ms: u32, heeds_credit: bool, offered: impl Fn(u32) -> u32) -> (u32, u32) {
+        let (mut intake, mut dice) = (Intake::default(), fastrand::Rng::with_seed(1));
+        let [mut unsent, mut unread, mut lost] = <[VecDeque<(u32, u32)>; 3]>::default();
+        let (mut refused, mut timely) = (0, 0);
+        for ms in 0..40_000 {
+            for _ in 0..offered(ms) {
+                let awaited = unsent.len() + unread.len() + lost.len();
+                if heeds_credit && intake.is_shut(MS * ms, awaited) {
+                    break;
+                }
+                match intake.refuses(MS * ms, awaited, || unsent.len() >= 100) {
+                    true => refused += 1,
+                    false => unsent.push_back((ms, ms)),
+                }
+            }
+            match unsent.pop_front() {
+                Some((began, _)) if dice.u8(..10) == 0 => lost.push_back((began, began + 5000)),
+                sent => unread.extend(sent.map(|(began, _)| (began, ms + trip_ms))),
+            }
+            while lost.pop_front_if(|it| it.1 <= ms).is_some() {}
+            if let Some((began, _)) = unread.pop_front_if(|it| it.1 <= ms) {
+                intake.note_read(MS * ms, MS * (ms - began));
+                timely += u32::from(ms >= 30_000 && MS * (ms - began) <= LATE_READ);
+            }
+        }
+        (refused, timely)
+    }
+
+    #[test]
+    fn a_worker_at_four_times_its_capacity_sends_all_that_it_can_in_time() {
+        for heeds_credit in [false, true] {
+            let (refused, timely) = serve_phones(100, heeds_credit, |_| 4);
+            assert!(timely >= 9000 * 95 / 100, "{timely}");
+            assert!(!heeds_credit || refused < 100, "{refused}");
+        }
+    }
+
+    #[test]
+    fn neither_a_burst_nor_slow_apps_have_an_update_refused() {
+        assert_eq!(
+            serve_phones(100, false, |ms| 4000 * u32::from(ms == 1000)).0,
+            0
+        );
+        assert_eq!(serve_phones(3000, false, |_| 1).0, 0);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use homing::Session;
-use homing::quic::Valve;
+use homing::quic::{Load, Valve};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
@@ -214,6 +214,12 @@ impl Courier {
     /// Whether the session that [`Self::visit`] gives will be silent unless its phone is heard soon.
     pub fn is_in_doubt(&self, driver: &Name) -> bool {
         (self.session(driver)).is_some_and(|(_, line)| line.is_in_doubt())
+    }
+
+    /// Whether that session's worker is full, and so may be holding its updates back.
+    pub fn is_held_back(&self, driver: &Name) -> bool {
+        (self.session(driver))
+            .is_some_and(|(_, line)| line.session.look(|it, now| it.fleet_load(now)) == Load::Full)
     }
 
     /// Whether that session's phone is known to show a kept update to each run until one confirms it.

@@ -25,7 +25,7 @@ use crate::message::{BackendId, KeptTry, Push, Verdict};
 
 pub struct Keeping {
     pub mailboxes: Mailboxes,
-    budget: Budget,
+    pub budget: Budget,
     /// Its lease may have lapsed while roll calls could not reach it. The next renewal shows.
     pub may_have_missed_news: bool,
 }
@@ -85,6 +85,7 @@ impl<H: Host> Agent<H> {
     /// Takes an update that a phone has read at once.
     pub(super) fn retire(&mut self, now: Duration, mut push: Push) {
         push.body = Default::default();
+        self.keeping.budget.note_read(&push);
         match push.keyed_id().is_some() && self.lease.recent_roll(now).is_some() {
             true => self.ask_ledger(now, Errand::Retire, push),
             false => self.retire_later(now, &push),

@@ -213,6 +213,7 @@ impl<H: Host> Agent<H> {
         if let Verdict::Offline | Verdict::BackedUp | Verdict::Unknown = verdict
             && matches!(push.purpose, Purpose::KeptUpdate { .. })
             && push.sequence.is_some()
+            && (!self.host.is_held_back(&push.driver) || self.keeping.budget.pay_for_rescue())
         {
             return self.ask_ledger(now, Errand::Keep, push.clone());
         }

@@ -90,6 +90,8 @@ pub struct SimulatedHost {
     pub planted: Option<Planted>,
     /// No session lacks room.
     pub is_roomy: bool,
+    /// Its workers say that they are full.
+    pub is_full: bool,
 }
 
 impl Backend {
@@ -177,6 +179,10 @@ impl Host for SimulatedHost {
 
     fn repeats_kept(&self, driver: &str) -> bool {
         driver != DOUBTER
+    }
+
+    fn is_held_back(&self, driver: &str) -> bool {
+        self.is_full && self.sessions.contains_key(driver)
     }
 
     fn ledger_parts(&self) -> usize {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::backend::Input;
 use super::world::World;
+use crate::message::{Purpose, Push, Verdict};
 
 const DRIVERS: u32 = 200;
 
@@ -135,6 +137,39 @@ fn four_times_the_commits_that_the_ledger_can_take_cost_no_lease_and_no_other_co
     let after = offer(&mut world, 3, 50);
     assert_eq!((after.of("unknown"), world.checker.lapses.len()), (0, 0));
     assert!(after.of("commits") <= 3 * 50 && after.of("kept") >= 3 * 40);
+}
+
+#[test]
+fn a_full_worker_has_only_so_many_of_its_failures_committed_as_timely_reads_have_paid_for() {
+    let mut world = World::new(6, 1, None);
+    world.connect_all();
+    world.run(1);
+    let (id, mut sequences) = (world.ids()[0], 1..);
+    let mut end = |world: &mut World, count: u32, verdict| {
+        for (driver, sequence) in (0..count).zip(&mut sequences) {
+            let push = Push {
+                driver: format!("driver{}", driver % DRIVERS),
+                purpose: Purpose::KeptUpdate {
+                    seconds: 1,
+                    key: None,
+                },
+                sequence: Some(sequence),
+                ..Push::default()
+            };
+            (world.backend(id).inbox).push_back(Input::Delivered(push, verdict));
+        }
+        world.count(1, |_, _| ()).of("commits")
+    };
+    for (is_full, reads, commits) in [
+        (true, 0, 500),
+        (true, 0, 0),
+        (true, 305, 30),
+        (false, 0, 600),
+    ] {
+        world.backend(id).agent.host.is_full = is_full;
+        end(&mut world, reads, Verdict::Read);
+        assert_eq!(end(&mut world, 600, Verdict::Unknown), commits);
+    }
 }
 
 #[test]
