@@ -32,6 +32,8 @@ pub struct Exit {
 pub struct Journey {
     pub phone: u32,
     pub owner: u32,
+    /// The one that the phone's packets last went to.
+    pub balancer: u32,
     pub written: u32,
     pub read: u32,
     /// The packet that completed it. `None` if the run ended first.

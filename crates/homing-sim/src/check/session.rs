@@ -250,6 +250,7 @@ impl Session {
         let mut journey = Journey {
             phone: self.phone,
             owner: self.owner.unwrap_or_default(),
+            balancer: self.balancer.unwrap_or_default(),
             written: millis(written.min(at)),
             read: millis(at),
             ..Journey::default()

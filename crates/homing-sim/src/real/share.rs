@@ -22,7 +22,7 @@ use crate::check::{Node, Results};
 use crate::report::{Cost, FleetResults, Inquest, LateHandovers, Machine, Report, Rotation};
 use crate::scenario::Scenario;
 
-const FORMAT: &[u8] = b"homing results 7\n";
+const FORMAT: &[u8] = b"homing results 8\n";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Share {

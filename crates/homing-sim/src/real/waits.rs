@@ -76,9 +76,11 @@ fn slowest_first<'a>(books: &[&'a Casebook], pick: fn(&Casebook) -> &Sample) -> 
 /// phones' machine, and to come back.
 pub fn bare(ways: &Ways, book: &Casebook, journey: &Journey) -> [u32; 2] {
     let first = (journey.hole).or_else(|| journey.marks.iter().find_map(|it| it.by));
-    let by = first.or(journey.last.map(|it| it.by)).unwrap_or_default();
+    let by = first
+        .or(journey.last.map(|it| it.by))
+        .unwrap_or(journey.balancer as u16);
     let down = cross(ways.down(book, by, journey.owner), journey.written)[2];
-    let up = cross(ways.up(book, by.into(), journey.owner), down)[2];
+    let up = cross(ways.up(book, journey.balancer, journey.owner), down)[2];
     [down, up].map(|it| it - journey.written)
 }
 
