@@ -236,6 +236,8 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [reading-the-checks-of-watches-and-overload](reading-the-checks-of-watches-and-overload.md) | A second reading of the tests that watches and the governor changed |
 | [reading-the-checks-of-pools-and-governors](reading-the-checks-of-pools-and-governors.md) | The same for pools, web clients and the balancers' governor |
 | [a-control-for-the-machines](a-control-for-the-machines.md) | Telling the machines' delay from the product's |
+| [a-cause-for-each-late-update](a-cause-for-each-late-update.md) | Splitting an update's wait by hop and cause, and which breaches probes excuse |
+| [updates-behind-a-real-nat](updates-behind-a-real-nat.md) | The real client behind a NAT that rebinds, with one public address or several |
 | [flaky-checks](flaky-checks.md) | Flaky checks, and how they were found |
 | [reading-the-last-changes](reading-the-last-changes.md) | Whether each changed check is as strict, and what a second reader found in the last code |
 | [guides-and-a-new-user](guides-and-a-new-user.md) | Three guides, the demo, and a new user's trials |
