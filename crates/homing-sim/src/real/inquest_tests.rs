@@ -148,6 +148,33 @@ fn a_wait_is_the_links_only_for_as_long_as_probes_waited_there() {
 }
 
 #[test]
+fn watches_are_called_shed_only_if_their_own_balancer_was_shedding() {
+    let is_shed = |shedder| {
+        let mut share = share([]);
+        let reading = Reading {
+            at: 1000,
+            dropped: [("public_queue_full".into(), 5)].into(),
+            ..Reading::default()
+        };
+        share.vitals.insert(Node::Balancer(shedder), vec![reading]);
+        let mark = Mark {
+            at: 0,
+            by: None,
+            hindrance: Some(Hindrance::AwaitsWord),
+        };
+        let journey = Journey {
+            balancer: 1,
+            read: 900,
+            marks: vec![mark],
+            ..Journey::default()
+        };
+        let split = waits::split(&Ways::new(&[share]), &Casebook::new(0, 1), &journey);
+        split.keys().any(|it| it.ends_with("shedding"))
+    };
+    assert_eq!([0, 1].map(is_shed), [false, true]);
+}
+
+#[test]
 fn the_parts_of_any_wait_add_up_to_it() {
     let mut dice = StdRng::seed_from_u64(1);
     for _ in 0..2000 {

@@ -20,6 +20,9 @@ const IN_NODE: &str = "In a worker that was not full, or a balancer's queue";
 const LOST_IN_FLEET: &str = "Lost or stuck between machines, until sent again";
 const LOST_WITH_PROBES: &str = "Lost or stuck between machines, as probes were";
 const LOST_WHILE_FULL: &str = "Lost or stuck between machines, with its worker full";
+const WATCHES_SHED: &str = "Address gone, and its watches met a balancer that was shedding";
+/// How a balancer counts the watches that it sheds, among other packets.
+const SHED: [&str; 2] = ["public_queue_full", "stale"];
 const HOPS: [&str; 3] = [
     "On the way from backend to balancer",
     "On the way from balancer to phones",
@@ -134,6 +137,11 @@ fn cause(
         let hops = ways.down(book, by, journey.owner);
         cross(hops, from)[2] >= until || loses(hops, from)
     };
+    // Its next packet came from the watch's address, and so went to the watch's balancer.
+    let sheds = || {
+        let readings = vitals::during(&ways.vitals, Node::Balancer(journey.balancer), from, until);
+        (readings.iter()).any(|it| SHED.iter().any(|reason| it.dropped.contains_key(*reason)))
+    };
     match (hindrance, readings.iter().any(|it| it.is_full)) {
         (None, _) if journey.last.is_none() && journey.marks.iter().all(|it| it.by.is_none()) => {
             "Never seen to leave the fleet"
@@ -149,6 +157,7 @@ fn cause(
         (Some(Hindrance::NoCoverage), _) => "The phone had no coverage",
         (Some(Hindrance::Unnoticed), _) => "Address gone, until the phone spoke or watched",
         (Some(Hindrance::WatchesSlowed), _) => "Address gone, with watches slowed",
+        (Some(Hindrance::AwaitsWord), _) if sheds() => WATCHES_SHED,
         (Some(Hindrance::AwaitsWord), _) => "Address gone, from a watch until the phone spoke",
         (Some(Hindrance::Moving), _) => "Address gone, during the move",
         (Some(Hindrance::NoSession), _) => "Waiting for a new session",
