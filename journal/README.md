@@ -128,6 +128,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [items](items.md) | Items |
 | [resumed-uploads](resumed-uploads.md) | Resumed uploads |
 | [kept-updates](kept-updates.md) | Updates for drivers who are away |
+| [a-budget-for-failures](a-budget-for-failures.md) | The loops that kept dispatch down after a fault, and what pays for each now |
 | [jwts](jwts.md) | A company's own tokens |
 | [the-app-names-its-claim](the-app-names-its-claim.md) | Whose a JWT is, with no coverage |
 | [comparing-revocations](comparing-revocations.md) | Comparing two backends' lists of revocations |
