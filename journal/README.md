@@ -278,6 +278,7 @@ The entries above refer to [a chart of handovers](handovers.svg), and to these p
 - [copy-by-the-standbys-clock](copy-by-the-standbys-clock.patch)
 - [credit-in-parts](credit-in-parts.patch)
 - [departures](departures.patch)
+- [excused-bursts](excused-bursts.patch)
 - [fewer-bytes-on-slow-links](fewer-bytes-on-slow-links.patch)
 - [latest-round-trip-for-downloads](latest-round-trip-for-downloads.patch)
 - [lazy-links](lazy-links.patch)
@@ -288,6 +289,7 @@ The entries above refer to [a chart of handovers](handovers.svg), and to these p
 - [room-for-notices](room-for-notices.patch)
 - [sha2-in-the-handshake](sha2-in-the-handshake.patch)
 - [sidecar-gathering](sidecar-gathering.patch)
+- [spent-quota-sheds-watches](spent-quota-sheds-watches.patch)
 - [warming-the-mailbox](warming-the-mailbox.patch)
 - [writing-to-a-folder](writing-to-a-folder.patch)
 - [the-record-of-0.4](the-record-of-0.4.patch)

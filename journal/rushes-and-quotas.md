@@ -49,3 +49,40 @@ All are on the virtual clock, at four times the capacity in moves.
 | A balancer gives notices 0.9 of its room at an overload's onset: false alarms; under a quota | 591; 1,804 | 176; 1,881 |
 
 The share overshoots because the worker goes on cutting while it reads what came before the last cut. Counting every close stall would also refuse work on a machine that is merely robbed, so only pauses in a quota's rhythm count.
+
+### Two patches that were not kept
+
+**[A silence excuses the burst that follows it.](excused-bursts.patch)** What a stalled link has held comes at once, with no wait to show for it, so a worker takes it for an overload and refuses it. The patch excuses it for as long as the silence lasted. These are 3,000 phones on one virtual worker, whose links stall for 0.3 to 1.5 s at a time, on two seeds.
+
+| The worker's share of a core | Updates' p99.9, ms | Pings' p99.9, ms | False alarms |
+|---|---|---|---|
+| A quarter | 1,193, 1,201 → 1,212, 1,219 | 2,892, 2,753 → 4,825, 4,526 | 57, 55 → 155, 172 |
+| A half | 1,193, 1,181 → 1,192, 1,181 | 1,782, 1,825 → 1,255, 1,256 | 73, 55 → 221, 178 |
+| All | 1,180, 1,179 → 1,184, 1,182 | 1,266, 1,231 → 1,230, 1,232 | 99, 60 → 208, 179 |
+
+The false refusals had made phones patient for the next stall. Two of the patch's tests are off by a millisecond.
+
+**[A balancer that has spent its quota turns watches away.](spent-quota-sheds-watches.patch)** Today it stops all photos and serves every watch, since it rests between pauses and so sheds nothing. That is why its photos are the worst row of the results. With the patch, a virtual balancer passed 14.2 and 14.3 photos a second at four times its capacity, against 8.3, and 10.7 against 4.0 at ten times.
+But the patch counts the thread as pressed, and that then refused a fifth of the uploads of a unit test whose load fits. A robbed machine also passes for a quota at times, and there shed watches make updates late. The real gain was within the noise: 6 against 3, and 13 against 6 and 10.
+
+## Results
+
+[The manual](../docs/results.md#overload) has the virtual table, on seeds 2 to 4. Seed 1 served for tuning. At b17a84e4, the worst of those seeds gave a worker's moves 88%, 67%, 56% and 47%, and a balancer's photos 69%, 62%, 56% and 10%. So those two rows have hardly changed, and a balancer's photos at four times under a quota fell by a tenth, which we did not trace.
+
+After four times its moves, a worker was normal in 8 to 10 s and a balancer in 5 to 7. Their backlogs alone take 8 s.
+
+Real runs had a quota of 0.05 cores for a worker and 0.04 for a balancer. Each pair ran side by side, once, with no LTO, while other work filled the machine. Capacity drifted too much to measure a peak. No session broke.
+
+| Offered a second, for 10 s | Done a second, at b17a84e4 → now | Bystanders' p99, ms | Besides |
+|---|---|---|---|
+| A worker, 840 handshakes | 93 → 146 | 805 → 323 | Dials: 21,032 → 10,147 |
+| A worker, 300 photos | 13 → 27 | Never → 196 | |
+| A worker, 3,200 moves | 457 → 1,131 | 14,672 → 10,600 | False alarms: 358 → 4. Normal after 10 → 5 s. |
+| A balancer, 200 photos | **3 → 3** | 264 → 256 | Offered 50, it passed 10 → 6. |
+
+## What stands in the way
+
+- **A balancer's photos under a quota,** as above. A real one also spends a small quota on waking for single datagrams, and then tells workers to lend nothing.
+- **A worker's moves under a quota, and at ten times.** Its share overshoots at the onset, and takes three seconds to settle.
+- **Needless dials at a full balancer.** In the first second, phones that have not been told send eight times its capacity, so only one datagram in seven can draw a notice.
+- **Bystanders' moves among too many pings or moves.** A balancer gives turns by ID or address, and cannot tell a move from a ping.

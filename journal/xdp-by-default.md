@@ -68,3 +68,16 @@ At 2.6 GHz, a packet is then 1,300 cycles on XDP, 4,700 by nftables and 10,200 o
 A fortieth of it, with the attacks, the rotation and the deaths, saw no violation on the package's binary. The simulator ran late, so that proves nothing about P2, P8 or P12.
 With 10,000 phones and no faults, the program handled nine packets in ten. Its thread took 0.16 of a core and the process 0.04, in one run on a busy machine, where a balancer on sockets takes 0.13 on a quiet one.
 **So XDP saved nothing at that load.** The thread's cost is probably its wake-ups, up to 5,000 a second, which a busier balancer would share among more packets.
+
+## One queue was too few
+
+We later played 20,000 of the slice's phones, with its faults, on four cores of a busy machine and with no LTO. With one queue for each balancer, the two threads took 0.34 of a core for 3.8 million frames in the run, which is about 5 µs a frame. So the whole slice needs nearly two cores of such threads for each balancer, and twice that while the other is dead. It had one. On sockets a balancer has several threads.
+
+The script now spreads each veth's frames over `$QUEUES` queues, by their flows, as a card does. The frames did spread over the queues. But four threads for each balancer took twice the CPU of one at that load, since each wakes for fewer frames, and our four cores could no longer carry the simulator.
+
+| Queues | The simulator's lateness at p99.9 | Violations |
+|--:|--:|---|
+| 1 | 282 ms | None |
+| 4 | 3,017 ms | P4: 3, P8: 23 |
+
+**So neither run proves anything about the slice,** which needs a quiet machine of 32 cores and `QUEUES=8`. The product's part remains: a queue that is full in front of the program is a full link, which no governor sees or sheds in order.
