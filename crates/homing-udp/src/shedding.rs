@@ -31,6 +31,8 @@ const LONGEST_HEEDED: Duration = Duration::from_millis(100);
 const MEMORY: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(500)];
 /// A stall costs capacity like any other work, but for no longer than this.
 const LONGEST_STALL: Duration = Duration::from_millis(120);
+/// No step of work takes this long, so a thread that meets one is taken to wait for its core, for so long.
+const ROBBED: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(3));
 /// A strained thread is pressed from this age on, and until it has turned nothing away for so long.
 const PRESSED: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
 /// By rank, the age from which a rank that has too little room is refused, whatever the sender's turn.
@@ -128,6 +130,7 @@ pub struct Shedding {
     decided: Duration,
     least_wait: Duration,
     pressed_until: Duration,
+    robbed_until: Duration,
     /// When the present overloads of small packets and of uploads began, and when each was last cut.
     spells: [(Duration, Option<Duration>); 2],
     /// What the thread does while it is not at rest.
@@ -188,6 +191,7 @@ impl Shedding {
             decided: Duration::ZERO,
             least_wait: Duration::MAX,
             pressed_until: Duration::ZERO,
+            robbed_until: Duration::ZERO,
             spells: Default::default(),
             capacity: Rate::default(),
             demand: Default::default(),
@@ -288,6 +292,9 @@ impl Shedding {
     /// Call it when the thread wakes, and whenever it has done some work.
     pub fn step(&mut self, now: Duration) {
         let lasted = now.saturating_sub(replace(&mut self.stepped, now));
+        if !self.is_resting && lasted >= ROBBED.0 {
+            self.robbed_until = now + ROBBED.1;
+        }
         match take(&mut self.is_resting) {
             true => self.rested = lasted,
             false => self.capacity.seconds += lasted.min(LONGEST_STALL).as_secs_f32(),
@@ -587,13 +594,18 @@ impl Shedding {
         let is_full = aboves[2] + bulk + hog > room.min(BEARABLE * capacity);
         let kept_from_hogs = f32::from(is_full) * KEPT_FROM_HOGS * capacity;
         let kept = [0.0, 0.0, 0.0, kept_for_bulk, -kept_from_hogs];
+        // A thread that waits for a core seems busy whatever it is given, so its capacity falls with each cut.
+        // If it has emptied its socket, and turns nothing else away, it has room for more watches.
+        let is_open = old[..RANKS - 1] == [1.0; RANKS - 1] && !self.is_flooded();
+        let has_room = now < self.robbed_until && wait.is_zero() && is_open;
         let mut shares: [_; RANKS] = std::array::from_fn(|rank| {
             // Rounding must not turn anyone away.
             let share = (left + kept[rank]) / demand[rank] * 1.001;
             left = (left + kept[rank] - demand[rank]).max(0.0);
-            let share = match rank == Rank::Bulk as usize && wait.is_zero() {
-                true => share * SLACK,
-                false => share,
+            let share = match rank {
+                _ if rank == Rank::Bulk as usize && wait.is_zero() => share * SLACK,
+                _ if rank == Rank::Hog as usize && has_room => share.max(2.0 * old[rank]),
+                _ => share,
             };
             share.clamp(LEAST_SHARE, (MOST_GROWTH * old[rank]).min(1.0))
         });

@@ -74,3 +74,18 @@ def held_updates_stop_all_photos(control: bool) -> None:
     for report in stay_full(control, ', photo = { size = "100KB", every = "4min" }'):
         done = sum(it["photos"] for it in report["work_by_second"]["road"][20:])
         expect(done >= 3, f"{done} photos are stored in the last 30 s")
+
+
+@case()
+def robbed_balancer_sheds_watches(control: bool) -> None:
+    """Its thread waits for a core for most of the time, and still keeps up. In the control it does not wait."""
+    thread = 'links.bottleneck = { packets = 9000, queue = "3s", of = "thread" }'
+    waits = ', links.hosts = { stalled = "60%", for = ["1ms", "30ms"] }' * (not control)
+    photos = 'photo = { size = "200KB", every = "4min" }'
+    phones = (
+        f'count = 1000, ramp = "5s", {UPDATES}, {photos}, moves = {{ rebind = 20 }}'
+    )
+    fleet = f"balancers = 1, backends = 2, {thread}{waits}"
+    for report in play(fleet, phones, 'duration = "50s"'):
+        wait = report["update_delay_ms"]["p99"]
+        expect(wait <= 1500, f"updates wait for shed watches: {wait:.0f} ms at p99")
