@@ -105,6 +105,9 @@ A later count showed where the case tips. The flood leaves the thread a third sh
 | Both | 3 | 0 |
 | A wait of 3 s | 4 | 0 |
 
+With a slower ramp and a later flood, so that fewer phones had heard of a load, a fresh seed went from 23 s to none, and from 1,926 false alarms to none.
+**The cure has not been shown on real processes.** In two pairs of runs, a balancer with a quota of 0.015 cores made moves slow before the flood began, and three of the four runs offered their load over 17 s late. One of those, at b17a84e4, counted 1,447 broken sessions, which we did not trace.
+
 **Cost.** An idle phone whose port has died finds another 0.85 s later, after a keep-alive that comes every 20 s. It dials a second session after 3 s in place of 0.9.
 
 **Tests.** `faults/run quiet-phones-prolong-overload`, which passes on all of its 46 seeds, and the four cases that share those out. Also `a_lost_keep_alive_is_repeated_for_a_second_before_it_costs_a_search` and `whatever_follows_a_lost_keep_alive_gets_its_search_in_the_usual_time`.
