@@ -5,6 +5,7 @@ import itertools
 import shutil
 import signal
 import subprocess
+import tomllib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Self
@@ -170,6 +171,11 @@ class Fleet:
     def homing(
         self, *words: str, check: bool = True
     ) -> subprocess.CompletedProcess[str]:
+        if self.program != HOMING and self.ledger and len(self.ledger.servers) > 1:
+            # A command of cf46680e fails unless it happens to see a commit wait, which on busy cores it may not.
+            # This spares it the look. The server still makes each of its commits wait.
+            url = tomllib.loads(self.config.read_text())["courier"]["ledger"]
+            words = *words, f"--set=courier.ledger={url}&standby=none"
         return run(self.program, *words, "--config", self.config, check=check)
 
     def token(self, driver: str = "ann") -> str:
