@@ -213,9 +213,12 @@ impl<H: Host> Agent<H> {
         if let Verdict::Offline | Verdict::BackedUp | Verdict::Unknown = verdict
             && matches!(push.purpose, Purpose::KeptUpdate { .. })
             && push.sequence.is_some()
-            && (!self.host.is_held_back(&push.driver) || self.keeping.budget.pay_for_rescue())
         {
-            return self.ask_ledger(now, Errand::Keep, push.clone());
+            // A driver who has arrived here since is no reason to answer `offline`, which is final.
+            let is_rescue = verdict != Verdict::Offline && self.host.is_held_back(&push.driver);
+            if !is_rescue || self.keeping.budget.pay_for_rescue() {
+                return self.ask_ledger(now, Errand::Keep, push.clone());
+            }
         }
         self.tell(push, verdict);
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Planted;
 use super::backend::Input;
 use super::world::World;
 use crate::message::{Purpose, Push, Verdict};
@@ -46,6 +47,18 @@ impl World {
             self.backend(id).agent.host.is_roomy = true;
             assert!(self.connect(&format!("driver{driver}"), 0, id));
         }
+    }
+}
+
+fn to_keep(driver: String, sequence: u64) -> Push {
+    Push {
+        driver,
+        purpose: Purpose::KeptUpdate {
+            seconds: 1,
+            key: None,
+        },
+        sequence: Some(sequence),
+        ..Push::default()
     }
 }
 
@@ -147,15 +160,7 @@ fn a_full_worker_has_only_so_many_of_its_failures_committed_as_timely_reads_have
     let (id, mut sequences) = (world.ids()[0], 1..);
     let mut end = |world: &mut World, count: u32, verdict| {
         for (driver, sequence) in (0..count).zip(&mut sequences) {
-            let push = Push {
-                driver: format!("driver{}", driver % DRIVERS),
-                purpose: Purpose::KeptUpdate {
-                    seconds: 1,
-                    key: None,
-                },
-                sequence: Some(sequence),
-                ..Push::default()
-            };
+            let push = to_keep(format!("driver{}", driver % DRIVERS), sequence);
             (world.backend(id).inbox).push_back(Input::Delivered(push, verdict));
         }
         world.count(1, |_, _| ()).of("commits")
@@ -170,6 +175,20 @@ fn a_full_worker_has_only_so_many_of_its_failures_committed_as_timely_reads_have
         end(&mut world, reads, Verdict::Read);
         assert_eq!(end(&mut world, 600, Verdict::Unknown), commits);
     }
+}
+
+#[test]
+fn an_update_for_a_driver_who_has_just_reached_a_full_worker_is_kept_and_never_offline() {
+    // Her backend denies having her, as it would have just before she came.
+    let mut world = World::new(7, 1, Some(Planted::DeniesADriver));
+    let id = world.ids()[0];
+    assert!(world.connect("d0", 0, id));
+    let backend = world.backend(id);
+    backend.agent.host.is_full = true;
+    backend
+        .inbox
+        .extend((1..=600).map(|it| Input::Update(to_keep("d0".into(), it))));
+    assert_eq!(world.count(2, |_, _| ()).of("commits"), 600);
 }
 
 #[test]
