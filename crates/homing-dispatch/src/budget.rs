@@ -22,11 +22,19 @@ pub const READ_BY: Duration = Duration::from_secs(5);
 const COMMIT_BY: Duration = Duration::from_millis(7500);
 /// The least time that the ledger is given for anything. An update goes on without a ledger that is silent for so long.
 const LEDGER_TIME: Duration = Duration::from_secs(1);
-/// A longer wait, beyond a few of the quickest round trips, is a queue that stands.
-const TIMELY: Duration = Duration::from_millis(250);
+/// A line stands once its oldest has waited for so long.
+const STANDING: Duration = Duration::from_millis(250);
+/// An answer that takes only so much longer than the quickest has met no queue.
+const PROMPT: Duration = Duration::from_millis(125);
+/// One that takes longer than this is late, unless the quickest are slow too.
+const TIMELY: Duration = Duration::from_millis(500);
+/// No answer that takes longer is timely, since a renewal has only 3 s.
+const NEVER_TIMELY: Duration = Duration::from_secs(2);
 
 /// The fewest places, those of a new backend, and the most.
 const PLACES: [f32; 3] = [8.0, 64.0, 512.0];
+/// What a late answer does to them.
+const LATE: f32 = -0.5;
 const RESCUES_PER_READ: f32 = 0.1;
 const MAX_RESCUES: f32 = 500.0;
 /// A backend has fallen behind if most of its updates take longer to be read.
@@ -93,6 +101,8 @@ struct Share {
     /// When each request that has a place got it. The ledger answers them in about this order.
     asked_at: VecDeque<Duration>,
     quickest: Duration,
+    /// When it last had more than the fewest places.
+    had_more_at: Duration,
     answered_at: Duration,
     /// Those that phones have read, which go first since the most has been spent on them, and the others.
     lines: [VecDeque<Waiting>; 2],
@@ -112,6 +122,7 @@ impl Budget {
             places: PLACES[1],
             asked_at: VecDeque::new(),
             quickest: LEDGER_TIME,
+            had_more_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             lines: Default::default(),
             bytes: 0,
@@ -160,7 +171,7 @@ impl Budget {
             }
             // To serve a standing queue in order would make every answer too late for its dispatcher.
             let line = share.lines.iter_mut().find(|it| !it.is_empty())?;
-            let waiting = match now > line[0].came_at + TIMELY {
+            let waiting = match now > line[0].came_at + STANDING {
                 true => line.pop_back()?,
                 false => line.pop_front()?,
             };
@@ -194,14 +205,12 @@ impl Budget {
         let is_used = 2 * share.asked_at.len() >= share.places as usize;
         let took = now - share.asked_at.pop_front().unwrap_or(now);
         push.journey.waited = push.journey.waited.saturating_add(took);
-        if has_answer {
-            (share.quickest, share.answered_at) = (share.quickest.min(took), now);
-        }
-        // A round of timely answers doubles the places, and a round of late ones halves them.
-        let change = match has_answer && took <= TIMELY + 3 * share.quickest {
-            true => f32::from(is_used || share.places < PLACES[1]),
-            false => -0.5,
+        let change = match has_answer {
+            true => share.judge(now, took),
+            false => LATE,
         };
+        let may_grow = is_used || share.places < PLACES[1];
+        let change = if may_grow { change } else { change.min(0.0) };
         share.places = (share.places + change).clamp(PLACES[0], PLACES[2]);
     }
 
@@ -212,6 +221,25 @@ impl Budget {
 }
 
 impl Share {
+    /// How many places an answer earns. A round of prompt ones doubles them, and a round of late ones halves them.
+    fn judge(&mut self, now: Duration, took: Duration) -> f32 {
+        (self.quickest, self.answered_at) = (self.quickest.min(took), now);
+        if self.places > PLACES[0] {
+            self.had_more_at = now;
+        } else if now > self.had_more_at + NEVER_TIMELY + took {
+            // A wait that seconds with the fewest places have not shortened is no queue of updates.
+            self.quickest = self.quickest.max(took / 2);
+        }
+        // A request may wait for the round trip before its own.
+        if took > (2 * self.quickest + PROMPT).clamp(TIMELY, NEVER_TIMELY) {
+            LATE
+        } else if took > self.quickest + PROMPT {
+            0.25
+        } else {
+            1.0
+        }
+    }
+
     fn lateness(&self, now: Duration, waiting: &Waiting) -> Option<Turn> {
         let is_silent = now >= self.answered_at + LEDGER_TIME;
         let goes_on = waiting.errand == Errand::Check && now >= waiting.came_at + LEDGER_TIME;
@@ -299,7 +327,7 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// Backends share a ledger that answers so many requests each millisecond, after a round trip, and they offer it
+    /// Backends share a ledger that answers so many requests each millisecond, after a round trip that rises to `trip` at 1 s, and they offer it
     /// `load` times that. Gives its longest queue at the end, and the share of its capacity that was answered within 2 s.
     fn share_a_ledger(backends: usize, each_ms: usize, trip: Duration, load: f64) -> (usize, f64) {
         let mut budgets = Vec::from_iter((0..backends).map(|_| Budget::new(1)));
@@ -336,7 +364,11 @@ mod tests {
             for backend in asked {
                 while let Some((turn, _, push)) = budgets[backend].next(now) {
                     match turn {
-                        Turn::Come => queue.push_back((now + trip, backend, push)),
+                        Turn::Come => queue.push_back((
+                            now + if ms < 1000 { MS } else { trip },
+                            backend,
+                            push,
+                        )),
                         _ => open -= 1,
                     }
                 }
@@ -415,8 +447,12 @@ mod tests {
     }
 
     #[test]
-    fn a_far_ledger_is_not_taken_for_a_busy_one() {
-        assert!(share_a_ledger(1, 1, 400 * MS, 1.0).1 >= 0.99);
+    fn a_ledger_that_has_become_slower_is_not_taken_for_a_busy_one() {
+        // Half of its capacity is offered. At the longest round trip the places are still growing from the fewest, which give 0.0045.
+        for (trip_ms, least) in [(150, 0.495), (400, 0.495), (900, 0.012)] {
+            let (_, timely) = share_a_ledger(1, 2, trip_ms * MS, 0.5);
+            assert!(timely >= least, "{trip_ms}: {timely}");
+        }
     }
 
     #[test]
