@@ -31,7 +31,7 @@ A fault's work is done once for each driver, and not once for each update. What 
 | Loop | Cure | What it gained by itself |
 |---|---|---|
 | 1 | The update waits for the reading, and its mailbox is read first. A backend that may have missed news reads the mailbox again for each update. | The table's last column. No update was committed, and the fleet was normal within 9 s. |
-| 2 | A round of timely answers doubles the places at the ledger, and a round of late ones halves them. A line that stands is served newest first. | In the simulation, at four times the ledger's capacity, 105 of a possible 125 commits a second were answered `kept`. With no limit, none was. |
+| 2 | A round of prompt answers doubles the places at the ledger, and a round that takes over 0.5 s halves them. A line that stands is served newest first. | In the simulation, at four times the ledger's capacity, 110 of a possible 125 commits a second were answered `kept`. With no limit, none was. |
 | 3 | Only a roll call hurries a renewal. A call that only tells of commits waits 4 ms for each backend, up to 2 s. | In the simulation, 32 backends made 246 renewals a second, against 540. A fleet of 400 makes 250 calls a second for news, against 1,000. |
 | 4 | Once most reads take over 1.5 s, full workers get only a second's reads at a time, and doors withhold credit. Ten timely reads pay for one commit of an update that was held back. | The next table. The two parts were not measured apart. |
 
@@ -53,6 +53,12 @@ For the fourth, three workers shared an eighth of a core. They could send 2,500 
 | A budget of retries in the dispatcher's library | After a short outage nearly every try is a retry, and each would have been given up. The library already has a window and growing pauses, and obeys the door's credit. |
 | A deadline from the dispatcher, in each request | It needs a new header, and helps only those who send it. The deadlines count from the first backend instead. |
 
+## What went wrong
+
+- **Lateness was first judged by the quickest answer of all time.** A test from outside raised an idle ledger's round trip to 150 ms. Every answer was then late, the places stayed at eight, and 1,482 of 1,800 updates with keys were refused. All are read now. A backend that has had its fewest places for 2 s also takes its present wait for the ledger's own.
+  To take that wait at once, or to allow twice as long on top of it, let 40 simulated backends raise each other's limits until commits missed their deadlines. A floor of 128 places gave a starved ledger 1,200 reads a second for 700, but stopped all `kept` on the simulation's slower one.
+- **A kept update was once answered `offline`,** in a depot of 187,500 phones. Its driver had just reached a full worker, so its commit was taken for a rescue, and none was left. Such an update is now always committed.
+
 ## What it costs
 
 - While the ledger is away, a kept update for a driver who has just arrived gets its `unknown` after 3 s, and not at once.
@@ -62,6 +68,8 @@ For the fourth, three workers shared an eighth of a core. They could send 2,500 
 
 ## What is left
 
+- If the ledger's round trip suddenly rises to 350 ms, the places first fall and then grow by a quarter in each round. In the next 12 s, 1,379 of 1,800 updates with keys were `backed-up`.
+- With a fifth of a core for the ledger, which 500 updates with keys a second nearly fill, some runs read only half of them for half a minute, and others read all. One run of b17a84e4 read all of 600. The cause was not traced.
 - Kept updates on full workers were read at about two thirds of the rate of plain ones, and photos nearly stop meanwhile, since the governor serves them last.
 - After 24 s at eight times its usual load, the library took 30 s to work off its own window of retries, which is its patience.
 - `backed-up` names no `via`, so a dispatcher that follows cf46680e's manual goes back to the dearer subject in an overload. That took 5 to 18 messages for each `read`. The manual now says to keep to `via`.
