@@ -25,7 +25,7 @@ No shard knows where the whole run's slowest 1% begin. So each keeps an even sam
 
 ## Breaches
 
-A breach of P4 has two unanswered packets, and each needs an excuse of its own. Either a bare packet that left with it came back no sooner than the answer, less a tenth and 50 ms, or probes on its way were lost. P2 and P12 gain what a probe took, and no more.
+A breach of P4 has two unanswered packets, and each needs an excuse of its own. A bare packet that left with it must have come back no sooner than the answer, less a tenth and 50 ms. Lost probes were an excuse too at first, until a second reader planted a drop beside 5% of random loss, and 120 of its 371 breaches were excused. P2 and P12 gain what a probe took, and no more.
 
 `faults/cases/machines.py` plays six namespaces with 1,000 phones, and makes each trouble twice for 2.5 s.
 
@@ -54,4 +54,3 @@ A made-up run of the whole target's size had 46 million updates, a million breac
 - A drop's reason is a count of its nodes in that second. In the third row above, other counts hid the planted drop in 80% of the breaches. No count excuses anything.
 - All that a stall has held arrives at once, so a link is given the most that it can have taken.
 - If a phone leaves before any acknowledgement, its packets' fate is unknown, and a stall that lasted until then excuses it. The report names those apart.
-- A link that loses some probes excuses any packet that was lost there in the same tenth of a second.

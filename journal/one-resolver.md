@@ -14,4 +14,6 @@ These options were weighed on paper, and only the last was built.
 
 A name that the resolver says does not exist is forgotten, since its address may now be another server's. The standard library gives that only as words, so the crate `dns-lookup` makes the call.
 
+A service proves nothing about who it is, so [no earlier answer serves for it](bugs/slow-resolver-sends-a-request-to-the-old-address.md).
+
 Only resolving is shared. The ledger logs in to every address at once, since only a commit shows which is the primary. NATS tries each in turn until one greets it. A named service's tries each take a place in its budget, and `reqwest` dials for the bucket and the login service.

@@ -50,7 +50,7 @@ impl Service {
 
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
         let authority = &self.0.authority;
-        homing_host::look_up(authority.host(), authority.port_u16().unwrap_or(0)).await
+        homing_host::look_up_afresh(authority.host(), authority.port_u16().unwrap_or(0)).await
     }
 }
 

@@ -12,5 +12,5 @@ pub use addresses::public_ips;
 pub use descriptors::Descriptor;
 pub use file::{read_state, replace_file, write_state};
 pub use memory::{advise_huge_pages, return_free_memory};
-pub use names::look_up;
+pub use names::{look_up, look_up_afresh};
 pub use seeds::{LookupError, SeedNames};

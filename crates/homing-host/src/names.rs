@@ -23,13 +23,15 @@ const MOST_NAMES: usize = 4096;
 /// Gives a host's addresses, with this port. It waits for a slow resolver only if it has no earlier answer, and is
 /// cancel-safe. It needs a Tokio runtime.
 pub async fn look_up(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-    static NAMES: LazyLock<Names> = LazyLock::new(Names::default);
-    if let Ok(address) = host.parse() {
-        return Ok(vec![SocketAddr::new(address, port)]);
-    }
-    let mut addresses = NAMES.look_up(host, ask_the_system).await?;
-    addresses.iter_mut().for_each(|it| it.set_port(port));
-    Ok(addresses)
+    static NAMES: LazyLock<Names> = LazyLock::new(|| Names::new(true));
+    NAMES.addresses(host, port).await
+}
+
+/// Like [`look_up`], but no earlier answer serves. It is for a server that does not prove who it is, since another
+/// may have its last address by now.
+pub async fn look_up_afresh(host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    static NAMES: LazyLock<Names> = LazyLock::new(|| Names::new(false));
+    NAMES.addresses(host, port).await
 }
 
 enum Reply {
@@ -53,8 +55,10 @@ fn ask_the_system(host: &str) -> Reply {
     }
 }
 
-#[derive(Default)]
-struct Names(Mutex<HashMap<String, Lookup>>);
+struct Names {
+    lookups: Mutex<HashMap<String, Lookup>>,
+    may_serve_last: bool,
+}
 
 /// A name's latest. Its channel closes when it ends.
 #[derive(Clone)]
@@ -71,6 +75,22 @@ impl Lookup {
 }
 
 impl Names {
+    fn new(may_serve_last: bool) -> Self {
+        Self {
+            lookups: Mutex::default(),
+            may_serve_last,
+        }
+    }
+
+    async fn addresses(&self, host: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = host.parse() {
+            return Ok(vec![SocketAddr::new(address, port)]);
+        }
+        let mut addresses = self.look_up(host, ask_the_system).await?;
+        addresses.iter_mut().for_each(|it| it.set_port(port));
+        Ok(addresses)
+    }
+
     async fn look_up(
         &self,
         host: &str,
@@ -92,11 +112,12 @@ impl Names {
         host: &str,
         ask: impl FnOnce(&str) -> Reply + Send + 'static,
     ) -> io::Result<Lookup> {
-        let mut names = self.0.lock();
+        let mut names = self.lookups.lock();
         let last = match names.get(host) {
             Some(latest) if latest.is_running() => return Ok(latest.clone()),
             latest => latest.and_then(|it| it.answer.borrow().clone().ok()),
         };
+        let last = last.filter(|_| self.may_serve_last);
         let (sender, answer) = watch::channel(last.ok_or_else(String::new));
         let name = host.to_owned();
         let thread = std::thread::Builder::new().name("lookup".into());
@@ -127,14 +148,14 @@ mod tests {
 
     /// What the name gives once its lookup has ended.
     async fn settled(names: &Names) -> Option<Vec<SocketAddr>> {
-        let mut answer = names.0.lock()["db"].answer.clone();
+        let mut answer = names.lookups.lock()["db"].answer.clone();
         while answer.changed().await.is_ok() {}
         answer.borrow().clone().ok()
     }
 
     #[tokio::test]
     async fn the_last_answer_outlasts_a_slow_or_failed_lookup_but_not_a_denial() {
-        let names = Names::default();
+        let names = Names::new(true);
         let first = names.look_up("db", |_| Reply::Found(at(1))).await;
         assert_eq!(first.unwrap(), at(1));
 

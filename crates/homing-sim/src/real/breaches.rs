@@ -1,7 +1,7 @@
 //! Gives each breach of P2, P4 and P12 a cause.
 //!
-//! A breach is excused only if bare probes on its own hops, at its own time, were as late or were
-//! lost. An excused one still counts among the report's violations.
+//! A breach is excused only if bare probes on its own hops, at its own time, were as late.
+//! An excused one still counts among the report's violations.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +36,8 @@ const REASONS_OF_NEW_ADDRESSES: [&str; 2] = ["doubted", "wrong_path"];
 
 const AS_LATE: &str = "Probes were as late";
 const STILL_OUT: &str = "Probes were still out when the session or the run ended";
+/// No excuse, since a little loss at random would hide a drop of the product's.
+const LOST_TOO: &str = "Probes were lost too";
 const LESS_LATE: &str = "Probes were late enough to break it, but less so";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -136,7 +138,7 @@ fn question(ways: &Ways, book: &Casebook, silence: &Silence, it: &Question) -> F
     let has_arrived = matches!(it.fate, Fate::Acknowledged(..));
     if silence.answer.is_some() && !has_arrived {
         if loses(ways.up(book, it.balancer, silence.owner), it.at) {
-            return Finding::Excused("Probes were lost too");
+            return stands(LOST_TOO);
         }
         // A stall at the same time is no excuse for that.
         if it.fate == Fate::Missing {
@@ -157,9 +159,7 @@ fn question(ways: &Ways, book: &Casebook, silence: &Silence, it: &Question) -> F
     let down = ways.down(book, way_back(silence, it), silence.owner);
     let readings = vitals::during(&ways.vitals, owner, at_backend, ended);
     match it.fate {
-        _ if silence.hole.is_some() && loses(down, at_backend) => {
-            Finding::Excused("Probes were lost too")
-        }
+        _ if silence.hole.is_some() && loses(down, at_backend) => stands(LOST_TOO),
         _ if silence.hole.is_some() => {
             stands("An answer was lost or stuck between machines, and no probe was")
         }
