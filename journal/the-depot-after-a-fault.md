@@ -54,7 +54,7 @@ These are of b17a84e4 and 187,500 phones, when 3 backends in 15 are killed. Each
 The second column was past the machine's capacity before the fault, as its receipts show. Each orphan dialled once, so handshakes do not feed back.
 **Photos come last, so every core that a failure takes is taken from receipts.** That is why receipts are the first figure to fall, whatever the loop.
 
-Neither the played phones nor MinIO was the cause. The phones' timers stayed within 21 ms, and MinIO used less after the fault than before it. In the second column a photo waited 0.2 s for the store and ledger, and 29 s for its worker's credit.
+Neither the played phones nor MinIO was the cause. The phones' timers stayed within 21 ms, and MinIO used less after the fault than before it. In the second column a photo waited 0.2 s for the store and ledger, and 28 s for its worker's credit.
 The first column is the control for the second, with the same phones, bucket and kill.
 
 ### The loops that were measured
@@ -62,6 +62,7 @@ The first column is the control for the second, with the same phones, bucket and
 1. **Kept updates for connected phones.** From 12 to 26 s after that kill, every phone was back. Yet 2,600 updates a second were committed as `kept`, and mailboxes were read 2,800 times a second, where 10 are usual. Each commit [marked its mailbox unread again](bugs/kept-updates-keep-a-fleet-down.md).
    Each also called the roll and hurried a renewal, so calls went from 13 to 184 a second and renewals from 28 to 166. The dispatch threads fell behind, dropped 7,900 messages a second and answered 9,700 with `backed-up`, and those were tried again. It lasted for 49 s. The shipped dispatcher waits for each driver's answer, and so starves this loop.
 2. **[A deferred photo was sent whole at every try.](bugs/deferred-photo-is-sent-whole-at-every-try.md)** After a minute with no ledger, phones sent five times their usual bytes.
+3. **[Each reading of a mailbox scanned every kept update.](bugs/mailbox-reading-scans-every-kept-update.md)** That showed in only one run, of a later commit, since it depends on PostgreSQL's statistics. It took PostgreSQL from 3 cores to 10.
 
 On ten cores, a surge showed the first loop too. These are rates from 6 to 26 s after its end, with the dispatcher that never slows down. The sizes differ, and each run had about nine cores in use before the surge.
 
@@ -74,7 +75,4 @@ On ten cores, a surge showed the first loop too. These are rates from 6 to 26 s 
 
 ### A second wave
 
-A minute after the killed backends have returned, the others [even out](evening-out.md). That moved up to 1,400 phones a second for half a minute, and it does not pause for a busy fleet.
-With 150,000 phones on a full machine, receipts fell to 200 a second of 625 meanwhile, which was as low as after the kill itself. So `--fault backends` now watches for 100 s.
-
-It was left as it is. On machines of their own, the backends that give phones away are the overloaded ones, and a pause would keep them so. A pause while the *takers* are overloaded was not tried.
+A minute after the killed backends have returned, the others even out, and [that does not pause for a full fleet](bugs/evening-out-overloads-a-full-fleet.md). The first runs had ended before it, so `--fault backends` now watches for 100 s.
