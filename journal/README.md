@@ -241,6 +241,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [updates-behind-a-real-nat](updates-behind-a-real-nat.md) | The real client behind a NAT that rebinds, with one public address or several |
 | [flaky-checks](flaky-checks.md) | Flaky checks, and how they were found |
 | [reading-the-last-changes](reading-the-last-changes.md) | Whether each changed check is as strict, and what a second reader found in the last code |
+| [reading-the-checks-of-recovery](reading-the-checks-of-recovery.md) | A second reading of the checks of overload and the store, with faults planted under stalls and loss |
 | [guides-and-a-new-user](guides-and-a-new-user.md) | Three guides, the demo, and a new user's trials |
 | [rewriting-the-manual](rewriting-the-manual.md) | Rewriting the manual |
 | [the-last-open-bugs](the-last-open-bugs.md) | The last open bugs |
