@@ -3,7 +3,7 @@
 **The problem.** After one fault, a fleet that had carried its kept updates with ease [never did so again](bugs/kept-updates-keep-a-fleet-down.md). Wherever dispatch fell behind, a failure cost more than a success.
 
 **The method.** [`bench/recovery/run`](../bench/recovery/run.py) plays one fault under a steady load, and checks every answer. These runs had four cores of a busy machine, without LTO, and each figure is from one run.
-Three cores could not carry the first report's updates of 4,000 bytes. So they had 2,300, and the ledger had half of a core.
+Three cores could not always carry the first report's updates of 4,000 bytes. So by default they have 2,300, and the ledger has half of a core.
 
 ## The loops
 
@@ -42,6 +42,19 @@ For the fourth, three workers shared an eighth of a core. They could send 2,500 
 | Plain: `read` a second in the last 18 s; seconds until normal | 1,630; 18 | 3,120; 6 |
 | Kept: the same | 1,050; 15 | 1,690; 6 |
 | Kept updates that waited for connected phones, at most | 18,500 | 990 |
+
+## Other faults
+
+These are the seconds from each fault's end until `read` answers were at 95% and nothing piled up. No answer was wrong.
+
+| Options of `bench/recovery/run` | Seconds |
+|---|--:|
+| None | 6 |
+| `--update-bytes 4000 --share 1`, which is the first report's load | 12 |
+| `--fault backends`, which kills two of three. Phones were still dialling after 23 s. | **32** |
+| `--fault backends --backends 5 --killed 1 --phones 9000 --dispatcher impatient` | 6 |
+| `--fault ledger --phones 9000 --dispatcher impatient` | 3 |
+| `--beside` cf46680e, with `--phones 3000 --share 1 --dispatcher impatient` | 3 |
 
 ## What was set aside
 

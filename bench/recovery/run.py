@@ -79,7 +79,7 @@ def seconds_until_normal(patience: float) -> float | None:
         elif since is None:
             since = time.monotonic()
         elif time.monotonic() > since + 2 * EVERY_S:
-            return since - began
+            return since - began if since <= began + patience else None
     return None
 
 
