@@ -327,9 +327,14 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// Backends share a ledger that answers so many requests each millisecond, after a round trip that rises to `trip` at 1 s, and they offer it
-    /// `load` times that. Gives its longest queue at the end, and the share of its capacity that was answered within 2 s.
-    fn share_a_ledger(backends: usize, each_ms: usize, trip: Duration, load: f64) -> (usize, f64) {
+    /// Backends share a ledger that answers so many requests each millisecond, after a round trip that changes at 1 s.
+    /// They offer it `load` times that. Gives its longest queue at the end, and the share of its capacity that was answered within 2 s.
+    fn share_a_ledger(
+        backends: usize,
+        each_ms: usize,
+        trips: [Duration; 2],
+        load: f64,
+    ) -> (usize, f64) {
         let mut budgets = Vec::from_iter((0..backends).map(|_| Budget::new(1)));
         let (mut dice, mut queue) = (fastrand::Rng::with_seed(1), VecDeque::new());
         let (mut open, mut longest, mut timely) = (0, 0, 0);
@@ -364,11 +369,9 @@ mod tests {
             for backend in asked {
                 while let Some((turn, _, push)) = budgets[backend].next(now) {
                     match turn {
-                        Turn::Come => queue.push_back((
-                            now + if ms < 1000 { MS } else { trip },
-                            backend,
-                            push,
-                        )),
+                        Turn::Come => {
+                            queue.push_back((now + trips[usize::from(ms >= 1000)], backend, push))
+                        }
                         _ => open -= 1,
                     }
                 }
@@ -389,7 +392,7 @@ mod tests {
     #[test]
     fn at_four_times_its_capacity_a_ledger_works_in_time_behind_a_short_queue() {
         for backends in [1, 40] {
-            let (longest, timely) = share_a_ledger(backends, 1, 2 * MS, 4.0);
+            let (longest, timely) = share_a_ledger(backends, 1, [2 * MS; 2], 4.0);
             assert!(
                 longest < 1000 && timely >= 0.9,
                 "{backends}: {longest}, {timely}"
@@ -447,10 +450,15 @@ mod tests {
     }
 
     #[test]
+    fn a_far_ledger_is_not_taken_for_a_busy_one() {
+        assert!(share_a_ledger(1, 1, [400 * MS; 2], 1.0).1 >= 0.99);
+    }
+
+    #[test]
     fn a_ledger_that_has_become_slower_is_not_taken_for_a_busy_one() {
         // Half of its capacity is offered. At the longest round trip the places are still growing from the fewest, which give 0.0045.
         for (trip_ms, least) in [(150, 0.495), (400, 0.495), (900, 0.012)] {
-            let (_, timely) = share_a_ledger(1, 2, trip_ms * MS, 0.5);
+            let (_, timely) = share_a_ledger(1, 2, [MS, trip_ms * MS], 0.5);
             assert!(timely >= least, "{trip_ms}: {timely}");
         }
     }

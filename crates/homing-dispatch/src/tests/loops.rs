@@ -120,6 +120,7 @@ fn a_split_of_nats_costs_each_update_a_reading_and_none_a_commit() {
     let split = world.serve(3);
     assert_eq!((split.of("commits"), split.of("unknown")), (0, 0));
     assert!(split.of("read") >= 3 * DRIVERS * 8 / 10);
+    assert!(split.of("readings") >= DRIVERS);
 }
 
 #[test]
