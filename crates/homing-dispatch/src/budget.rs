@@ -101,6 +101,8 @@ struct Share {
     /// When each request that has a place got it. The ledger answers them in about this order.
     asked_at: VecDeque<Duration>,
     quickest: Duration,
+    /// A wait that the fewest places did not shorten, while answers take at least half as long.
+    own_wait: Duration,
     /// When it last had more than the fewest places.
     had_more_at: Duration,
     answered_at: Duration,
@@ -122,6 +124,7 @@ impl Budget {
             places: PLACES[1],
             asked_at: VecDeque::new(),
             quickest: LEDGER_TIME,
+            own_wait: Duration::ZERO,
             had_more_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             lines: Default::default(),
@@ -224,16 +227,18 @@ impl Share {
     /// How many places an answer earns. A round of prompt ones doubles them, and a round of late ones halves them.
     fn judge(&mut self, now: Duration, took: Duration) -> f32 {
         (self.quickest, self.answered_at) = (self.quickest.min(took), now);
+        self.own_wait = self.own_wait.min(2 * took);
         if self.places > PLACES[0] {
             self.had_more_at = now;
         } else if now > self.had_more_at + NEVER_TIMELY + took {
             // A wait that seconds with the fewest places have not shortened is no queue of updates.
-            self.quickest = self.quickest.max(took / 2);
+            self.own_wait = took;
         }
         // A request may wait for the round trip before its own.
-        if took > (2 * self.quickest + PROMPT).clamp(TIMELY, NEVER_TIMELY) {
+        let longest = (2 * self.quickest).max(self.own_wait + PROMPT) + PROMPT;
+        if took > longest.clamp(TIMELY, NEVER_TIMELY) {
             LATE
-        } else if took > self.quickest + PROMPT {
+        } else if took > self.quickest.max(self.own_wait) + PROMPT {
             0.25
         } else {
             1.0
@@ -456,10 +461,27 @@ mod tests {
 
     #[test]
     fn a_ledger_that_has_become_slower_is_not_taken_for_a_busy_one() {
-        // Half of its capacity is offered. At the longest round trip the places are still growing from the fewest, which give 0.0045.
-        for (trip_ms, least) in [(150, 0.495), (400, 0.495), (900, 0.012)] {
+        // Half of its capacity is offered. The most places allow 0.36 and 0.28 at the longest round trips.
+        for (trip_ms, least) in [(150, 0.495), (400, 0.495), (700, 0.3), (900, 0.2)] {
             let (_, timely) = share_a_ledger(1, 2, [MS, trip_ms * MS], 0.5);
             assert!(timely >= least, "{trip_ms}: {timely}");
+        }
+    }
+
+    #[test]
+    #[should_panic = "its places fall"]
+    fn known_to_fail_an_idle_ledger_that_suddenly_takes_700_ms_costs_no_places() {
+        let mut budget = Budget::new(1);
+        for (round, took) in (0..).zip([1, 700, 700, 700, 700].map(|it| it * MS)) {
+            let now = 700 * MS * round;
+            for _ in 0..32 {
+                budget.ask(now, Errand::Keep, Push::default());
+            }
+            let asked = Vec::from_iter(std::iter::from_fn(|| budget.next(now)));
+            assert_eq!(asked.len(), 32, "its places fall");
+            for (_, _, mut push) in asked {
+                budget.answered(now + took, &mut push, true);
+            }
         }
     }
 
