@@ -70,6 +70,7 @@ These are the seconds from each fault's end until `read` answers were at 95% and
 
 - **Lateness was first judged by the quickest answer of all time.** A test from outside raised an idle ledger's round trip to 150 ms. Every answer was then late, the places stayed at eight, and 1,482 of 1,800 updates with keys were refused. All are read now. A backend that has had its fewest places for 2 s also takes its present wait for the ledger's own.
   To take that wait at once, or to allow twice as long on top of it, let 40 simulated backends raise each other's limits until commits missed their deadlines. A floor of 128 places gave a starved ledger 1,200 reads a second for 700, but stopped all `kept` on the simulation's slower one.
+- **An update whose mailbox could not be read tried no other session.** So a dead session on a backend without the ledger hid a sound one elsewhere. It now goes on to that.
 - **A kept update was once answered `offline`,** in a depot of 187,500 phones. Its driver had just reached a full worker, so its commit was taken for a rescue, and none was left. Such an update is now always committed.
 
 ## What it costs
@@ -81,7 +82,7 @@ These are the seconds from each fault's end until `read` answers were at 95% and
 
 ## What is left
 
-- If the ledger's round trip suddenly rises to 350 ms, the places first fall and then grow by a quarter in each round. In the next 12 s, 1,379 of 1,800 updates with keys were `backed-up`.
+- If the ledger's round trip suddenly rises to 350 ms, the places first fall, and take about 8 s to come back. In the first 12 s, 1,001 of 1,800 updates with keys were `backed-up`. A test in `budget.rs` is known to fail for that.
 - With a fifth of a core for the ledger, which 500 updates with keys a second nearly fill, some runs read only half of them for half a minute, and others read all. One run of b17a84e4 read all of 600. The cause was not traced.
 - Kept updates on full workers were read at about two thirds of the rate of plain ones, and photos nearly stop meanwhile, since the governor serves them last.
 - After 24 s at eight times its usual load, the library took 30 s to work off its own window of retries, which is its patience.

@@ -127,6 +127,10 @@ impl<H: Host> Agent<H> {
             Way::NoSession => self.delivered(now, push, Verdict::Offline),
             Way::Blocked => self.delivered(now, push, Verdict::BackedUp),
             Way::Crowded => self.tell(&push, Verdict::BackedUp),
+            // The driver may have a session on a backend that has the ledger.
+            Way::Unread if push.direct || !push.others.is_empty() => {
+                self.delivered(now, push, Verdict::BackedUp)
+            }
             Way::Unread => self.tell(&push, Verdict::Unknown),
         }
     }

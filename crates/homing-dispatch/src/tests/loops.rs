@@ -193,6 +193,21 @@ fn an_update_for_a_driver_who_has_just_reached_a_full_worker_is_kept_and_never_o
 }
 
 #[test]
+fn an_update_whose_mailbox_cannot_be_read_goes_on_to_the_drivers_other_session() {
+    for is_direct in [false, true] {
+        let mut world = World::new(8, 3, None);
+        let (sound, cut) = (world.ids()[0], world.ids()[1]);
+        assert!(world.connect("ann", 0, sound));
+        world.run(1);
+        world.backend(cut).has_ledger = false;
+        assert!(world.connect("ann", 1, cut));
+        world.run(1);
+        world.keep("ann", is_direct.then_some(cut));
+        assert_eq!(world.count(6, |_, _| ()).of("read"), 1);
+    }
+}
+
+#[test]
 fn requests_that_wait_for_the_roll_hurry_no_more_renewals_than_there_are_calls() {
     let mut world = World::new(5, 32, None);
     world.run(1);
