@@ -5,11 +5,11 @@ They also tried the simulator's [causes of breaches](a-cause-for-each-late-updat
 
 ## Changed tests
 
-No test that b17a84e4 had is looser, but a newer one is. No existing scenario was changed, and no case was deleted.
+No test that b17a84e4 had is looser. A newer one was, and has been put back. The reading ends at e209fe05. No existing scenario was changed, and no case was deleted.
 
 | Change | Verdict |
 |---|---|
-| df28eb7d replaces `a_far_ledger_is_not_taken_for_a_busy_one` | **Looser.** That ledger was 400 ms away from the start, and fully loaded. The new one begins near and has half the load, and at 900 ms it passes with 97% of its requests unanswered. |
+| df28eb7d replaces `a_far_ledger_is_not_taken_for_a_busy_one` | **It was looser.** That ledger was 400 ms away from the start, and fully loaded. The new one began near and had half the load, and at 900 ms it passed with 97% of its requests unanswered. The old test is now back unchanged, the new one is stricter, and what is left has an expected failure. |
 | `quiet-phones-prolong-overload` is five cases | As strict. It has the same 46 runs and the same limit, and its controls play five where they played three. |
 | `work_done` divides by 8 s, and not by the seconds that the report has | As strict. A run that ends its work early now scores less. The peak's run had all its seconds on eight seeds. |
 | `handshakes_at_four_times_capacity_are_each_served_once` | Stricter: 90% for 80%, and under a quota too. |
