@@ -76,3 +76,45 @@ On ten cores, a surge showed the first loop too. These are rates from 6 to 26 s 
 ### A second wave
 
 A minute after the killed backends have returned, the others even out, and [that does not pause for a full fleet](bugs/evening-out-overloads-a-full-fleet.md). The first runs had ended before it, so `--fault backends` now watches for 100 s.
+
+## Each fault, with the cures
+
+These ran bd36a686, once each, on ten cores with 15 backends and three balancers. That commit has the cures of the first two loops, and not yet that of the third. **No check found a wrong answer or lost data in any of them.**
+The shipped dispatcher had 50,000 phones, so 8,300 updates, 5,000 pings and 208 receipts a second. The other had 40,000, since NATS costs it more. Each time is in seconds from the fault's end.
+
+| Fault | Dispatcher | Cores in use before it | `read` at 95% | Receipts at 95% | The last backlog clear | Also |
+|---|---|--:|--:|--:|--:|---|
+| A fifth of the backends killed | Shipped | 8.6 | 5 | 5 | 11 | Receipts later fell to **40%** for ten seconds, in the second wave. |
+| | Never slows | 8.7 | 5 | 5 | 7 | They fell to 91%. |
+| NATS away for 5 s | Shipped | 9.3 | 5 | 17 | 37 | |
+| | Never slows | 9.0 | 7 | 15 | 15 | |
+| The ledger's primary lost | Shipped | 7.3 | 6 | 6 | 18 | The failover came after 8 s. |
+| | Never slows | 8.3 | 6 | 6 | 12 | |
+| Backends restart in turn | Shipped | 7.9 | 6 | 6 | 14 | The restarts took 124 s. |
+| | Never slows | 8.3 | 5 | 5 | 9 | They took 55 s. |
+| Five times the load for 10 s | Shipped | 8.3 | 6 | 6 | 58 | Meanwhile `read` was at 294% of the capacity, and receipts at **28%**. |
+| | Never slows | 9.2 | 6 | 18 | 114 | 290%, and **5%** |
+
+**The capacity is only bracketed.** A full round of checks and other builds shared the machine, and took up to 2.5 of these cores. 50,000 phones just held when they had eight cores, and 70,000 did not hold on nine. So these loads are about four fifths of it, give or take a tenth.
+The surge's percentages take the usual rate for four fifths of the capacity. They pass 100 because updates get the cores that photos give up.
+
+One earlier surge, of 059cf38a and 50,000 phones, failed: its waiting photos had not cleared after 200 s. Other work had left it only the eight cores that its usual load needs.
+
+### 187,500 phones
+
+Each lost 3 backends in 15, with kept and keyed updates and the shipped dispatcher, on a guest of 32 cores that it filled. So none is a run at four fifths of the capacity. The later two had another guest, which gave about 23 cores where the first gave 25, and whose host withheld some in bursts.
+
+| Commit | Before the fault | `read` at 95% | Receipts at 95% | Waiting photos clear | Answers and data |
+|---|---|--:|--:|--:|---|
+| b17a84e4 | It had caught up with its ramp. | 5 | 13 | 25, but the run ended before the second wave. | All right |
+| bd36a686 | Its host had starved its ramp, and 48,000 photos waited. | **About 50**, by the third loop | **Not in 133** | **Not in 133** | **One kept update was answered `offline`.** The run was ended before its last checks. |
+| The same day's code, with the third cure | It held its rates, with 16,000 photos left from its ramp. | 9 | **About 20, and then the second wave took that back.** | **Not in 133** | All right |
+
+That wrong answer came of a change made half an hour before, by which a full worker could refuse to keep an update. It is cured.
+
+## What is missed
+
+- **The first row does not pass at 187,500 phones,** once it is watched through its second wave. A full machine has nothing to work a backlog off with, and the wave adds to it. Whether the newest code is slower at this size than b17a84e4 is not known, since they did not share a guest.
+- **An eighth of the target, 250,000 phones, does not fit on 32 cores** beside its played phones and MinIO, which take about half.
+- **Receipts do not keep 90% in a surge,** since photos wait for updates.
+- Each row ran once, and not three times. No row had a real disk, or backends on cores of their own.

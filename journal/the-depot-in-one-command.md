@@ -226,4 +226,4 @@ First drop any machine whose host withholds much under load. One such machine fa
 ## The last try of the eighth
 
 187,500 phones held their steady period on one machine of 32 cores and 64 GiB. Then MinIO's trash, which the benchmark never empties, filled the photos' space. Photos were refused, and a watchdog on memory ended the run during the kills, so it has no verdict.
-That fault of the benchmark is not mended. It may also explain the earlier failures at this size, which has not been shown.
+[With that fault of the benchmark mended](the-depot-after-a-fault.md), the same size passed.
