@@ -147,6 +147,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [withdrawn-token-keys](withdrawn-token-keys.md) | Knowing that a token key was withdrawn |
 | [tokens-that-cannot-be-judged](tokens-that-cannot-be-judged.md) | A token whose key is missing, or whose time is disputed |
 | [doors](doors.md) | Updates by gRPC, the libraries, and topics |
+| [the-depot-after-a-fault](the-depot-after-a-fault.md) | What each fault costs a loaded depot, its loops, and how soon it is back |
 | [the-depot-in-one-command](the-depot-in-one-command.md) | Playing and checking dispatch and receipts together |
 | [packs-of-pings](packs-of-pings.md) | Saving pings in packs |
 | [a-deploy-fails-no-request](a-deploy-fails-no-request.md) | Sending HTTP clients away in a drain |
