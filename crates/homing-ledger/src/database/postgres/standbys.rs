@@ -17,10 +17,12 @@ use super::session::Session;
 use crate::Refusal;
 
 const EVERY: Duration = Duration::from_secs(1);
-/// How long a silent host holds up a process's first connection.
+/// How long a silent host holds up a process's first connection, or a later one if its last answer may be old.
 const AT_FIRST: Duration = Duration::from_secs(1);
 /// The same after a failover, when the old primary is likely to be silent.
 const AT_A_FAILOVER: Duration = Duration::from_millis(100);
+/// How long a refused host's reader outlives new connections. The next one takes any renewed password.
+const WHILE_REFUSED: Duration = Duration::from_secs(10);
 
 type Server = (Config, MakeRustlsConnect);
 
@@ -30,20 +32,25 @@ pub(super) struct Standbys(BTreeMap<String, Standby>);
 struct Standby {
     /// Its task ends when this is dropped.
     reader: JoinSet<()>,
+    began: Instant,
     /// Is `None` until the first try has ended. A silent host may still confirm commits, so its last answer stands.
     is_unsafe: watch::Sender<Option<bool>>,
 }
 
 impl Standbys {
     /// Closes every connection, and keeps the answers. Any of these hosts may be the next primary, which has
-    /// only one connection for each backend.
+    /// only one connection for each backend. A host that is refused is still read, since each refusal leads
+    /// to a new connection, perhaps sooner than that host can answer.
     pub(super) async fn pause(&mut self) {
         for standby in self.0.values_mut() {
-            standby.reader.shutdown().await;
+            let is_refused = *standby.is_unsafe.borrow() == Some(true);
+            if !is_refused || standby.began.elapsed() > WHILE_REFUSED {
+                standby.reader.shutdown().await;
+            }
         }
     }
 
-    /// Watches these hosts from now on, and waits a moment for word of those that are new.
+    /// Watches these hosts from now on, and waits a moment for word of those that were not being read.
     pub(super) async fn watch(&mut self, hosts: Vec<(String, Config)>, tls: &MakeRustlsConnect) {
         let mut earlier = std::mem::take(&mut self.0);
         let wait = if earlier.is_empty() {
@@ -51,21 +58,26 @@ impl Standbys {
         } else {
             AT_A_FAILOVER
         };
+        let (began, mut awaited) = (Instant::now(), Vec::new());
         for (host, mut config) in hosts {
             config.target_session_attrs(TargetSessionAttrs::Any);
-            let known = earlier.remove(&host).map(|it| it.is_unsafe);
-            let mut standby = Standby {
+            let mut standby = earlier.remove(&host).unwrap_or_else(|| Standby {
                 reader: JoinSet::new(),
-                is_unsafe: known.unwrap_or_default(),
-            };
-            let verdict = standby.is_unsafe.clone();
-            (standby.reader).spawn(keep_reading((config, tls.clone()), verdict));
+                began: Instant::now(),
+                is_unsafe: watch::Sender::default(),
+            });
+            if standby.reader.is_empty() {
+                let verdict = standby.is_unsafe.clone();
+                // It has not been read during an outage, which is when its settings are likeliest to change.
+                let is_known = verdict.borrow().is_some();
+                awaited.push((verdict.subscribe(), if is_known { AT_FIRST } else { wait }));
+                (standby.reader).spawn(keep_reading((config, tls.clone()), verdict));
+                standby.began = Instant::now();
+            }
             self.0.insert(host, standby);
         }
-        let deadline = Instant::now() + wait;
-        for standby in self.0.values() {
-            let mut verdict = standby.is_unsafe.subscribe();
-            _ = timeout_at(deadline, verdict.wait_for(Option::is_some)).await;
+        for (mut verdict, wait) in awaited {
+            _ = timeout_at(began + wait, verdict.changed()).await;
         }
     }
 
