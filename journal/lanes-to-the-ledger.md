@@ -16,7 +16,7 @@ The lanes are leases, revocations, receipts with their events, mailboxes, and up
 ## A queue that stands
 
 A request whose caller had gone was already dropped. But past capacity the oldest request that remains is always about to be given up, so the ledger worked for nobody.
-Serving the newest first would cure that, but would reorder one driver's updates. So a request that a round trip has left behind is refused once half of its time has gone. It was never sent, so its error says that nothing was committed.
+Serving the newest first would cure that, but would reorder one driver's updates. So a request that a round trip has left behind is refused once half of its time has gone. It was never sent, so its error says that nothing was committed. [A command's requests are exempt](bugs/short-stall-fails-a-recovery.md).
 A request that only waits for a login, or for one slow round trip, is not left behind, and keeps all of its time.
 
 ## A flood of kept updates

@@ -83,6 +83,16 @@ impl Ledger {
     pub fn within(&self, patience: Duration) -> Self {
         let mut clone = self.clone();
         clone.manner.patience = patience;
+        clone.manner.keeps_place = false;
+        clone
+    }
+
+    /// A clone whose requests are not refused for having waited. It is for a caller that asks more only as it gets
+    /// answers, so that its queue never stands, and that would have to begin again after a short stall.
+    #[must_use]
+    pub fn for_a_command(&self) -> Self {
+        let mut clone = self.clone();
+        clone.manner.keeps_place = true;
         clone
     }
 

@@ -35,7 +35,7 @@ pub struct Settings {
     /// A folder that has its own ledger agrees with itself, even if it is the wrong folder. So
     /// [`create`](PhotoStore::create) writes that ledger's ID into this file, and no other is then accepted.
     pub id_file: Option<PathBuf>,
-    /// Names this backend in photos' events.
+    /// Names this backend in photos' events. It is 0 for a command.
     pub backend: u64,
 }
 
@@ -204,6 +204,10 @@ impl PhotoStore {
                 Ledger::new(homing_ledger::Location::File(folder.root.join(LEDGER)))
             }
             (None, None) => return Err(io::Error::other("a bucket needs a ledger")),
+        };
+        let ledger = match settings.backend {
+            0 => ledger.for_a_command(),
+            _ => ledger,
         };
         Ok(Self(Arc::new(Inner {
             location,

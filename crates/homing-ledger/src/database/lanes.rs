@@ -37,7 +37,7 @@ pub(super) struct Waiting<R> {
     pub has_driver: bool,
     pub statements: usize,
     pub bulk_bytes: usize,
-    /// When half of its caller's time has gone.
+    /// When half of its caller's time has gone, or all of a command's.
     pub stale_at: Instant,
 }
 

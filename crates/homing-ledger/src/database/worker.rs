@@ -45,6 +45,8 @@ struct Request {
 pub(crate) struct Manner {
     pub lane: Lane,
     pub patience: Duration,
+    /// They keep their places for all of that time, and not for half of it.
+    pub keeps_place: bool,
 }
 
 impl Default for Manner {
@@ -52,6 +54,7 @@ impl Default for Manner {
         Self {
             lane: Lane::default(),
             patience: PATIENCE,
+            keeps_place: false,
         }
     }
 }
@@ -184,7 +187,7 @@ impl Queue {
             has_driver: script.is_some_and(|it| !it.drivers.is_empty()),
             statements: script.map_or(0, |it| it.statements.len()),
             bulk_bytes: script.map_or(0, Script::bulk_bytes),
-            stale_at: Instant::now() + patience / 2,
+            stale_at: Instant::now() + patience / if manner.keeps_place { 1 } else { 2 },
             request,
         });
         match timeout(patience, answered).await {

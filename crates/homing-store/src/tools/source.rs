@@ -60,7 +60,7 @@ impl Source {
         let mut store = PhotoStore::new(Location::Folder(folder.into()), Settings::default())?;
         let file = std::path::absolute(folder.join(LEDGER))?;
         Arc::get_mut(&mut store.0).expect("it is new").ledger =
-            Ledger::new(homing_ledger::Location::Source(file));
+            Ledger::new(homing_ledger::Location::Source(file)).for_a_command();
         let mut label = label::read(store.0.shelf.label().await?)
             .ok()
             .map(|it| it.0);
