@@ -302,7 +302,10 @@ impl Taking<'_> {
             key: format!("{LABEL}/{name}"),
             ..Photo::default().photo_key()
         };
-        if self.source.is_own || ledger.run(&ReadBar(moved.clone())).await?.is_some() {
+        if self.source.is_own {
+            return Ok(ledger.add_jwt_keys(theirs, false).await?);
+        }
+        if ledger.run(&ReadBar(moved.clone())).await?.is_some() {
             return Ok(());
         }
         ledger.add_jwt_keys(theirs, is_final).await?;
