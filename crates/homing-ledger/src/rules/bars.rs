@@ -157,7 +157,7 @@ impl Operation for IsForgotten {
         script.drivers.push(fingerprint(&self.content.driver));
         sql!(
             script,
-            "SELECT age, coalesce((SELECT until_age FROM barred WHERE barred.id = :key_id), 0),
+            "SELECT coalesce((SELECT until_age FROM barred WHERE barred.id = :key_id), 0),
                  coalesce((SELECT until_age FROM barred WHERE barred.id = :date_id), 0) FROM head",
             key_id = &fingerprint(&self.content.key)[..],
             date_id = &id_of_date(&self.content)[..],
@@ -166,12 +166,11 @@ impl Operation for IsForgotten {
 
     fn read(&self, results: &mut Results) -> bool {
         let mut row = results.one();
-        let [age, until_age, forgotten_us] = [(); 3].map(|()| row.count());
-        let is_earlier = match key_times_us(&self.write).filter(|_| forgotten_us > 0) {
-            Some(made_us) => *made_us.end() < forgotten_us,
-            // Earlier releases recorded no such times. A spare copy has a bar of its own until it is this old.
-            None => barred_at(&self.write) <= age,
-        };
+        let [until_age, forgotten_us] = [(); 2].map(|()| row.count());
+        // Earlier releases recorded no such time, so nothing shows that the write was not sent again.
+        // A key with no time is from the first release with a ledger, and so from before any that did.
+        let made_us = key_times_us(&self.write).map_or(0, |it| *it.end());
+        let is_earlier = made_us < forgotten_us;
         until_age > UNTIL_DELETED && is_earlier
     }
 }

@@ -83,11 +83,13 @@ pub(crate) static WITHDRAWALS: LazyLock<Table> =
     LazyLock::new(|| later_signers(super::signers::WITHDRAWAL_LEN));
 /// The fetched sets of JWT keys, by their URLs' fingerprints. The shorter sources are for what only a fleet's own commands may state.
 pub(crate) static KEY_SETS: LazyLock<Table> = LazyLock::new(|| later_signers(16));
-/// Other bars are by one ledger's own age.
+/// With the rows that date a forgotten photo, in microseconds since 1970. Other bars are by one ledger's own age.
 pub(crate) static LASTING_BARS: LazyLock<Table> = LazyLock::new(|| {
-    let lasting = format!("until_age = {}", i64::MAX);
-    let of_keys = format!("{lasting} AND length(id) = 16");
-    Table::new(listed("barred"), &of_keys, &format!("UPDATE SET {lasting}"))
+    let (never, is_date) = (i64::MAX, "until_age BETWEEN 1e15 AND 1e17");
+    let of_keys = format!("(until_age = {never} OR {is_date}) AND length(id) = 16");
+    let later =
+        "UPDATE SET until_age = excluded.until_age WHERE barred.until_age < excluded.until_age";
+    Table::new(listed("barred"), &of_keys, later)
 });
 /// The second has them as the release before keeps them.
 pub(crate) static SKIPPED_EPOCHS: LazyLock<[Table; 2]> = LazyLock::new(|| {
