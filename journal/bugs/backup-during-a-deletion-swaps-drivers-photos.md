@@ -13,10 +13,10 @@ The ledger's backup is older than the new photo, and a key holds no digest. So `
 
 **Fix.** The manual's copy no longer keeps hard links, so no new backup has the fault. That doubles a folder's backup, since each photo has two names.
 For backups that exist, `recover` and `import` first look for a file that has two items' names (`tools/shared.rs`), which no write makes. Such a name counts only if its item's row has that digest.
-`recover` deletes the others if a row shows whose the bytes are, so that the repeated deletion reaches every copy. If no row does, it sets all of them aside. Either way the second `recover` finds nothing to trust, although the deletion has removed the sign.
+`recover` sets the others aside and exits with 1, unless they are [equal photos that a tool has joined](recover-deletes-deduplicated-photos.md). So the second `recover` finds nothing to trust, although the deletion has removed the sign.
 If the restore has parted the links, the files still have the same bytes and time, and the wrong one's key is over 4 s later than that time.
 
-**What it cost.** One more listing of the folder, and 16 bytes of memory for each file. Equal photos that a tool has joined into one file are set aside if the ledger has lost them all, and lose the receipts that it has lost otherwise. Each is named in a warning.
+**What it cost.** One more listing of the folder, and 16 bytes of memory for each file. Joined photos that cannot be told from a swap wait for the operator. An erased photo that was set aside under another driver's item stays there until the operator deletes it.
 
 **What was set aside.** A digest in each key would prove whose the bytes are. But cf46680e must still parse the key, whose only free bits are the 32 that keep it unique, and it would not help the backups that exist. Equal bytes alone prove nothing, since one photo may show two parcels.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Cause.** The ledger did not record why it was closed, so `create` took every closed one for a ledger that might have lost receipts.
 
-**Fix.** Before a sound ledger is closed for a label or a move, it bars a key that names its epochs. Every recovery closes it in a new epoch. So a closed ledger that has this bar only needs a label.
+**Fix.** Before a sound ledger is closed for a label or a move, it bars a key that names its epochs. Every recovery closes it in a new epoch. So a closed ledger that has this bar only needs a label. At first a move into PostgreSQL that was run again did not read that bar, as a later test of the fix found.
 
-**Test.** `killed-create-gives-an-orphan-a-receipt`, in which a constraint fails the last step in place of a kill, and `a_move_that_is_given_up_gives_no_orphan_a_receipt` in homing-store.
+**Test.** `killed-create-gives-an-orphan-a-receipt` and `cut-move-gives-an-orphan-a-receipt`, in which a constraint fails a step in place of a kill, and `a_move_that_is_given_up_gives_no_orphan_a_receipt` in homing-store.

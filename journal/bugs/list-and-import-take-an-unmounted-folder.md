@@ -10,6 +10,6 @@ Status: fixed
 
 **Cause.** These commands call `compare(None)`, which skips `ledger.id` (homing-store's `tools/list.rs` and `tools/import.rs`). By the code so do `import --final`, and `recover`, which then rewrites that file.
 
-**Fix.** `list`, `read` and `import` go by `ledger.id` too, unless the command line sets `courier.photos`. `recover` refuses another ledger's store that is in its own place and has no receipt. It still takes a backup on a new machine, where `init` has written another ID.
+**Fix.** `list`, `read` and `import` go by `ledger.id` too, unless the command line sets `courier.photos`. `recover` refuses another ledger's store that is in its own place and has no receipt. A later test of the fix found that `init`'s store may itself be a copy, so it also refuses a copy that has no receipt, photo or revocation. It still takes any other backup on a new machine, where `init` has written another ID.
 
-**Test.** `list-and-import-take-an-unmounted-folder` and `recover-takes-an-unmounted-folder`.
+**Test.** `list-and-import-take-an-unmounted-folder`, `recover-takes-an-unmounted-folder` and `recover-takes-a-copied-empty-store`.

@@ -38,6 +38,25 @@ pub async fn describe(store: &PhotoStore, created: &Created) -> Result<()> {
     crate::print(lines.join("\n"))
 }
 
+/// Names the photos that were set aside, and fails if there are any.
+pub fn expect_no_doubt(created: &Created) -> Result<()> {
+    for (key, aside) in &created.doubted {
+        let line = serde_json::json!({"finding": "doubted", "key": key, "aside": aside});
+        crate::print(line.to_string())?;
+    }
+    let (count, remedy) = (
+        created.doubted.len(),
+        "Before you start the backends, look at each `aside`. If it is that item's photo, copy it to its `key` with a plain `cp`. Either way, then delete the `aside`, and run `homing photos recover`",
+    );
+    ensure!(
+        count == 0,
+        NotYet(format!(
+            "{count} files are set aside with no receipt, since each may be another item's photo. {remedy}"
+        ))
+    );
+    Ok(())
+}
+
 /// Makes the store of a fleet that has never run, or migrates an earlier release's. Making a store
 /// for any other fleet would hide a volume that is not mounted.
 pub async fn prepare(config: &Config, has_run: bool) -> Result<()> {

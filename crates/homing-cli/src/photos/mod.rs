@@ -141,7 +141,8 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
                 .with_context(fault)?;
             let created = store.create().await.with_context(fault)?;
             migrate::record(&config, store.ledger()).await?;
-            create::describe(&store, &created).await
+            create::describe(&store, &created).await?;
+            create::expect_no_doubt(&created)
         }
         PhotosCommand::Migrate { finish } => migrate::run(&config, &store, finish).await,
         PhotosCommand::List { photos, unfinished } => {
@@ -236,7 +237,13 @@ pub async fn run(args: PhotosArgs) -> Result<()> {
             }
             let driver = None;
             let photos = (Recent { driver, since }.select(&store).await).with_context(fault)?;
-            let verified = verify::run(&store, &photos, false).await;
+            let mut verified = verify::run(&store, &photos, false).await;
+            if let Err(doubt) = create::expect_no_doubt(&created) {
+                match verified {
+                    Ok(()) => verified = Err(doubt),
+                    Err(_) => crate::report(format_args!("{doubt}")),
+                }
+            }
             // The list may have gone back with the ledger, or this machine's file may be old. Only the operator knows.
             if let Ok(keys) = token::keys(&config) {
                 let keys = token::compare(&config, &keys, store.ledger()).await?;

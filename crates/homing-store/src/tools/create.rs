@@ -3,6 +3,7 @@
 //! All four are one sequence, which can be cut short anywhere and run again: close the ledger,
 //! label the store, record what the store holds, and open the ledger.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -40,6 +41,8 @@ pub struct Created {
     pub revocations: u64,
     /// Objects that stand among the photos, and are not named as one.
     pub strays: Vec<String>,
+    /// The keys that got no receipt since their bytes may be another item's, and where those are set aside.
+    pub doubted: BTreeMap<String, String>,
 }
 
 /// What must be done before the store may give receipts.
@@ -116,7 +119,9 @@ impl PhotoStore {
                 ));
             }
             // Nor must the unused store that `init` made beneath it.
-            None if is_another && !store.has_receipts().await? => {
+            None | Some(Mismatch::Copy)
+                if is_another && store.is_unused(mismatch.is_some()).await? =>
+            {
                 let path = store.id_file().unwrap_or_default();
                 return Err(Mismatch::OtherFleet(path.display().to_string()).into());
             }
@@ -182,13 +187,16 @@ impl Inner {
     }
 
     /// Whether a closed ledger is known to lack no receipt, so that its store's orphans never had one.
-    async fn was_closed_for_a_label(&self) -> io::Result<bool> {
+    pub(super) async fn was_closed_for_a_label(&self) -> io::Result<bool> {
         let heads = self.ledger.run_everywhere(&ReadHead).await?;
         let is_barred = self
             .run(&ReadBar(key_of_labelling(&heads)))
             .await?
             .is_some();
-        Ok(is_barred && self.expect_no_restore().await.is_ok())
+        // A backup that was taken meanwhile has the bar too, but lacks the label that the store then got.
+        let (found, site) = (label::read(self.shelf.label().await?), &heads[0].site);
+        let has_label = found.is_ok_and(|it| site.iter().any(|site| site.label == it.0.name));
+        Ok(is_barred && has_label && self.expect_no_restore().await.is_ok())
     }
 
     /// Turns to whichever ledger the settings name, and gives its head.
@@ -201,6 +209,14 @@ impl Inner {
             }
             head => Ok(Some(head?)),
         }
+    }
+
+    /// A copy may be a backup on a new machine, so it must also have no photo and no revocation.
+    async fn is_unused(&self, is_copy: bool) -> io::Result<bool> {
+        let has_more = is_copy
+            && (places::all(&self.shelf, None).next().await.is_some()
+                || !self.revocations(0).await?.is_empty());
+        Ok(!has_more && !self.has_receipts().await?)
     }
 
     async fn has_receipts(&self) -> io::Result<bool> {
@@ -415,7 +431,7 @@ impl Inner {
                 .record(earlier::photos(shelf, None), false, created)
                 .await;
         }
-        self.part_shared_files().await?;
+        created.doubted = self.part_shared_files().await?;
         // A revocation is in the first part and in its driver's, and either may have lost it.
         for part in (0..losses.len()).filter(|_| losses.len() > 1) {
             for revocation in self.revocations(part).await? {

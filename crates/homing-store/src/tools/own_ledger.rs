@@ -5,6 +5,7 @@ use std::{fs, io};
 use homing_ledger::{Error, LedgerId, Refusal, State};
 
 use crate::folder::{self, Folder};
+use crate::label::Mismatch;
 use crate::layout::LEDGER;
 use crate::store::Inner;
 use crate::{PhotoStore, Settings};
@@ -43,7 +44,11 @@ impl Inner {
             return Ok(None);
         }
         let was_fit = own_id == Some(id)
-            && own.0.compare(None).await?.is_ok()
+            && match own.0.compare(None).await? {
+                // An earlier run of this move was cut short.
+                Err(Mismatch::Closed) => own.0.was_closed_for_a_label().await?,
+                compared => compared.is_ok(),
+            }
             && own.0.lacks_commits().await?.is_none();
         self.expect_rights().await?;
         self.ledger.expect(head.map_or(id.successor(), |it| it.id));

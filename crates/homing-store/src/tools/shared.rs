@@ -1,9 +1,10 @@
 //! Finds the files that a folder's backup has under the names of two items.
 //!
 //! A tool that keeps hard links knows a file by its inode. If a photo is erased once it has been copied, and a new
-//! one takes its inode, the tool links the new names to the old bytes. No write ever makes such a file.
+//! one takes its inode, the tool links the new names to the old bytes. No write ever makes such a file,
+//! but a tool that joins equal files does, and its photos are sound. So nothing is deleted for this doubt.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -13,14 +14,13 @@ use futures_util::{TryStreamExt, future};
 use homing_ledger::{Digest, ItemId, Photo, key_times_us};
 
 use super::{micros, places};
-use crate::layout::{self, CONFLICTS};
-use crate::rules::Services;
+use crate::layout::{self, CONFLICTS, NAMED, PHOTOS};
 use crate::shelf::Shelf;
 use crate::store::Inner;
 use crate::threads::blocking;
 
 pub(super) const DOUBT: &str =
-    "a backup has given this name to another item's file, or that name to this one";
+    "another item has the same file, so a backup may have given this name to that item's photo";
 
 /// A copy may keep a file's time only to the second, or to two.
 const SLACK_US: u64 = 2_000_000;
@@ -48,6 +48,25 @@ impl Shared {
     fn made_us(&self) -> Option<u64> {
         let times = key_times_us(&self.photo.key).filter(|_| places::is_write(&self.photo));
         times.map(|it| *it.start())
+    }
+
+    /// The key that it has among the photos, and the one that it has when it is set aside. Each leads to the other.
+    fn keys(&self) -> (String, String) {
+        let Photo {
+            driver, item, key, ..
+        } = &self.photo;
+        let under = |area| layout::under(area, driver, item);
+        let name = key.rsplit('/').next().unwrap_or_default();
+        let ending = name.rfind('.').map_or("", |it| &name[it..]);
+        match layout::below(CONFLICTS, key) {
+            Some(_) if ending.is_empty() => (under(NAMED), key.clone()),
+            Some(_) => (under(PHOTOS) + ending, key.clone()),
+            None => {
+                let digest = hex::encode(self.digest);
+                let aside = format!("{}/{digest}{ending}", under(CONFLICTS));
+                (key.clone(), aside)
+            }
+        }
     }
 }
 
@@ -84,6 +103,9 @@ pub(super) async fn find(shelf: &Shelf) -> io::Result<HashMap<String, Shared>> {
 ///
 /// A restore may have parted the links. A name then still shows by its key, which was made after the file and its first item.
 fn in_doubt(names: Vec<Shared>, stored_us: u64) -> Vec<Shared> {
+    if are_joined(&names, stored_us) {
+        return Vec::new();
+    }
     let mut inodes = HashMap::new();
     for name in &names {
         let (first, is_shared) = inodes.entry(name.inode).or_insert((name, false));
@@ -103,6 +125,25 @@ fn in_doubt(names: Vec<Shared>, stored_us: u64) -> Vec<Shared> {
     names
         .filter_map(|(it, doubt)| doubt.then_some(it))
         .collect()
+}
+
+/// Whether these are equal photos that a tool has joined, which no swap can pass for.
+///
+/// One copying passes a photo's two names at different times. The erased photo was gone before the new one came, so it
+/// cannot find both names of both. A second copying into the same place can, but that file is older than the new photo.
+fn are_joined(names: &[Shared], stored_us: u64) -> bool {
+    let items = |area| -> HashSet<_> {
+        let there = |it: &&Shared| layout::below(area, &it.photo.key).is_some();
+        names.iter().filter(there).map(Shared::item).collect()
+    };
+    let (written, linked) = (items(PHOTOS), items(NAMED));
+    let is_whole = |it: &Shared| {
+        let has_link = !it.photo.item.name.is_empty() || linked.contains(&it.item());
+        let is_dated = !places::is_write(&it.photo) || it.made_us().is_some();
+        written.contains(&it.item()) && has_link && is_dated
+    };
+    let newest_us = names.iter().filter_map(Shared::made_us).max();
+    names.iter().all(is_whole) && newest_us.is_some_and(|it| it.abs_diff(stored_us) <= 2 * SLACK_US)
 }
 
 /// The items' names whose files have the size and the time of another item's.
@@ -131,39 +172,23 @@ async fn lookalikes(shelf: &Shelf) -> io::Result<HashMap<(u64, SystemTime), Vec<
 }
 
 impl Inner {
-    /// Takes such names from among the photos, so that neither this command nor a later one gives them receipts.
-    /// Where a row shows whose the bytes are, they stay under its names alone, so that its erasure reaches them all.
-    pub(super) async fn part_shared_files(&self) -> io::Result<()> {
-        let (mut owned, mut doubted) = (Vec::new(), Vec::new());
+    /// Sets such names aside unless their rows vouch for them, so that neither this command nor a later one gives them
+    /// receipts. Gives where each is now by the key that it had, with those that an earlier call set aside.
+    pub(super) async fn part_shared_files(&self) -> io::Result<BTreeMap<String, String>> {
+        let mut doubted = BTreeMap::new();
         for name in find(&self.shelf).await?.into_values() {
             let row = self.row(&name.photo.driver, &name.photo.item).await?;
-            match name.is_vouched_by(row.as_ref()) {
-                true => owned.push(name.digest),
-                false => doubted.push(name),
-            }
-        }
-        // What is set aside still shows that its twin is in doubt, so this can be cut short.
-        doubted.retain(|it| layout::below(CONFLICTS, &it.photo.key).is_none());
-        owned.sort_unstable();
-        for Shared { photo, digest, .. } in doubted {
-            let key = photo.key.clone();
-            if owned.binary_search(&digest).is_ok() {
-                self.delete(&key).await?;
-                tracing::warn!(
-                    key,
-                    "{DOUBT}. That item has these bytes, so this name is deleted"
-                );
+            if name.is_vouched_by(row.as_ref()) {
                 continue;
             }
-            let parent = layout::under(CONFLICTS, &photo.driver, &photo.item);
-            let aside = format!("{parent}/{}", hex::encode(digest));
-            tracing::warn!(
-                key,
-                aside,
-                "{DOUBT}, so it gets no receipt, and is set aside"
-            );
-            (self.shelf.in_folder(move |it| it.move_to(&key, &aside))).await?;
+            let (key, aside) = name.keys();
+            doubted.insert(key.clone(), aside.clone());
+            // What is set aside still shows that its twin is in doubt, so this can be cut short.
+            if name.photo.key != aside {
+                tracing::warn!(key, aside, "{DOUBT}. It gets no receipt, and is set aside");
+                (self.shelf.in_folder(move |it| it.move_to(&key, &aside))).await?;
+            }
         }
-        Ok(())
+        Ok(doubted)
     }
 }

@@ -66,7 +66,8 @@ async fn no_recovery_gives_a_receipt_to_another_items_file() {
     for [has_ledger, keeps_links] in [[true, true], [true, false], [false, true], [false, false]] {
         let backup = swapped_backup(has_ledger, keeps_links).await;
         let store = handle(backup.path());
-        store.recover().await.unwrap();
+        let doubted = store.recover().await.unwrap().doubted;
+        assert!(doubted.contains_key("v1/photos/ann/1"));
         store.delete(&of_driver("bob"), true).await.unwrap();
         store.recover().await.unwrap();
         assert_eq!(verify(&store, false).await, [""; 0]);
@@ -78,8 +79,14 @@ async fn no_recovery_gives_a_receipt_to_another_items_file() {
 async fn no_import_gives_a_receipt_to_another_items_file() {
     for keeps_links in [true, false] {
         let (backup, (_root, store)) = (swapped_backup(false, keeps_links).await, new_store());
-        let expect = |_, outcome: std::io::Result<Imported>| drop(outcome.unwrap());
-        store.import(backup.path(), expect).await.unwrap();
+        let mut failed = Vec::new();
+        let note = |path, outcome: std::io::Result<Imported>| {
+            failed.extend(outcome.err().map(|it| (path, it.to_string())));
+        };
+        store.import(backup.path(), note).await.unwrap();
+        let anns = backup.path().join("v1/photos/ann/1");
+        assert!(failed.iter().any(|it| it.0 == anns), "{failed:?}");
+        assert!(failed.iter().all(|it| it.1.contains("the same file")));
         store.delete(&of_driver("bob"), true).await.unwrap();
         assert_eq!(drivers(&store).await, ["cat"], "{keeps_links}");
     }
@@ -98,6 +105,61 @@ async fn equal_photos_that_a_tool_has_joined_keep_their_receipts() {
     store.recover().await.unwrap();
     assert_eq!(verify(&store, false).await, [""; 0]);
     assert_eq!(listed(&store).await, photos);
+}
+
+/// A store that has lost its ledger, and whose two equal photos are one file this much older than the later. Gives its names too.
+async fn joined_store(age: Duration) -> (TempDir, Vec<String>) {
+    let ((root, store), backup) = (new_store(), TempDir::new().unwrap());
+    let drivers = ["ann", "bob"];
+    for driver in drivers {
+        send(&store, driver, "1", b"parcel").await.unwrap();
+    }
+    copy(root.path(), backup.path());
+    lose_ledger(backup.path());
+    let mut keys = Vec::from_iter(drivers.map(|it| format!("v1/photos/{it}/1")));
+    keys.extend(listed(&store).await.into_iter().map(|it| it.key));
+    let file = backup.path().join(&keys[0]);
+    for key in &keys[1..] {
+        fs::remove_file(backup.path().join(key)).unwrap();
+        fs::hard_link(&file, backup.path().join(key)).unwrap();
+    }
+    let made_us = *homing_ledger::key_times_us(&keys[3]).unwrap().end();
+    let made = SystemTime::UNIX_EPOCH + Duration::from_micros(made_us);
+    File::open(file).unwrap().set_modified(made - age).unwrap();
+    (backup, keys)
+}
+
+#[tokio::test]
+async fn joined_photos_that_no_swap_could_make_get_their_lost_receipts_back() {
+    let (root, _) = joined_store(Duration::ZERO).await;
+    let store = handle(root.path());
+    assert!(store.recover().await.unwrap().doubted.is_empty());
+    assert_eq!(drivers(&store).await, ["ann", "bob"]);
+
+    // A swap within a second lacks one of the names.
+    for lacking in 0..4 {
+        let (root, keys) = joined_store(Duration::ZERO).await;
+        fs::remove_file(root.path().join(&keys[lacking])).unwrap();
+        let created = handle(root.path()).recover().await.unwrap();
+        assert_eq!((created.photos, created.doubted.len()), (0, 3));
+    }
+}
+
+#[tokio::test]
+async fn joined_photos_that_may_be_swapped_are_named_until_they_are_copied_back() {
+    let (root, keys) = joined_store(Duration::from_secs(60)).await;
+    let store = handle(root.path());
+    let doubted = store.recover().await.unwrap().doubted;
+    assert_eq!(Vec::from_iter(doubted.keys().cloned()), keys);
+    assert_eq!(store.recover().await.unwrap().doubted, doubted);
+    assert_eq!(drivers(&store).await, [""; 0]);
+    for (key, aside) in doubted {
+        fs::copy(root.path().join(&aside), root.path().join(key)).unwrap();
+        fs::remove_file(root.path().join(aside)).unwrap();
+    }
+    assert!(store.recover().await.unwrap().doubted.is_empty());
+    assert_eq!(verify(&store, false).await, [""; 0]);
+    assert_eq!(drivers(&store).await, ["ann", "bob"]);
 }
 
 #[tokio::test]
