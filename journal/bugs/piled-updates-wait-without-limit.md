@@ -9,6 +9,6 @@ And all kinds of work shared one trickle, which is lent whatever the queue. Upda
 
 **Fix.** A stream of raised priority is no download while it holds no more than one turn of a download, which is 32 kB. Uploads have a trickle of their own, of one in 6.7 s.
 
-**Cost.** A full worker sends those piles after 5 s, as it does single updates. The loss of a third was no worse on 16 seeds. A larger pile still takes turns as a download.
+**Cost.** A full worker sends those piles after 5 s, as it does single updates. The loss of a third was no worse on 16 seeds. But `saturated-link` under a heavier attack clears 5 to 7 s later, on four seeds of four. A larger pile still takes turns as a download.
 
 **Tests.** `faults/run piled-updates-wait-without-limit held-updates-stop-all-photos`. The slowest update now takes 5.35 s there, of which 0.35 is the way.

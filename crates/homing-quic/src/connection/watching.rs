@@ -1,14 +1,24 @@
 //! What a client's session shows to its [watcher](crate::watch).
 
 use super::Connection;
+use crate::paths::ClientPaths;
+use crate::planner::plan::SILENCE;
 use crate::watch::Post;
-use crate::{Doubt, Kind, Load, Time};
+use crate::{Doubt, Kind, Load, Path, Time};
 
 impl Connection {
     /// Client: `None` unless it is open, and answered on a UDP port by one of Homing's servers.
     pub(crate) fn post(&self, now: Time) -> Option<Post> {
+        self.post_at(now, self.answered_port()?)
+    }
+
+    /// Client: where it stood when it fell silent. A word may yet come there.
+    pub(crate) fn silent_post(&self, now: Time) -> Option<Post> {
+        self.post_at(now, self.active_port().filter(|_| self.is_silent())?)
+    }
+
+    fn post_at(&self, now: Time, (path, port): (Path, u32)) -> Option<Post> {
         let paths = self.paths.as_client()?;
-        let (path, port) = self.answered_port()?;
         if !(self.homing && self.is_established() && Kind::of(port) == Kind::Udp) {
             return None;
         }
@@ -34,9 +44,14 @@ impl Connection {
         })
     }
 
-    /// Client: a balancer has answered a watch that left at this time.
-    pub(crate) fn on_way_shown(&mut self, at: Time) {
+    /// Client: a balancer has answered a watch that left at this time. If that is late, and nothing has
+    /// answered by any other way, the silence is a queue, which a search would only lengthen.
+    pub(crate) fn on_way_shown(&mut self, now: Time, at: Time) {
         self.idle.watch_answered = at;
+        if self.is_silent() && now - at >= SILENCE {
+            self.load.on_queue_found(now, now - at);
+            self.with_client_paths(now, ClientPaths::on_queue_found);
+        }
     }
 
     /// Client: whether the datagram is a doubt about this session's backend. It is not acted on.

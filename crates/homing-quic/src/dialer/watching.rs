@@ -60,7 +60,12 @@ impl Dialer {
         if !(LEN - 1..=LEN).contains(&datagram.len()) {
             return None;
         }
-        let (slot, post) = self.post(now)?;
+        let silent = || {
+            let slot = self.slots.iter().position(|it| it.role == Role::Current)?;
+            let post = self.slots[slot].connection.silent_post(now)?;
+            (datagram.len() == LEN).then_some((slot, post))
+        };
+        let (slot, post) = self.post(now).or_else(silent)?;
         let slot = &mut self.slots[slot];
         if datagram.len() < LEN {
             slot.connection.peek_doubt(datagram)?;
@@ -70,7 +75,7 @@ impl Dialer {
             }
         } else if route.local == post.port {
             let sent = self.watcher.on_word(now, &post, datagram)?;
-            slot.connection.on_way_shown(sent);
+            slot.connection.on_way_shown(now, sent);
         } else {
             return None;
         }

@@ -206,12 +206,21 @@ fn a_path_whose_second_port_dies_under_its_watches_gets_no_more_for_a_while() {
         (rig.post.port, rig.place) = (port, Some(place(2)));
         rig.send();
     }
-    rig.watches.clear();
-    rig.wait(ms(601_000));
-    assert!(rig.watches.is_empty());
-    rig.send();
-    rig.wait(ms(2000));
-    assert_eq!(rig.watches.len(), 3);
+    // Its third port dies too.
+    for (seconds, port) in [(60, 3 << 24 | 1), (600, 4 << 24 | 1)] {
+        rig.watches.clear();
+        rig.wait(ms(1000 * seconds - 3000));
+        rig.send();
+        rig.wait(ms(4000));
+        assert!(rig.watches.is_empty());
+        rig.send();
+        rig.wait(ms(2000));
+        assert_eq!(rig.watches.len(), 3);
+        rig.place = None;
+        rig.wait(ms(2000));
+        (rig.post.port, rig.place) = (port, Some(place(2)));
+        rig.send();
+    }
 }
 
 #[test]

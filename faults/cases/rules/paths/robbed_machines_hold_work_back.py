@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Any
 
-from faults.cases.simulated import simulate
+from faults.cases.simulated import simulate, without
 from rig.case import case, expect
 
 CELL = (
@@ -89,3 +89,38 @@ def robbed_balancer_sheds_watches(control: bool) -> None:
     for report in play(fleet, phones, 'duration = "50s"'):
         wait = report["update_delay_ms"]["p99"]
         expect(wait <= 1500, f"updates wait for shed watches: {wait:.0f} ms at p99")
+
+
+STALL = """
+duration = "22s"
+settle = "10s"
+fleet = { balancers = 2, backends = 2, links.bottleneck = { packets = 2000, queue = "30s" } }
+networks.wifi = { rtt = ["15ms", "35ms"] }
+networks.cell = { rtt = ["40ms", "90ms"] }
+phones.road = { count = 200, networks = ["cell"], cold_standby = "wifi", ramp = "5s", ping = { size = "200B", every = "10s" }, update = { size = "1KB", every = "6s" } }
+[[events]]
+at = "15s"
+do = "attack"
+kind = "junk"
+rate = 100_000
+for = "100ms"
+"""
+
+
+def expect_few_dials(control: bool, most: int) -> None:
+    for seed in "1", "2":
+        report = simulate(without(STALL, *["attack"] * control), "--seed", seed)
+        dials = report["sessions"]["failed_handshakes"]
+        expect(dials <= most, f"200 phones begin {dials} needless handshakes")
+
+
+@case()
+def phones_search_on_after_a_late_word(control: bool) -> None:
+    """Junk holds the links for 2.5 s, and every phone notices, for its cold standby's sake. The control has no junk."""
+    expect_few_dials(control, 2600)
+
+
+@case()
+def phones_fill_a_stalled_link(control: bool) -> None:
+    """The same, with room for two handshakes from each phone."""
+    expect_few_dials(control, 400)
