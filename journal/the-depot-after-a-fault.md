@@ -11,7 +11,7 @@ The question for a whole machine, written beforehand: does that depot still fail
 | Its fault | The cure |
 |---|---|
 | MinIO keeps what is deleted for five minutes, whatever `MINIO_API_DELETE_CLEANUP_INTERVAL` says. At 780 photos a second that is 58 GB. | Each machine empties that folder every second. |
-| Each waiting photo took 250 kB in the played phones, and MinIO's heaps had no limit. | A photo is a slice of one random buffer, and each heap has 1.5 GiB. 187,500 phones took 24 to 45 GiB. |
+| Each waiting photo took 250 kB in the played phones, and MinIO's heaps had no limit. | A photo is a slice of one random buffer, and each heap has 1.5 GiB. 187,500 phones took 24 to 54 GiB. |
 | One run had four faults and took 15 minutes, and it said nothing of recovery. | `--fault` makes one, ends when the depot is back, and prints a verdict. That takes two to four minutes. |
 | All updates were plain, from a dispatcher that waited for each answer. | A fifth are kept, and a tenth more have a key. `--heedless` sends each through NATS when it is due, and makes three tries a second apart. |
 
@@ -107,10 +107,10 @@ Each lost 3 backends in 15, with kept and keyed updates and the shipped dispatch
 | Commit | Before the fault | `read` at 95% | Receipts at 95% | Waiting photos clear | Answers and data |
 |---|---|--:|--:|--:|---|
 | b17a84e4 | It had caught up with its ramp. | 5 | 13 | 25, but the run ended before the second wave. | All right |
-| bd36a686 | Its host had starved its ramp, and 48,000 photos waited. | **About 50**, by the third loop | **Not in 133** | **Not in 133** | **One kept update was answered `offline`.** The run was ended before its last checks. |
+| bd36a686 | Its ramp had fallen far behind, and 48,000 photos waited. Its host had withheld many cores, which may not be the whole cause. | **About 50**, by the third loop | **Not in 133** | **Not in 133** | **One kept update was answered `offline`.** The run was ended before its last checks. |
 | The same day's code, with the third cure | It held its rates, with 16,000 photos left from its ramp. | 9 | **About 20, and then the second wave took that back.** | **Not in 133** | All right |
 
-That wrong answer came of a change made half an hour before, by which a full worker could refuse to keep an update. It is cured.
+That wrong answer came of a change made just before, by which a full worker could refuse to keep an update. It is cured.
 
 ## What is missed
 
