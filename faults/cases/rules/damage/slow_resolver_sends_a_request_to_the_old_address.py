@@ -67,5 +67,5 @@ def slow_resolver_sends_a_request_to_the_old_address(control: bool) -> None:
     need(reached() == OLD, "the service does not answer")
 
     resolver.address, resolver.seconds = NEW, 0 if control else 1.5
-    address = reached()
-    expect(address == NEW, f"after the move, a request reaches {address}")
+    answerer = reached()
+    expect(answerer == NEW, f"after the move, a request reaches {answerer}")
