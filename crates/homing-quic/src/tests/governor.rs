@@ -114,7 +114,7 @@ fn a_stalls_backlog_is_served_whole() {
 }
 
 /// A worker that empties its socket between its pauses, which end at these times, each after a wait of 95 ms.
-fn after_pauses(ends_ms: &[u32]) -> World {
+fn after_pauses(ends_ms: &[u32], datagrams: u32) -> World {
     let mut world = Setup::new(40).connect();
     let (began, listener) = (world.now, &mut world.server.listener);
     let route = Route {
@@ -123,7 +123,7 @@ fn after_pauses(ends_ms: &[u32]) -> World {
     };
     for ms in ends_ms {
         world.now = began + *ms * MS;
-        for _ in 0..100 {
+        for _ in 0..datagrams {
             listener.receive(world.now, route, Ecn::NotEct, &mut [0x40; 1200]);
         }
         listener.begin_turn(world.now, 95 * MS);
@@ -135,7 +135,14 @@ fn after_pauses(ends_ms: &[u32]) -> World {
 
 #[test]
 fn uploads_need_credit_on_a_worker_that_spends_its_quota_and_not_on_one_that_stalls() {
-    let load = |ends_ms| after_pauses(ends_ms).server.listener.load();
+    let load = |ends_ms| after_pauses(ends_ms, 100).server.listener.load();
     assert_eq!(load(&[200, 300, 400]), Load::Busy);
     assert_eq!(load(&[200, 340, 600, 700, 950]), Load::Normal);
+}
+
+#[test]
+fn stalls_in_step_are_no_quota_on_a_worker_that_has_little_to_do() {
+    let ends_ms = Vec::from_iter((2..60).map(|it| 100 * it));
+    let world = after_pauses(&ends_ms, 10);
+    assert_eq!(world.server.listener.load(), Load::Normal);
 }

@@ -45,6 +45,9 @@ const REFUSING: Duration = Duration::from_millis(200);
 /// A worker under a CPU quota empties its socket between pauses, so only they show its shortage. Credit takes
 /// this part of their wait for a queue.
 const QUOTAS_PART: u32 = 7;
+/// Stalls can keep a quota's time by chance. A worker spends one only if it gets so many datagrams in so long,
+/// so many times in a row.
+const SPENDING: (u64, Duration, u8) = (20, Duration::from_millis(90), 3);
 
 /// Where one session stands with a worker that is behind.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,6 +94,8 @@ impl std::ops::AddAssign for Refusals {
 #[derive(Default)]
 pub(super) struct Governor {
     pace: Pace,
+    /// When the count of datagrams was last read, what it was, and how many times in a row it had risen enough.
+    spending: (Time, u64, u8),
     diary: Diary,
     sessions: Share,
     newcomers: Share,
@@ -106,6 +111,15 @@ impl Governor {
     #[inline]
     pub fn is_skipping(&self) -> bool {
         self.pace.is_skipping()
+    }
+
+    fn is_spending(&mut self, now: Time, received: u64) -> bool {
+        let (since, before, times) = self.spending;
+        if now - since >= SPENDING.1 {
+            let is_enough = received - before >= SPENDING.0;
+            self.spending = (now, received, u8::from(is_enough) * times.saturating_add(1));
+        }
+        self.spending.2 >= SPENDING.2
     }
 
     pub fn on_handshake_begun(&mut self) {
@@ -131,7 +145,8 @@ impl<I: IdIssuer + ?Sized> Listener<I> {
         let age = governor.pace.is_behind(now).then(|| governor.pace.age());
         governor.sessions.review(now, age);
         governor.newcomers.review(now, age);
-        let paused = governor.pace.wait_for_quota(now) / QUOTAS_PART;
+        let is_spending = governor.is_spending(now, self.stats.datagrams_received);
+        let paused = governor.pace.wait_for_quota(now) / QUOTAS_PART * u32::from(is_spending);
         let queue = governor.pace.queue(now).max(paused);
         let is_refusing = now < governor.refusing_until;
         self.on_own_queue(now, queue, is_refusing);
