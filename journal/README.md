@@ -262,6 +262,7 @@ Each entry records a decision: the problem, the options with their numbers, and 
 | [the-unlisted-photos](the-unlisted-photos.md) | Why that run listed fewer photos than it had events |
 | [the-whole-target](the-whole-target.md) | Two million phones with all their photos and default settings |
 | [two-million-with-the-governor](two-million-with-the-governor.md) | The whole target carried, and the collapse after the loss of a third, with its three mends |
+| [the-tail-on-many-machines](the-tail-on-many-machines.md) | Where late updates wait at a quarter, a half and the whole of the target |
 | [figures-before-the-proof](figures-before-the-proof.md) | The figures of 0.2.0 and c18dcb62, and the first ones of 0.3 |
 | [figures-of-0.1](figures-of-0.1) | Release 0.1's pages of results, with their methods |
 | [costs-of-the-bug-round](costs-of-the-bug-round.md) | Costs of the bug round |

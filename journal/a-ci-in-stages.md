@@ -21,5 +21,6 @@ The first five were of work whose history was not kept, so their commits are not
 | 3ce5ac2f, again | `services.py` in `phone`, and one of the audit's checks | Neither log was kept. Repeats showed [several causes](bugs/phone-test-kills-the-wrong-backend.md) for the first, and [one](bugs/audit-takes-another-handshakes-id.md) for the second. |
 | The first in stages, on a machine that had other work | `old-balancer-gives-a-bridged-phone-another-pool`, a new expected failure, passed. The other 32 steps and 1,231 cases were right. | It made four dials, each of which shows the bug 56% of the time. It now makes 16 in each round. |
 | b17a84e4, twice, on two quiet machines | Nothing. They took 1,966 and 1,906 s. | |
+| 70c8e12a, on a machine that had other work | `crash-hides-why-a-photo-was-slow`. The other 32 steps and 1,260 cases were right. | [A new rule took stalls for a quota.](bugs/idle-worker-takes-stalls-for-a-quota.md) |
 
 A commit cannot list its own run, so the latest is never here.

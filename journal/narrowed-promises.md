@@ -54,6 +54,10 @@ The known issues lacked the first eight when this was written.
 | G2 | Long streams are cut in the second half of a drain, where they stayed until its end. | **Resource:** [the rate of reconnecting](a-deploy-fails-no-request.md). |
 | G8 | An HTTP/3 request with a hop-by-hop header is malformed, where the header was removed. | **No fix.** RFC 9114 §4.2 requires it. |
 | G9 | A session can hold 37 MiB unread, where it held 29. | **Resource:** what is lent comes from the backend's budget. |
+| K3 | A backend whose workers or ledger have fallen behind keeps only some updates, and one is `unknown` if its mailbox is not read in 3 s. | **Resource:** [the ledger's capacity, which a fleet needs to recover](a-budget-for-failures.md). |
+| S10 | An idle phone searches other ports 1 s after a lost keep-alive, and dials after 3 s. Those were 150 ms and about 1 s. | **Resource:** [a balancer's capacity after a flood](bugs/overload-outlasts-its-cause.md). |
+| F3, M13 | A bucket must page by continuation tokens, and a folder's backup may keep no hard links. | **No fix** for the first, since nothing else finds the rest of a listing. The second is **open,** and listed. |
+| D4 | A replaced update can be shown again if it is repeated without its key, over 1,024 updates later. | **Open,** and listed. |
 | R3 | A backend saves no pieces while it is busy or its store is slow. | **Resource:** [a backend's capacity, which it needs to catch up](the-depot-in-one-command.md). |
 | R13 | A receipt can wait 300 ms to share its proof. | **Resource:** the store's reads and the ledger's commits. |
 | R11 | A SQLite ledger needs a disk of 128 MiB. | **Resource:** room for its log and for the commands. |

@@ -5,50 +5,27 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Open
 
-- [`import` can drop a withdrawal of a JWT key, or bring back an undone one](given-up-move-brings-back-a-withdrawal.md)
-- [Just after an import, a slow clock still dates a new photo for deletion](slow-clock-after-an-import-loses-a-photo.md)
+- [A bridge drops a whole request whose HTTP/2 client has gone](bridge-drops-a-whole-http2-request.md)
+- [A dial through a bridge fails if its handshake is lost behind the bridge](bridged-dial-fails-on-one-loss.md)
+- [A client still dials an address that DNS has dropped](dropped-address-is-dialled.md)
+- [Evening out overloads a fleet that has only just caught up](evening-out-overloads-a-full-fleet.md)
+- [A held-up try of a kept update with no key is shown after a later one](late-try-of-a-kept-update-is-shown.md)
+- [A short jump of the only clock erases a photo early](short-jump-of-a-clock-erases-a-photo-early.md)
+- [With a silent resolver, a drain of under 2 s fails connections](silent-resolver-fails-a-short-drain.md)
 - [A late checkpointer ends the wait for the standby, unseen](late-checkpointer-ends-the-wait-unseen.md)
-- [No key can be withdrawn while a later part of the ledger is away](absent-part-stops-a-keys-withdrawal.md)
-- [A backup that overlaps a deletion restores one driver's erased photos as another's](backup-during-a-deletion-swaps-drivers-photos.md)
-- [A bridge drops a whole request if its client ends its side before the answer](bridge-drops-a-whole-request-whose-sender-has-gone.md)
 - [A bridge answers 400 to a target that the HTTP/3 gateway passes on](bridge-refuses-a-query-that-the-gateway-takes.md)
-- [A phone on a bridge can reach another pool's service](bridged-phone-reaches-another-pool.md)
-- [A closed courier leaves its driver online, if the app holds a stream that has ended](closed-courier-leaves-its-driver-online.md)
 - [Closed descriptors to one hung service block every service](closed-descriptors-block-every-service.md)
 - [`homing connect` keeps the streams of clients that have closed and gone](connect-keeps-the-streams-of-clients-that-have-gone.md)
 - [After the ledger's clock is set back, readers ignore an app's latest values](corrected-clock-freezes-a-latest-value.md)
 - [One cut link sends new sessions out of a region that has a ready backend](cut-link-sends-sessions-out-of-their-region.md)
 - [In a cut-off region, a short stall makes Homing's client fetch a reset from the other region](cut-off-regions-phone-fetches-its-own-reset.md)
-- [While the first nameserver is silent, a backend cannot connect to its ledger](dead-nameserver-stops-all-receipts.md)
 - [A stock client gets no reset if its backend dies as the handshake ends](death-in-a-handshake-strands-a-stock-client.md)
-- [`delete` never warns that a reader has kept an erased body in the ledger's log](delete-hides-that-a-backup-kept-the-erased-body.md)
-- [`delete` and `verify` leave what a dead backend was writing](delete-leaves-a-dead-backends-unfinished-write.md)
-- [A door does not show the certificate that its backend has in force](doors-certificate-is-not-the-backends.md)
 - [A bridge with no phone stops before its load balancer notices](empty-bridge-stops-before-its-load-balancer-notices.md)
-- [Envoy never takes a new fleet secret's key, and serves nobody once the old one is retired](envoy-keeps-minting-under-a-retired-secret.md)
-- [Expired updates are cleared at a fixed pace, so a busy fleet's ledger grows without bound](expired-updates-fill-the-ledger.md)
-- [A backend whose clock is fast calls a sound revocation invalid](fast-clock-calls-a-revocation-invalid.md)
 - [An HTTP/3 request with a body gets its 504 after twice the timeout](http3-post-waits-twice-the-timeout.md)
 - [An HTTP/3 request with no length never reaches a service that speaks first](http3-request-never-reaches-a-service-that-speaks-first.md)
 - [An idle stream is reset after 180 s if its app has shut its input](idle-stream-that-only-writes-is-reset.md)
-- [`import` counts erased items as imported](import-counts-erased-items-as-imported.md)
-- [`import` migrates the backup that it reads](import-migrates-the-backup-that-it-reads.md)
-- [After one fault, a fleet that carried its kept updates with ease stays overloaded](kept-updates-keep-a-fleet-down.md)
-- [`list`, `read` and `import` take the empty store beneath an unmounted volume](list-and-import-take-an-unmounted-folder.md)
 - [A session that only listens gets no other balancer for its replies](listening-session-gets-no-other-balancer.md)
-- [A backend that is lost behind a pooler can keep a row of the ledger locked](lost-backend-behind-a-pooler-locks-the-ledger.md)
-- [With over 16 MiB of revocations, a restarted backend stays unready for minutes](many-revocations-stall-dispatch-after-a-restart.md)
-- [An old backup brings a forgotten photo back from its spare copy](old-backup-revives-a-forgotten-photo-from-its-spare.md)
-- [An old `delete` that runs through `migrate --finish` leaves erased bodies in the events](old-delete-runs-on-through-the-finish.md)
-- [An old kept update stops every plain one with a lower sequence](old-kept-update-stops-all-plain-ones.md)
-- [A phone whose disk is full can keep its confirmed photos, and queue no more](refused-rename-keeps-a-confirmed-photo.md)
-- [A second `import --final` gives receipts to the writes that the first one left](repeated-final-import-gives-an-orphan-a-receipt.md)
 - [IDs of a backend's other incarnations keep the balancers from proving its death](replayed-ids-withhold-a-dead-backends-resets.md)
-- [A running client never follows DNS, and reaches whichever service has its old address](running-client-never-follows-dns.md)
-- [A backend that `migrate --finish` has shut out still serves, and takes a withdrawn token key](shut-out-backend-serves-a-withdrawn-key.md)
-- [A topic's update stops at a newer session on another backend](topic-stops-at-a-newer-session.md)
-- [A topic's update is shown by an app whose token does not name the topic](topics-update-is-shown-outside-its-topic.md)
-- [A truncated listing with no continuation token passes for the whole](truncated-listing-passes-for-the-whole.md)
 - [Without a quorum, a watch misses its backend's crash and restart](watch-misses-a-restart-without-a-quorum.md)
 - [A download after a backend's pause stays behind a policer](download-after-a-pause-stays-behind-a-policer.md)
 - [What a cut between a backend and dispatch still costs](backend-is-parted-from-dispatch.md)
@@ -72,7 +49,12 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Partly fixed
 
-- [A bridge lost an HTTP/1.1 upload that its service had accepted early](early-answer-loses-an-upload-at-a-bridge.md)
+- [A backup that overlaps a deletion restores one driver's erased photos as another's](backup-during-a-deletion-swaps-drivers-photos.md)
+- [A deletion during a split stays undone in the copy](delete-during-a-split-stays-in-the-copy.md)
+- [An old backup brings a forgotten photo back from its spare copy](old-backup-revives-a-forgotten-photo-from-its-spare.md)
+- [Phones with cold standbys fill a link that has stalled](phones-fill-a-stalled-link.md)
+- [A rush of photos fills a balancer with small packets](rush-of-photos-fills-a-balancer-with-searches.md)
+- [A balancer's stall leaves a phone unwatched for ten minutes](stall-passes-for-a-cut-flow.md)
 - [An absent new part stops the first part's events from before a split](absent-new-part-stops-the-first-parts-events.md)
 - [No arrival follows `offline` once a route between NATS servers has broken](arrival-is-lost-with-a-route.md)
 - [Behind a load balancer that rewrites addresses, a backend refuses at four fifths of its limit, stays `ready`, and keeps getting new sessions](backend-behind-a-proxy-refuses-while-ready.md)
@@ -154,6 +136,55 @@ The [known issues](../../docs/known-issues.md) describe for users what is still 
 
 ## Fixed
 
+- [No key can be withdrawn while a later part of the ledger is away](absent-part-stops-a-keys-withdrawal.md)
+- [A bridge drops a whole request if its client ends its side before the answer](bridge-drops-a-whole-request-whose-sender-has-gone.md)
+- [A phone on a bridge can reach another pool's service](bridged-phone-reaches-another-pool.md)
+- [A closed courier leaves its driver online, if the app holds a stream that has ended](closed-courier-leaves-its-driver-online.md)
+- [`create` opened a restored ledger with no rebuild, if a move had it closed at its backup](create-hides-a-restored-closed-ledger.md)
+- [While the first nameserver was silent, a backend could not connect to its ledger](dead-nameserver-stops-all-receipts.md)
+- [While the ledger or the bucket is away, each waiting photo is sent whole again and again](deferred-photo-is-sent-whole-at-every-try.md)
+- [`delete` never warns that a reader has kept an erased body in the ledger's log](delete-hides-that-a-backup-kept-the-erased-body.md)
+- [`delete` and `verify` leave what a dead backend was writing](delete-leaves-a-dead-backends-unfinished-write.md)
+- [A door does not show the certificate that its backend has in force](doors-certificate-is-not-the-backends.md)
+- [A bridge lost an HTTP/1.1 upload that its service had accepted early](early-answer-loses-an-upload-at-a-bridge.md)
+- [Envoy never takes a new fleet secret's key, and serves nobody once the old one is retired](envoy-keeps-minting-under-a-retired-secret.md)
+- [Expired updates were cleared at a fixed pace, so a busy fleet's ledger grew without bound](expired-updates-fill-the-ledger.md)
+- [A failover needed twice the connections that the manual asks for](failover-needs-twice-the-connections.md)
+- [A backend whose clock is fast calls a sound revocation invalid](fast-clock-calls-a-revocation-invalid.md)
+- [`import` can drop a withdrawal of a JWT key, or bring back an undone one](given-up-move-brings-back-a-withdrawal.md)
+- [A nearly idle worker took stalls for a CPU quota](idle-worker-takes-stalls-for-a-quota.md)
+- [`import` counts erased items as imported](import-counts-erased-items-as-imported.md)
+- [`import` migrates the backup that it reads](import-migrates-the-backup-that-it-reads.md)
+- [A `PUT` of an item ignored `Content-Encoding` and `Content-Digest`](items-put-ignores-its-encoding.md)
+- [After one fault, a fleet that carried its kept updates with ease stayed overloaded](kept-updates-keep-a-fleet-down.md)
+- [A `create` that is run again gives receipts to writes that never had one](killed-create-gives-an-orphan-a-receipt.md)
+- [`list`, `read` and `import` take the empty store beneath an unmounted volume](list-and-import-take-an-unmounted-folder.md)
+- [A backend that was lost behind a pooler could keep a row of the ledger locked](lost-backend-behind-a-pooler-locks-the-ledger.md)
+- [Each reading of a mailbox can scan every driver's kept updates](mailbox-reading-scans-every-kept-update.md)
+- [With over 16 MiB of revocations, a restarted backend stayed unready for minutes](many-revocations-stall-dispatch-after-a-restart.md)
+- [A far standby stayed refused after its `fsync` was turned on again](mended-standby-stays-refused.md)
+- [An old `delete` that runs through `migrate --finish` leaves erased bodies in the events](old-delete-runs-on-through-the-finish.md)
+- [An old kept update stopped every plain one with a lower sequence](old-kept-update-stops-all-plain-ones.md)
+- [After an outage, receipts rested on a reachable standby whose `fsync` was off](outage-hides-a-standby-without-fsync.md)
+- [The salvage of a fleet's own folder dropped withdrawals of JWT keys](own-salvage-drops-a-withdrawal.md)
+- [A full worker holds updates for as long as it is full, and stops all photos](piled-updates-wait-without-limit.md)
+- [A worker under a CPU quota collapses in a rush of photos](quota-hides-a-workers-shortage.md)
+- [`recover` deleted a confirmed photo from a backup whose equal files were joined](recover-deletes-deduplicated-photos.md)
+- [A phone whose disk is full can keep its confirmed photos, and queue no more](refused-rename-keeps-a-confirmed-photo.md)
+- [A second `import --final` gives receipts to the writes that the first one left](repeated-final-import-gives-an-orphan-a-receipt.md)
+- [A balancer that waits for its cores sheds watches for minutes](robbed-balancer-sheds-watches.md)
+- [A running client never follows DNS, and reaches whichever service has its old address](running-client-never-follows-dns.md)
+- [A rush of new phones leaves a worker little time for handshakes](rush-of-handshakes-costs-a-worker-its-peak.md)
+- [A late salvage called a confirmed photo erased, if an earlier release once forgot the same bytes](salvage-drops-a-photo-that-was-sent-again.md)
+- [A ledger's stall of 3 s ended `recover`](short-stall-fails-a-recovery.md)
+- [A backend that `migrate --finish` has shut out still serves, and takes a withdrawn token key](shut-out-backend-serves-a-withdrawn-key.md)
+- [Just after an import, a slow clock still dates a new photo for deletion](slow-clock-after-an-import-loses-a-photo.md)
+- [With a slow resolver, a driver's request went to an address that DNS had dropped](slow-resolver-sends-a-request-to-the-old-address.md)
+- [`photos create` failed now and then on a sound PostgreSQL](stray-warning-fails-a-connection.md)
+- [A topic's update stops at a newer session on another backend](topic-stops-at-a-newer-session.md)
+- [A topic's update is shown by an app whose token does not name the topic](topics-update-is-shown-outside-its-topic.md)
+- [A truncated listing with no continuation token passes for the whole](truncated-listing-passes-for-the-whole.md)
+- [A queue full of updates refused renewals and receipts](updates-crowd-out-renewals.md)
 - [A case read a node's log before it was written](case-reads-a-log-before-it-is-written.md)
 - [The phones' packages said "connected on wifi" of a session on cellular](connected-names-the-wrong-network.md)
 - [A silent name server kept a withdrawn JWT key valid](dead-nameserver-keeps-a-withdrawn-key.md)

@@ -1,6 +1,6 @@
 # While the ledger or the bucket is away, each waiting photo is sent whole again and again
 
-Status: fixed.
+Status: fixed
 
 **Found by** the depot's run of two million phones, whose ledger was lost for 195 s. Its workers then took 76 cores in place of 27, and stored nothing.
 

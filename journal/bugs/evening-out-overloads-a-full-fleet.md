@@ -1,6 +1,6 @@
 # Evening out overloads a fleet that has only just caught up
 
-Status: open.
+Status: open
 
 **Found by** [the depot](../the-depot-after-a-fault.md) of 187,500 phones, on a machine that it filled.
 

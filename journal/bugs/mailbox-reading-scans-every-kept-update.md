@@ -1,6 +1,6 @@
 # Each reading of a mailbox can scan every driver's kept updates
 
-Status: fixed.
+Status: fixed
 
 **Found by** [the depot](../the-depot-after-a-fault.md) of 187,500 phones, in one of its runs with a fifth of the backends killed.
 

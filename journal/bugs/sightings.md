@@ -16,5 +16,6 @@ They were moved here so that the list holds only bugs that can be shown or read 
 | One move took 8.6 s in the scenario of `former-path-dies-before-a-rebinding`, at its seed 232. | Nothing |
 | Pings that met a failed balancer took 1.1 s at p99.9, when a third of a large fleet was lost. | Nothing |
 | At a load of 277 on 32 cores, `a_dispatcher_hears_and_reaches_each_driver_whatever_the_name` waited 60 s in vain for its first arrival. The backend had logged the session, and no loss of NATS. | It did not recur in 30 runs. The test's plain subscriber reconnects after a stall of 3 s, and would then miss the event. Nobody looked in the stream, so a lost arrival is not ruled out. |
+| Five backends started at once on a folder with no store, in the simulator. One exited, since `ledger.sqlite` "holds no ledger". It was one start in about 400. | Nothing. It probably read the file while another was making it. |
 
 Seed 4100004862 of cf46680e [has been traced](p4-blames-a-sound-balancer.md#another-cause-on-cf46680e). Two others were too, and [the last open bugs](../the-last-open-bugs.md) has them: curl's failed uploads, and a test of a socket that is shut down.
