@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The backup had the bar that says that a closed ledger needs only a label. That was true when it was taken.
 
-**Fix.** The bar counts only while the store still has that ledger's label, and giving up the move writes a new one. Otherwise `create` rebuilds the receipts.
+**Fix.** The bar counts only while the store still has that ledger's label, and giving up the move writes a new one. It also counts under the very next label, if no mark and no count of commits names that, since a killed `create` leaves such a one. Otherwise `create` rebuilds the receipts.
 
-**What it cost.** A `create` that is killed between writing the label and recording it rebuilds too, so it can give an orphan a receipt.
+**What failed.** The first fix took only the ledger's own label. A second reader cut `create` short between writing the next one and recording it, and the rerun gave an orphan a receipt.
 
-**Test.** `create-hides-a-restored-closed-ledger`.
+**Test.** `create-hides-a-restored-closed-ledger` and `create-cut-after-its-label`.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A new connection waits up to a second for a fresh answer from each, as a process's first one does. After that the last answer stands, as it does for any silent host.
 
-**What it cost.** Each new connection waits for a login to the standbys, and for the whole second if one that it knows is silent.
+**What it cost.** Each new connection waits for a login to the standbys, and for the whole second if one that it knows is silent. A standby whose login takes longer is believed on its old answer until it has answered.
 
 **Test.** `outage-hides-a-standby-without-fsync`.

@@ -23,7 +23,7 @@ pub struct Label {
 }
 
 /// A name begins with its ledger's epoch and a count of the labellings, except in the first release that had a ledger.
-fn generation(name: &str) -> [u64; 2] {
+pub(crate) fn generation(name: &str) -> [u64; 2] {
     let mut numbers = name.rsplit('-').skip(1).flat_map(str::parse);
     let (count, epoch) = (numbers.next(), numbers.next());
     [epoch, count].map(Option::unwrap_or_default)

@@ -21,7 +21,7 @@ use super::{AT_ONCE, Selection, places, source};
 use crate::PhotoStore;
 use crate::folder::Folder;
 use crate::label::{self, Label, Mismatch};
-use crate::layout::{HIDING_SUFFIX, LABEL};
+use crate::layout::{COMMITS, HIDING_SUFFIX, LABEL, MARKS};
 use crate::rules::Services;
 use crate::shelf::Shelf;
 use crate::store::Inner;
@@ -193,10 +193,32 @@ impl Inner {
             .run(&ReadBar(key_of_labelling(&heads)))
             .await?
             .is_some();
-        // A backup that was taken meanwhile has the bar too, but lacks the label that the store then got.
-        let (found, site) = (label::read(self.shelf.label().await?), &heads[0].site);
-        let has_label = found.is_ok_and(|it| site.iter().any(|site| site.label == it.0.name));
-        Ok(is_barred && has_label && self.expect_no_restore().await.is_ok())
+        Ok(is_barred
+            && self.has_no_later_label(&heads).await?
+            && self.expect_no_restore().await.is_ok())
+    }
+
+    /// A backup of a closed ledger has its bar too, but lacks the label under which the store then served.
+    /// A command that was cut short may have written the next label, and nothing is confirmed under that.
+    async fn has_no_later_label(&self, heads: &[Head]) -> io::Result<bool> {
+        let Ok((Label { name, .. }, _)) = label::read(self.shelf.label().await?) else {
+            return Ok(false);
+        };
+        if heads[0].site.iter().any(|it| it.label == name) {
+            return Ok(true);
+        }
+        let has_served = match self.has_marks() {
+            true => {
+                self.shelf
+                    .list(MARKS)
+                    .try_any(|it| future::ready(it.key.contains(&name)))
+                    .await?
+            }
+            false => {
+                (self.shelf.get(COMMITS).await?).is_some_and(|it| it.starts_with(name.as_bytes()))
+            }
+        };
+        Ok(!has_served && label::generation(&name) == label::generation(&Label::next(heads).name))
     }
 
     /// Turns to whichever ledger the settings name, and gives its head.
