@@ -89,9 +89,9 @@ fn only_probes_as_late_on_its_own_hops_at_its_own_time_excuse_a_silence() {
 }
 
 #[test]
-fn a_packet_that_never_came_is_excused_by_lost_probes_and_by_no_stall() {
+fn a_packet_that_never_came_is_excused_by_no_loss_and_by_no_stall() {
     let (up, lost) = ((BALANCER, BACKEND), [Fate::Missing; 2]);
-    assert!(is_excused(loss(up, 9900, 10_600), lost));
+    assert!(!is_excused(loss(up, 9900, 10_600), lost));
     assert!(!is_excused(loss(up, 9900, 10_100), lost));
     assert!(!is_excused(loss((BACKEND, BALANCER), 9900, 10_600), lost));
     assert!(!is_excused(loss(up, 9900, 10_600), [HAD; 2]));
