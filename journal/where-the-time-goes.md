@@ -229,6 +229,8 @@ The tail is again short beside the phase. Half of the phones' machines needed 23
 
 ## What stands in the way
 
+[The latest table](the-tail-on-many-machines.md) follows the cures for what this section names.
+
 The hosts withhold a sixth of the cores, and the tunnel takes three times the CPU that the product does. Bare twins alone miss the goal at p99, so these machines cannot show it met.
 What they can show is the product's distance from its twins, and that is now in updates and in the photos' tail. Both come from workers that hold work back on robbed machines, [whose sessions stay where they are](two-million-with-the-governor.md#what-stands-in-the-way).
 

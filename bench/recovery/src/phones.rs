@@ -32,7 +32,9 @@ impl Network for Address {
 pub fn start(crowd: &Rc<Crowd>, driver: u64) -> anyhow::Result<()> {
     let fleet = &crowd.options.fleet;
     let root = CertificateDer::from_pem_file(fleet.join("ca.pem"))?;
-    let key = TokenKey::parse_all(&std::fs::read(fleet.join("token.key"))?).context("no token key")?.remove(0);
+    let key = TokenKey::parse_all(&std::fs::read(fleet.join("token.key"))?)
+        .context("no token key")?
+        .remove(0);
     let mut destination = Destination::new(&crowd.options.public, [root], ALPN)?;
     destination.server_name = "localhost".try_into()?;
     let client = Client::without_path(destination)?;
